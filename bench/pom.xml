@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.raftgraph</groupId>
+    <artifactId>raftgraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>raftgraph-bench</artifactId>
+  <description>Load generator and answer checker.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Load generator and answer checker. */
+@NullMarked
+package io.raftgraph.bench;
+
+import org.jspecify.annotations.NullMarked;

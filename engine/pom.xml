@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.raftgraph</groupId>
+    <artifactId>raftgraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>raftgraph-engine</artifactId>
+  <description>The deterministic logic of a node.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-graph</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,23 @@
+package io.raftgraph.protocol;
+
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+
+/** Creates and classifies errors. */
+public final class Errors {
+  private Errors() {}
+
+  public static ErrorDetail createDetail(ErrorCode code, String message) {
+    return ErrorDetail.newBuilder().setCode(code).setMessage(message).build();
+  }
+
+  /**
+   * Returns whether {@code code} means that nothing was applied and a later attempt may succeed.
+   */
+  public static boolean isTransient(ErrorCode code) {
+    return switch (code) {
+      case NO_QUORUM, UNAVAILABLE, OVERLOADED, STORAGE_FULL, REPLICA_TOO_STALE -> true;
+      default -> false;
+    };
+  }
+}

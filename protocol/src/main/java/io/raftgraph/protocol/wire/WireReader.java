@@ -1,0 +1,139 @@
+package io.raftgraph.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
+import java.util.Arrays;
+
+/**
+ * Reads what {@link WireWriter} writes. A read past the limit throws {@link
+ * MalformedDataException}. Not thread-safe.
+ */
+public final class WireReader {
+  private byte[] array;
+  private int position;
+  private int limit;
+
+  public WireReader() {
+    this(new byte[0]);
+  }
+
+  public WireReader(byte[] array) {
+    this(array, 0, array.length);
+  }
+
+  public WireReader(byte[] array, int offset, int length) {
+    this.array = array;
+    this.position = offset;
+    this.limit = offset + length;
+  }
+
+  public WireReader wrap(byte[] array, int offset, int length) {
+    this.array = array;
+    this.position = offset;
+    this.limit = offset + length;
+    return this;
+  }
+
+  public byte[] array() {
+    return array;
+  }
+
+  /** Returns the offset in {@link #array} of the next byte. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
+  public int skip(int length) {
+    if (length < 0 || length > limit - position) {
+      throw new MalformedDataException(
+          "length " + length + " exceeds the remaining " + remaining() + " bytes");
+    }
+    int offset = position;
+    position += length;
+    return offset;
+  }
+
+  /** Returns the next byte as an unsigned value. */
+  public int readByte() {
+    return array[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    return (int) WireWriter.INT.get(array, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) WireWriter.LONG.get(array, skip(Long.BYTES));
+  }
+
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("varint is longer than 10 bytes");
+  }
+
+  /** Reads a varint that must be a non-negative int. */
+  public int readVarint32() {
+    long value = readVarint();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("varint is outside the range of a non-negative int");
+    }
+    return (int) value;
+  }
+
+  public byte[] readRaw(int length) {
+    int offset = skip(length);
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarint32());
+  }
+
+  public String readString() {
+    int length = readVarint32();
+    return new String(array, skip(length), length, UTF_8);
+  }
+
+  public <T> T readMessage(Parser<T> parser) {
+    int length = readVarint32();
+    try {
+      return parser.parseFrom(array, skip(length), length);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("invalid protobuf message of " + length + " bytes", e);
+    }
+  }
+
+  /** Skips the value of the protobuf field whose {@code tag} was just read. */
+  public void skipField(int tag) {
+    switch (WireFormat.getTagWireType(tag)) {
+      case WireFormat.WIRETYPE_VARINT -> readVarint();
+      case WireFormat.WIRETYPE_FIXED64 -> skip(Long.BYTES);
+      case WireFormat.WIRETYPE_LENGTH_DELIMITED -> skip(readVarint32());
+      case WireFormat.WIRETYPE_FIXED32 -> skip(Integer.BYTES);
+      default -> throw new MalformedDataException("tag " + tag + " has an unsupported wire type");
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Simulator, history checkers and fault tests. */
+@NullMarked
+package io.raftgraph.testing;
+
+import org.jspecify.annotations.NullMarked;
