@@ -1,0 +1,27 @@
+package io.raftgraph.protocol;
+
+/** Size limits of the data model and of write requests. Lengths of text are in UTF-8 bytes. */
+public final class Limits {
+  /** Applies to vertex keys and edge keys. */
+  public static final int MAX_KEY_BYTES = 1024;
+
+  public static final int MAX_LABEL_BYTES = 255;
+  public static final int MAX_PROPERTY_NAME_BYTES = 1024;
+  public static final int MAX_REQUEST_ID_BYTES = 1024;
+
+  /** The encoded properties of one element: 1 MiB, plus 64 KiB for names and framing. */
+  public static final int MAX_PROPERTIES_BYTES = (1 << 20) + (64 << 10);
+
+  public static final int MAX_MUTATION_COUNT = 10_000;
+
+  /** An encoded request: 4 MiB, plus 256 KiB for framing. */
+  public static final int MAX_REQUEST_BYTES = (4 << 20) + (256 << 10);
+
+  /** The changes, with before and after images, that one request produces in one shard. */
+  public static final int MAX_CHANGE_BYTES_PER_SHARD = 16 << 20;
+
+  /** An upper bound of one encoded change, with both images. */
+  public static final int MAX_CHANGE_BYTES = 2 * MAX_PROPERTIES_BYTES + (8 << 10);
+
+  private Limits() {}
+}
