@@ -1,0 +1,51 @@
+package io.raftgraph.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResumeTokenTest {
+  private static final ResumeToken TOKEN = new ResumeToken(-77, 63, 812, 3, 4409);
+
+  @Test
+  void roundTripsAsUrlSafeText() {
+    ResumeToken inSnapshot = TOKEN.withSnapshotCursor(ByteString.copyFromUtf8("row"));
+    for (ResumeToken token : List.of(TOKEN, inSnapshot)) {
+      assertThat(token.encode()).matches("[A-Za-z0-9_-]+");
+      assertThat(ResumeToken.decode(token.encode())).isEqualTo(token);
+    }
+  }
+
+  @Test
+  void reportsEveryPrefixAsTruncated() {
+    String encoded = TOKEN.encode();
+    for (int length = 0; length < encoded.length(); length++) {
+      String prefix = encoded.substring(0, length);
+      assertThatThrownBy(() -> ResumeToken.decode(prefix))
+          .hasMessageContainingAll("TOKEN_INVALID", "truncated");
+    }
+  }
+
+  @Test
+  void refusesEverySingleCharacterChange() {
+    String encoded = TOKEN.encode();
+    for (int index = 0; index < encoded.length(); index++) {
+      for (char replacement = '!'; replacement <= '~'; replacement++) {
+        String forged = encoded.substring(0, index) + replacement + encoded.substring(index + 1);
+        if (!forged.equals(encoded)) {
+          assertThatThrownBy(() -> ResumeToken.decode(forged))
+              .hasMessageStartingWith("TOKEN_INVALID");
+        }
+      }
+    }
+  }
+
+  @Test
+  void neverAdvancesBackwards() {
+    assertThat(TOKEN.advanceTo(1)).isEqualTo(TOKEN);
+    assertThat(TOKEN.advanceTo(5000).sequence()).isEqualTo(5000);
+  }
+}
