@@ -1,0 +1,27 @@
+package io.raftgraph.storage.file;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** The byte order and checksum that all file formats share. */
+public final class Buffers {
+  private Buffers() {}
+
+  /** Allocates a little-endian heap buffer. */
+  public static ByteBuffer allocate(int capacity) {
+    return wrap(new byte[capacity]);
+  }
+
+  /** Wraps {@code bytes} in a little-endian buffer. */
+  public static ByteBuffer wrap(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns the CRC32C of an absolute range of {@code buffer}. */
+  public static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.slice(offset, length));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,73 @@
+package io.raftgraph.storage.file;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+
+/** An open file of a {@link LocalFileSystem}. */
+final class LocalFile implements StorageFile {
+  private final LocalFileSystem fileSystem;
+  private final String path;
+  private final FileChannel channel;
+
+  LocalFile(LocalFileSystem fileSystem, String path, FileChannel channel) {
+    this.fileSystem = fileSystem;
+    this.path = path;
+    this.channel = channel;
+  }
+
+  @Override
+  public long getSize() {
+    return fileSystem.execute(path, channel::size);
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) {
+    long end = position + target.remaining();
+    while (target.hasRemaining()) {
+      if (fileSystem.execute(path, () -> channel.read(target, end - target.remaining())) < 0) {
+        throw new CorruptFileException(path, "the file ends before offset " + end);
+      }
+    }
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) {
+    long end = position + source.remaining();
+    while (source.hasRemaining()) {
+      fileSystem.allocate(path, () -> channel.write(source, end - source.remaining()));
+    }
+  }
+
+  @Override
+  public void truncate(long size) {
+    fileSystem.execute(path, () -> channel.truncate(size));
+  }
+
+  @Override
+  public void sync() {
+    fileSystem.execute(
+        path,
+        () -> {
+          channel.force(false);
+          return channel;
+        });
+  }
+
+  @Override
+  public MemorySegment map(Arena arena) {
+    return fileSystem.execute(
+        path, () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+  }
+
+  @Override
+  public void close() {
+    fileSystem.execute(
+        path,
+        () -> {
+          channel.close();
+          return channel;
+        });
+  }
+}
