@@ -1,0 +1,69 @@
+package io.raftgraph.raft;
+
+/**
+ * The environment of a {@link RaftNode}. All calls in both directions are on one thread.
+ *
+ * <p>{@link #applyEntry} and the {@code on...} callbacks may call the node. The other methods must
+ * not: their results arrive in later calls.
+ */
+public interface RaftHost {
+  /** Returns a monotonic time. */
+  long nowNs();
+
+  /** Sends a message, without any delivery guarantee. */
+  void sendMessage(int nodeId, Envelope envelope);
+
+  /**
+   * Appends {@code entry} to the WAL, replacing any entries at or after its index.
+   *
+   * @return a positive position, not below any earlier one, for {@link RaftNode#onDurable}. Writes
+   *     must become durable in call order
+   */
+  long persistEntry(Entry entry);
+
+  /** Appends {@code hardState} to the WAL and returns a position, like {@link #persistEntry}. */
+  long persistHardState(HardState hardState);
+
+  /** Requests one call of {@link RaftNode#flush} at the end of the current event loop cycle. */
+  void requestFlush();
+
+  /** Requests one call of {@link RaftNode#flush} after {@code delayNs}. */
+  void scheduleFlush(long delayNs);
+
+  /**
+   * Starts to read about {@code maxBytes} of applied entries from {@code fromIndex} on. The host
+   * always answers with {@link RaftNode#onEntriesLoaded}.
+   */
+  void loadEntries(int followerId, long fromIndex, int maxBytes);
+
+  /** Applies the next entry, of any type. It is committed, and durable on this replica. */
+  void applyEntry(Entry entry);
+
+  /**
+   * Reports a change of term, leader, {@link RaftNode#role}, {@link RaftNode#isLeaderReady} or
+   * {@link RaftNode#configuration}. A loss of leadership is reported before any later entry is
+   * applied.
+   */
+  void onStateChanged();
+
+  /**
+   * Reports that the reads of all rounds up to {@code round} are linearizable once the entry at
+   * {@code readIndex} is applied.
+   */
+  void onReadConfirmed(long round, long readIndex);
+
+  /**
+   * Asks the host to copy the committed log, at least through {@code targetIndex}, from the members
+   * of {@code configuration}. The host reports progress with {@link
+   * RaftNode#installCommittedPrefix} and must call {@link RaftNode#finishRepair}, also on failure.
+   * Until then the replica neither appends, applies nor campaigns.
+   */
+  void onRepairRequired(int leaderId, long targetIndex, Configuration configuration);
+
+  /**
+   * Reports that {@link RaftNode#forceLeadership} ran on another replica, so that even committed
+   * entries here may conflict with the group's log. The node has stopped. The host discards the
+   * replica's data and starts a new node from {@link HardState#EMPTY_DISK}.
+   */
+  void onHistoryReplaced();
+}

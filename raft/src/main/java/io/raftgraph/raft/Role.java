@@ -1,0 +1,10 @@
+package io.raftgraph.raft;
+
+/** A replica's role as {@code status} reports it. */
+public enum Role {
+  LEADER,
+  FOLLOWER,
+  CANDIDATE,
+  LEARNER,
+  RECOVERING
+}
