@@ -18,5 +18,10 @@
       <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-graph</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <version>1.18.0</version>
+    </dependency>
   </dependencies>
 </project>

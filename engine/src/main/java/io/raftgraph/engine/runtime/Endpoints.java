@@ -1,0 +1,39 @@
+package io.raftgraph.engine.runtime;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** One loop's handlers of unary client requests, by the class of the request message. */
+public final class Endpoints {
+  private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = new HashMap<>();
+
+  /**
+   * Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the
+   * request.
+   */
+  public <T extends MessageLite> void register(
+      Class<T> requestType, BiConsumer<T, RequestContext> handler) {
+    handlers.put(
+        requestType, (request, context) -> handler.accept(requestType.cast(request), context));
+  }
+
+  /** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */
+  public void handle(MessageLite request, RequestContext context) {
+    BiConsumer<MessageLite, RequestContext> handler = handlers.get(request.getClass());
+    if (handler == null) {
+      context.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "this node does not serve " + request.getClass().getSimpleName());
+      return;
+    }
+    try {
+      handler.accept(request, context);
+    } catch (RaftGraphException e) {
+      context.fail(e.getDetail());
+    }
+  }
+}

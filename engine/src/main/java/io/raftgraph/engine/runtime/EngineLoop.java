@@ -1,0 +1,223 @@
+package io.raftgraph.engine.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One event loop of a node, without a thread: the platform calls {@link #receive} and {@link
+ * #runCycle}.
+ *
+ * <p>Only {@link #execute} may be called from another thread. An exception that escapes a handler
+ * or a task halts the node, because the loop's state may then be inconsistent.
+ */
+public final class EngineLoop implements Executor {
+  private static final int MAX_TASKS_PER_CYCLE = 1024;
+  private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
+  private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Node node;
+  private final Platform platform;
+  private final int index;
+  private final Topology topology;
+  private final RandomGenerator random;
+  private final Services services = new Services();
+  private final Endpoints endpoints = new Endpoints();
+  private final Timers timers = new Timers();
+  private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
+  private final Messenger messenger;
+  private final ShardCalls calls;
+  private long nowNs;
+  private long wallTimeMs;
+
+  EngineLoop(Node node, int index, Topology topology) {
+    this.node = node;
+    this.platform = node.getPlatform();
+    this.index = index;
+    this.topology = topology;
+    this.random = platform.createRandom();
+    refreshClock();
+    this.messenger = new Messenger(node, index);
+    this.calls = new ShardCalls(this);
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  public int getNodeId() {
+    return node.getConfig().nodeId();
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public Settings getSettings() {
+    return node.getConfig().settings();
+  }
+
+  public MeterRegistry getMeterRegistry() {
+    return platform.getMeterRegistry();
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Returns the services that exist once per loop. */
+  public Services getServices() {
+    return services;
+  }
+
+  public Endpoints getEndpoints() {
+    return endpoints;
+  }
+
+  public Messenger getMessenger() {
+    return messenger;
+  }
+
+  public ShardCalls getCalls() {
+    return calls;
+  }
+
+  /** Returns the monotonic time of the last {@link #refreshClock}. */
+  public long getNowNs() {
+    return nowNs;
+  }
+
+  /** Returns the wall time of the last {@link #refreshClock}. */
+  public long getWallTimeMs() {
+    return wallTimeMs;
+  }
+
+  /**
+   * Reads the clocks. The platform calls this before it passes a batch of requests to endpoints.
+   */
+  public void refreshClock() {
+    nowNs = platform.getMonotonicTimeNs();
+    wallTimeMs = platform.getWallTimeMs();
+  }
+
+  /** Runs {@code task} on this loop. Thread-safe. */
+  @Override
+  public void execute(Runnable task) {
+    submittedTasks.add(task);
+    platform.wakeLoop(index);
+  }
+
+  /** Runs {@code task} once, after this cycle's input and before its output is sent. */
+  public void runAtCycleEnd(Runnable task) {
+    cycleEndTasks.add(task);
+  }
+
+  /**
+   * Runs {@code task} once, after the sockets are polled again. Long work uses this between slices.
+   */
+  public void runNextCycle(Runnable task) {
+    nextCycleTasks.add(task);
+  }
+
+  public void schedule(long delayNs, Runnable task) {
+    timers.add(nowNs + Math.max(1, delayNs), task);
+  }
+
+  /**
+   * Runs {@code task} every {@code periodNs} until the node stops. Equal periods share a wake-up.
+   */
+  public void scheduleRepeating(long periodNs, Runnable task) {
+    schedule(
+        periodNs - Math.floorMod(nowNs, periodNs),
+        () -> {
+          task.run();
+          scheduleRepeating(periodNs, task);
+        });
+  }
+
+  /** Runs {@code task} in {@code pool}, and then one of the callbacks on this loop. */
+  public <T> void runInBackground(
+      Platform.Pool pool, Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    platform.runInBackground(
+        pool,
+        () -> {
+          try {
+            T result = task.call();
+            execute(() -> onSuccess.accept(result));
+          } catch (Exception e) {
+            execute(() -> onFailure.accept(e));
+          } catch (Error e) {
+            platform.halt(e);
+          }
+        });
+  }
+
+  /**
+   * Handles a batch from another node. Keeps no reference to {@code batch}. {@link #runCycle} must
+   * follow.
+   */
+  public void receive(int senderNode, byte[] batch, int offset, int length) {
+    try {
+      refreshClock();
+      messenger.dispatch(senderNode, batch, offset, length);
+    } catch (RuntimeException | Error e) {
+      platform.halt(e);
+    }
+  }
+
+  /**
+   * Runs pending tasks and timers, and sends all output.
+   *
+   * @return the time in nanoseconds until the next cycle is due if no input arrives; 0 if at once
+   */
+  public long runCycle() {
+    try {
+      refreshClock();
+      for (int count = nextCycleTasks.size(); count > 0; count--) {
+        nextCycleTasks.remove().run();
+      }
+      runSubmittedTasks();
+      timers.runExpired(nowNs);
+      finishCycle();
+    } catch (RuntimeException | Error e) {
+      platform.halt(e);
+    }
+    if (messenger.hasLocalMessages() || !nextCycleTasks.isEmpty() || !submittedTasks.isEmpty()) {
+      return 0;
+    }
+    return Math.clamp(timers.getNextDeadlineNs() - nowNs, 0, MAX_IDLE_NS);
+  }
+
+  private void runSubmittedTasks() {
+    for (int count = 0; count < MAX_TASKS_PER_CYCLE; count++) {
+      Runnable task = submittedTasks.poll();
+      if (task == null) {
+        return;
+      }
+      task.run();
+    }
+  }
+
+  private void finishCycle() {
+    int round = 0;
+    do {
+      messenger.dispatchLocalMessages();
+      while (!cycleEndTasks.isEmpty()) {
+        cycleEndTasks.remove().run();
+      }
+    } while (messenger.hasLocalMessages() && ++round < MAX_LOCAL_ROUNDS_PER_CYCLE);
+    messenger.flush();
+  }
+}

@@ -1,0 +1,158 @@
+package io.raftgraph.engine.runtime;
+
+import io.micrometer.core.instrument.Counter;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends and dispatches the messages of one loop. Local and remote destinations are addressed alike,
+ * and all messages of a cycle for one destination travel as one batch.
+ *
+ * <p>A {@code send} method returns the writer for the message's body. The body must be complete
+ * before the loop's next {@code send}.
+ */
+public final class Messenger {
+  /** A batch that reaches this size is sent before the cycle ends. One message may exceed it. */
+  private static final int BATCH_BYTES = 1 << 20;
+
+  private final Node node;
+  private final int nodeId;
+  private final int loopIndex;
+  private final @Nullable MessageHandler[] handlers = new MessageHandler[256];
+  private final Int2ObjectHashMap<MessageBatch> batches = new Int2ObjectHashMap<>();
+  private final List<MessageBatch> pendingBatches = new ArrayList<>();
+  private final MessageBatch localBatch;
+  private final WireReader body = new WireReader();
+  private final Counter messageCounter;
+  private final Counter batchCounter;
+  private final Counter byteCounter;
+  private int uncountedMessages;
+
+  Messenger(Node node, int loopIndex) {
+    this.node = node;
+    this.nodeId = node.getConfig().nodeId();
+    this.loopIndex = loopIndex;
+    this.localBatch = new MessageBatch(nodeId, loopIndex, false);
+    var registry = node.getPlatform().getMeterRegistry();
+    this.messageCounter = registry.counter("raftgraph.peer.messages");
+    this.batchCounter = registry.counter("raftgraph.peer.batches");
+    this.byteCounter = registry.counter("raftgraph.peer.bytes");
+  }
+
+  public void register(MessageType type, MessageHandler handler) {
+    if (handlers[type.id()] != null) {
+      throw new IllegalStateException("message type " + type.id() + " already has a handler");
+    }
+    handlers[type.id()] = handler;
+  }
+
+  /** Starts a message to the loop of {@code targetNode} that owns {@code shard}. */
+  public WireWriter sendToShard(int targetNode, int shard, MessageType type) {
+    return send(targetNode, shard, type);
+  }
+
+  /** Starts a message to loop {@code targetLoop} of {@code targetNode}. Every node has a loop 0. */
+  public WireWriter sendToLoop(int targetNode, int targetLoop, MessageType type) {
+    return send(targetNode, ~targetLoop, type);
+  }
+
+  private WireWriter send(int targetNode, int address, MessageType type) {
+    int header = MessageBatch.encodeHeader(type.id(), loopIndex, address);
+    if (targetNode == nodeId) {
+      int targetLoop = resolveLoop(address);
+      return (targetLoop == loopIndex ? localBatch : getBatch(nodeId, targetLoop, false))
+          .beginMessage(header);
+    }
+    uncountedMessages++;
+    return getBatch(targetNode, -1, type.isBulk()).beginMessage(header);
+  }
+
+  private int resolveLoop(int address) {
+    // A reply may name a loop of an earlier start of this node that had more loops.
+    return address >= 0
+        ? node.getShardLoopIndex(address)
+        : Math.min(~address, node.getLoops().size() - 1);
+  }
+
+  private MessageBatch getBatch(int batchNode, int batchLoop, boolean isBulk) {
+    int key = (batchNode << 10) | ((batchLoop + 1) << 1) | (isBulk ? 1 : 0);
+    MessageBatch batch = batches.get(key);
+    if (batch == null) {
+      batch = new MessageBatch(batchNode, batchLoop, isBulk);
+      batches.put(key, batch);
+    }
+    if (batch.size() == 0) {
+      pendingBatches.add(batch);
+    } else if (batch.size() >= BATCH_BYTES) {
+      transmit(batch);
+    }
+    return batch;
+  }
+
+  /** Handles the messages of {@code batch} that are for this loop, and forwards the others. */
+  void dispatch(int senderNode, byte[] batch, int offset, int length) {
+    WireReader messages = new WireReader(batch, offset, length);
+    while (messages.hasRemaining()) {
+      int bodyLength = messages.readInt();
+      int header = messages.readInt();
+      int bodyOffset = messages.skip(bodyLength);
+      int address = MessageBatch.getAddress(header);
+      int targetLoop = resolveLoop(address);
+      if (targetLoop != loopIndex) {
+        getBatch(senderNode, targetLoop, false)
+            .beginMessage(header)
+            .writeRaw(batch, bodyOffset, bodyLength);
+        continue;
+      }
+      // A type without a handler comes from a later release during a rolling upgrade.
+      MessageHandler handler = handlers[MessageBatch.getTypeId(header)];
+      if (handler != null) {
+        handler.onMessage(
+            senderNode,
+            MessageBatch.getSenderLoop(header),
+            address,
+            body.wrap(batch, bodyOffset, bodyLength));
+      }
+    }
+  }
+
+  boolean hasLocalMessages() {
+    return localBatch.size() > 0;
+  }
+
+  void dispatchLocalMessages() {
+    if (hasLocalMessages()) {
+      byte[] bytes = localBatch.takeBytes();
+      dispatch(nodeId, bytes, 0, bytes.length);
+    }
+  }
+
+  void flush() {
+    for (int index = 0; index < pendingBatches.size(); index++) {
+      transmit(pendingBatches.get(index));
+    }
+    pendingBatches.clear();
+    if (uncountedMessages > 0) {
+      messageCounter.increment(uncountedMessages);
+      uncountedMessages = 0;
+    }
+  }
+
+  private void transmit(MessageBatch batch) {
+    if (batch.loopIndex >= 0) {
+      byte[] bytes = batch.takeBytes();
+      EngineLoop target = node.getLoops().get(batch.loopIndex);
+      target.execute(() -> target.getMessenger().dispatch(batch.nodeId, bytes, 0, bytes.length));
+      return;
+    }
+    WireWriter bytes = batch.finish();
+    batchCounter.increment();
+    byteCounter.increment(bytes.size());
+    node.getPlatform().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
+    batch.clear();
+  }
+}

@@ -1,0 +1,90 @@
+package io.raftgraph.engine.runtime;
+
+import io.raftgraph.protocol.v1.ClusterMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The state that all loops of a node share. Thread-safe. */
+public final class Node {
+  private final NodeConfig config;
+  private final Platform platform;
+  private final Services services = new Services();
+  private final List<EngineLoop> loops = new ArrayList<>();
+  private final int[] loopIndexByShard;
+
+  public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
+    this.config = config;
+    this.platform = platform;
+    this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
+    for (int index = 0; index < config.loopCount(); index++) {
+      loops.add(new EngineLoop(this, index, new Topology(clusterMap)));
+    }
+  }
+
+  /**
+   * Spreads shards in order of leadership preference, so each loop leads equally many, also after a
+   * failover.
+   */
+  private static int[] assignLoops(NodeConfig config, Topology topology) {
+    int[] loopIndexes = new int[topology.getMetadataShard() + 1];
+    List<Integer> shards =
+        IntStream.range(0, loopIndexes.length)
+            .boxed()
+            .sorted(
+                Comparator.comparing(
+                    shard ->
+                        shard == topology.getMetadataShard()
+                            ? -1
+                            : topology.getPlacement(shard).getNodesList().indexOf(config.nodeId()),
+                    Integer::compareUnsigned))
+            .toList();
+    for (int rank = 0; rank < shards.size(); rank++) {
+      loopIndexes[shards.get(rank)] = rank % config.loopCount();
+    }
+    return loopIndexes;
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  public Platform getPlatform() {
+    return platform;
+  }
+
+  /** Returns the services that exist once per node. */
+  public Services getServices() {
+    return services;
+  }
+
+  public List<EngineLoop> getLoops() {
+    return loops;
+  }
+
+  /**
+   * Returns the loop that owns the replica of {@code shard}, or would own it. Fixed until the node
+   * stops.
+   */
+  public EngineLoop getShardLoop(int shard) {
+    return loops.get(loopIndexByShard[shard]);
+  }
+
+  /** Returns the loop of the metadata group, which also runs work that exists once per node. */
+  public EngineLoop getControlLoop() {
+    return getShardLoop(loopIndexByShard.length - 1);
+  }
+
+  /** Runs {@code action} on every loop. */
+  public void broadcast(Consumer<EngineLoop> action) {
+    for (EngineLoop loop : loops) {
+      loop.execute(() -> action.accept(loop));
+    }
+  }
+
+  int getShardLoopIndex(int shard) {
+    return loopIndexByShard[shard];
+  }
+}

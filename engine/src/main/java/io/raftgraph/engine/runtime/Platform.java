@@ -1,0 +1,54 @@
+package io.raftgraph.engine.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses. The server and the simulator implement it.
+ * Thread-safe.
+ */
+public interface Platform {
+  /** Background thread pools. Tasks of one pool may run concurrently and in any order. */
+  enum Pool {
+    /** Short file operations that a request or the log waits for. */
+    IO,
+    /** Long work such as checkpoints, repair and scrubbing. */
+    BULK
+  }
+
+  /** Returns monotonic time, which is at least 0. */
+  long getMonotonicTimeNs();
+
+  /** Returns the time since the Unix epoch, which may jump in either direction. */
+  long getWallTimeMs();
+
+  /** Returns a new generator for use by one thread. */
+  RandomGenerator createRandom();
+
+  FileSystem getFileSystem();
+
+  MeterRegistry getMeterRegistry();
+
+  /**
+   * Sends the first {@code length} bytes of {@code batch} to any loop of node {@code nodeId}, where
+   * they are passed to {@link EngineLoop#receive}. Called on loop {@code loopIndex}, which reuses
+   * the array afterwards. A batch may be lost, delayed or reordered, but is delivered at most once.
+   *
+   * @param isBulk whether to use the connection that is reserved for file transfers
+   */
+  void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length);
+
+  /** Causes {@link EngineLoop#runCycle} of loop {@code loopIndex} to be called soon. */
+  void wakeLoop(int loopIndex);
+
+  /** Causes the write-ahead log's next group commit to run soon. */
+  void wakeWalWriter();
+
+  void runInBackground(Pool pool, Runnable task);
+
+  /** Pauses the calling background task, to throttle it. */
+  void pauseBackgroundTask(long durationNs);
+
+  /** Stops the node as a crash would, after a failure that it must not continue from. */
+  void halt(Throwable cause);
+}

@@ -1,0 +1,29 @@
+package io.raftgraph.engine.runtime;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+
+/** One client request in progress. It is completed exactly once, on the loop that handles it. */
+public interface RequestContext {
+  /** Returns the name of the authenticated credential; empty without authentication. */
+  String getPrincipal();
+
+  /** Returns whether the client no longer waits. The request must still be completed. */
+  boolean isCancelled();
+
+  /** Completes the request with an encoded response, which is copied. */
+  void respond(byte[] encodedResponse, int offset, int length);
+
+  default void respond(MessageLite response) {
+    byte[] encoded = response.toByteArray();
+    respond(encoded, 0, encoded.length);
+  }
+
+  void fail(ErrorDetail error);
+
+  default void fail(ErrorCode code, String message) {
+    fail(Errors.createDetail(code, message));
+  }
+}

@@ -1,0 +1,67 @@
+package io.raftgraph.engine.runtime;
+
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to a replica of a shard, started once with {@link ShardCalls}. Exactly one of {@link
+ * #onReply} and {@link #onFailure} is called, on the starting loop, and never from within the
+ * starting call.
+ */
+public abstract class ShardCall {
+  enum Target {
+    LEADER,
+    ANY_REPLICA,
+    NODE
+  }
+
+  long id;
+  int shard;
+  Target target = Target.LEADER;
+  MessageType type = MessageType.CALL;
+  long deadlineNs;
+  long nextAttemptNs;
+  int attemptCount;
+  int unansweredCount;
+  int nodeId;
+  boolean isAwaitingReply;
+  @Nullable ErrorDetail lastRefusal;
+
+  /** Creates a call from callbacks. Hot paths extend this class instead. */
+  public static ShardCall of(
+      Consumer<WireWriter> request, Consumer<WireReader> onReply, Consumer<ErrorDetail> onFailure) {
+    return new ShardCall() {
+      @Override
+      protected void writeRequest(WireWriter output) {
+        request.accept(output);
+      }
+
+      @Override
+      protected void onReply(WireReader reply) {
+        onReply.accept(reply);
+      }
+
+      @Override
+      protected void onFailure(ErrorDetail error) {
+        onFailure.accept(error);
+      }
+    };
+  }
+
+  /** Writes the request's body. Called once per attempt. */
+  protected abstract void writeRequest(WireWriter output);
+
+  /** Handles the reply, which is valid only during this call. */
+  protected abstract void onReply(WireReader reply);
+
+  /** Handles the handler's error, or NO_QUORUM or UNAVAILABLE if no replica answered in time. */
+  protected abstract void onFailure(ErrorDetail error);
+
+  /** Returns whether an attempt got no answer, so that it may have taken effect or still may. */
+  public final boolean hasAmbiguousAttempt() {
+    return unansweredCount > 0;
+  }
+}

@@ -1,0 +1,315 @@
+package io.raftgraph.engine.runtime;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Request and reply between loops. Follows redirects, and retries after a disconnect, a leader
+ * change or silence, until the call's deadline. Owned by one loop.
+ */
+public final class ShardCalls {
+  private static final long SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long FIRST_ATTEMPT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+  private static final long REDIRECT_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * Calls to a shard that lacks a leader for this long fail early, so they do not exhaust admission
+   * for other shards.
+   */
+  private static final long NO_QUORUM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Registration(CallHandler handler, MessageType replyType) {}
+
+  /** A period in which each leader call to a shard was redirected. */
+  private static final class Outage {
+    long startNs;
+    long lastRedirectNs;
+  }
+
+  private final EngineLoop loop;
+  private final Topology topology;
+  private final @Nullable Registration[] registrations = new Registration[256];
+  private final Long2ObjectHashMap<ShardCall> pendingCalls = new Long2ObjectHashMap<>();
+  private final @Nullable Outage[] outages;
+
+  /** Starts at a random value, so that a reply to an earlier start of this node matches no call. */
+  private long nextCallId;
+
+  private boolean isScanScheduled;
+
+  ShardCalls(EngineLoop loop) {
+    this.loop = loop;
+    this.topology = loop.getTopology();
+    this.outages = new Outage[topology.getMetadataShard() + 1];
+    this.nextCallId = loop.getRandom().nextLong();
+    loop.getMessenger().register(MessageType.CALL, this::onRequest);
+    loop.getMessenger().register(MessageType.REPLY, (_, _, _, body) -> onAnswer(body));
+    topology.addListener(
+        new Topology.Listener() {
+          @Override
+          public void onLeaderChanged(int shard) {
+            outages[shard] = null;
+            int leader = topology.getLeader(shard);
+            retryCalls(
+                call ->
+                    call.shard == shard
+                        && call.target == ShardCall.Target.LEADER
+                        && !(call.isAwaitingReply && call.nodeId == leader));
+          }
+
+          @Override
+          public void onPeerDisconnected(int nodeId) {
+            retryCalls(call -> call.isAwaitingReply && call.nodeId == nodeId);
+          }
+        });
+  }
+
+  public void register(MessageType type, CallHandler handler) {
+    if (registrations[type.id()] != null) {
+      throw new IllegalStateException("call type " + type.id() + " already has a handler");
+    }
+    registrations[type.id()] =
+        new Registration(handler, type.isBulk() ? MessageType.BULK_REPLY : MessageType.REPLY);
+  }
+
+  public void callLeader(int shard, MessageType type, long deadlineNs, ShardCall call) {
+    start(call, ShardCall.Target.LEADER, shard, type, deadlineNs);
+  }
+
+  /**
+   * Calls the local replica of {@code shard} if there is one, and the others in turn after a
+   * redirect.
+   */
+  public void callAnyReplica(int shard, MessageType type, long deadlineNs, ShardCall call) {
+    start(call, ShardCall.Target.ANY_REPLICA, shard, type, deadlineNs);
+  }
+
+  /**
+   * Calls the loop of {@code nodeId} that owns {@code shard}, once. A redirect or a disconnect
+   * fails the call with UNAVAILABLE.
+   */
+  public void callNode(int nodeId, int shard, MessageType type, long deadlineNs, ShardCall call) {
+    call.nodeId = nodeId;
+    start(call, ShardCall.Target.NODE, shard, type, deadlineNs);
+  }
+
+  /** Forgets {@code call} if it is pending; neither of its callbacks runs. */
+  public void cancel(ShardCall call) {
+    pendingCalls.remove(call.id);
+  }
+
+  private void start(
+      ShardCall call, ShardCall.Target target, int shard, MessageType type, long deadlineNs) {
+    call.id = nextCallId++;
+    call.target = target;
+    call.shard = shard;
+    call.type = type;
+    call.deadlineNs = deadlineNs;
+    pendingCalls.put(call.id, call);
+    sendAttempt(call);
+    scheduleScan();
+  }
+
+  private void sendAttempt(ShardCall call) {
+    call.nodeId = chooseNode(call);
+    call.attemptCount++;
+    call.isAwaitingReply = topology.isConnected(call.nodeId);
+    if (!call.isAwaitingReply) {
+      call.nextAttemptNs = loop.getNowNs();
+      return;
+    }
+    call.nextAttemptNs =
+        call.target == ShardCall.Target.NODE
+            ? call.deadlineNs
+            : loop.getNowNs() + (FIRST_ATTEMPT_TIMEOUT_NS << Math.min(call.unansweredCount, 3));
+    call.unansweredCount++;
+    call.writeRequest(
+        loop.getMessenger()
+            .sendToShard(
+                call.nodeId,
+                call.shard,
+                call.type.isBulk() ? MessageType.BULK_CALL : MessageType.CALL)
+            .writeLong(call.id)
+            .writeVarint(call.attemptCount)
+            .writeByte(call.type.id()));
+  }
+
+  private int chooseNode(ShardCall call) {
+    if (call.target == ShardCall.Target.NODE) {
+      return call.nodeId;
+    }
+    int leader = topology.getLeader(call.shard);
+    if (call.target == ShardCall.Target.LEADER
+        && leader != Topology.NO_NODE
+        && leader != call.nodeId) {
+      return leader;
+    }
+    List<Integer> nodes = topology.getReplicaNodes(call.shard);
+    if (call.attemptCount == 0 && nodes.contains(loop.getNodeId())) {
+      return loop.getNodeId();
+    }
+    // A leader call asks a random other replica, whose redirect corrects a stale hint.
+    int startIndex =
+        call.target == ShardCall.Target.LEADER || call.attemptCount == 0
+            ? loop.getRandom().nextInt(nodes.size())
+            : nodes.indexOf(call.nodeId) + 1;
+    for (int step = 0; step < nodes.size(); step++) {
+      int candidate = nodes.get((startIndex + step) % nodes.size());
+      if (candidate != call.nodeId && topology.isConnected(candidate)) {
+        return candidate;
+      }
+    }
+    return call.attemptCount == 0 ? nodes.getFirst() : call.nodeId;
+  }
+
+  private void onRequest(int senderNode, int senderLoop, int shard, WireReader body) {
+    long callId = body.readLong();
+    int attempt = body.readVarint32();
+    Registration registration = registrations[body.readByte()];
+    if (registration == null) {
+      return;
+    }
+    Caller caller =
+        new Caller(loop, senderNode, senderLoop, shard, callId, attempt, registration.replyType());
+    try {
+      registration.handler().onCall(caller, body);
+    } catch (RaftGraphException e) {
+      caller.fail(e.getDetail());
+    }
+  }
+
+  private void onAnswer(WireReader body) {
+    ShardCall call = pendingCalls.remove(body.readLong());
+    if (call == null) {
+      return;
+    }
+    boolean isLatestAttempt = body.readVarint32() == call.attemptCount && call.isAwaitingReply;
+    int status = body.readByte();
+    if (status == Caller.REDIRECTED) {
+      if (isLatestAttempt) {
+        onRedirect(call, body);
+      } else {
+        pendingCalls.put(call.id, call);
+      }
+      return;
+    }
+    call.unansweredCount--;
+    if (call.target == ShardCall.Target.LEADER) {
+      outages[call.shard] = null;
+    }
+    if (status == Caller.REPLIED) {
+      call.onReply(body);
+    } else {
+      call.onFailure(body.readMessage(ErrorDetail.parser()));
+    }
+  }
+
+  private void onRedirect(ShardCall call, WireReader body) {
+    call.isAwaitingReply = false;
+    if (!body.readBoolean()) {
+      call.unansweredCount--;
+    }
+    int previousLeader = topology.getLeader(call.shard);
+    topology.readLeader(call.shard, body);
+    if (body.hasRemaining()) {
+      call.lastRefusal = body.readMessage(ErrorDetail.parser());
+    }
+    boolean hasTriedAll = call.attemptCount >= topology.getReplicaNodes(call.shard).size();
+    if (call.target == ShardCall.Target.NODE
+        || (hasTriedAll && (call.lastRefusal != null || recordOutage(call)))) {
+      fail(call);
+      return;
+    }
+    pendingCalls.put(call.id, call);
+    if (!hasTriedAll || topology.getLeader(call.shard) != previousLeader) {
+      sendAttempt(call);
+    } else {
+      call.nextAttemptNs = loop.getNowNs() + REDIRECT_BACKOFF_NS;
+    }
+  }
+
+  /**
+   * Notes a redirect of {@code call}, and returns whether its shard has lacked a leader for too
+   * long.
+   */
+  private boolean recordOutage(ShardCall call) {
+    if (call.target != ShardCall.Target.LEADER) {
+      return false;
+    }
+    long nowNs = loop.getNowNs();
+    Outage outage = outages[call.shard];
+    if (outage == null || nowNs - outage.lastRedirectNs > NO_QUORUM_TIMEOUT_NS) {
+      outage = new Outage();
+      outage.startNs = nowNs;
+      outages[call.shard] = outage;
+    }
+    outage.lastRedirectNs = nowNs;
+    return nowNs - outage.startNs > NO_QUORUM_TIMEOUT_NS;
+  }
+
+  private void scheduleScan() {
+    if (isScanScheduled || pendingCalls.isEmpty()) {
+      return;
+    }
+    isScanScheduled = true;
+    loop.schedule(
+        SCAN_INTERVAL_NS,
+        () -> {
+          long nowNs = loop.getNowNs();
+          retryCalls(call -> nowNs >= Math.min(call.deadlineNs, call.nextAttemptNs));
+          if (pendingCalls.capacity() > 16 * Math.max(1024, pendingCalls.size())) {
+            pendingCalls.compact();
+          }
+          isScanScheduled = false;
+          scheduleScan();
+        });
+  }
+
+  private void retryCalls(Predicate<ShardCall> filter) {
+    List<ShardCall> selectedCalls = new ArrayList<>();
+    for (ShardCall call : pendingCalls.values()) {
+      if (filter.test(call)) {
+        selectedCalls.add(call);
+      }
+    }
+    for (ShardCall call : selectedCalls) {
+      if (!pendingCalls.containsKey(call.id)) {
+        continue;
+      }
+      if (call.target == ShardCall.Target.NODE || loop.getNowNs() >= call.deadlineNs) {
+        pendingCalls.remove(call.id);
+        fail(call);
+      } else {
+        sendAttempt(call);
+      }
+    }
+  }
+
+  private void fail(ShardCall call) {
+    if (call.lastRefusal != null) {
+      call.onFailure(call.lastRefusal);
+    } else if (call.target == ShardCall.Target.LEADER
+        && (outages[call.shard] != null || topology.getLeader(call.shard) == Topology.NO_NODE)) {
+      call.onFailure(
+          Errors.createDetail(
+              ErrorCode.NO_QUORUM,
+              "shard "
+                  + call.shard
+                  + " has no reachable leader; retry when a majority of its replicas is available"));
+    } else {
+      call.onFailure(
+          Errors.createDetail(
+              ErrorCode.UNAVAILABLE,
+              "shard " + call.shard + " did not answer on node " + call.nodeId + "; retry later"));
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.raftgraph.engine.runtime;
+
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One loop's view of the cluster: the map, the last known leaders, and which peers are connected.
+ * Only hints for routing.
+ */
+public final class Topology {
+  /** The node id that means "none". */
+  public static final int NO_NODE = 0;
+
+  /** Receives changes of the topology on the loop's thread. */
+  public interface Listener {
+    default void onMapChanged() {}
+
+    /** Called when a leader of a newer term becomes known. */
+    default void onLeaderChanged(int shard) {}
+
+    default void onPeerConnected(int nodeId) {}
+
+    /** Called when the connection to {@code nodeId} closed; messages in transit may be lost. */
+    default void onPeerDisconnected(int nodeId) {}
+  }
+
+  private final List<Listener> listeners = new ArrayList<>();
+  private final BitSet disconnectedNodes = new BitSet();
+  private final int[] leaders;
+  private final long[] leaderTerms;
+  private ClusterMap clusterMap;
+  private long termSum;
+
+  Topology(ClusterMap clusterMap) {
+    this.clusterMap = clusterMap;
+    this.leaders = new int[clusterMap.getShardsCount() + 1];
+    this.leaderTerms = new long[leaders.length];
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public ClusterMap getClusterMap() {
+    return clusterMap;
+  }
+
+  /** Returns the number of graph shards, which never changes. */
+  public int getShardCount() {
+    return leaders.length - 1;
+  }
+
+  /** Returns the shard number of the metadata group, which follows the graph shards. */
+  public int getMetadataShard() {
+    return getShardCount();
+  }
+
+  public ShardPlacement getPlacement(int shard) {
+    return shard == getMetadataShard()
+        ? clusterMap.getMetadataGroup()
+        : clusterMap.getShards(shard);
+  }
+
+  /** Returns the nodes that hold a replica of {@code shard}, including one that is joining. */
+  public List<Integer> getReplicaNodes(int shard) {
+    ShardPlacement placement = getPlacement(shard);
+    if (placement.getJoiningNode() == NO_NODE) {
+      return placement.getNodesList();
+    }
+    List<Integer> nodes = new ArrayList<>(placement.getNodesList());
+    nodes.add(placement.getJoiningNode());
+    return nodes;
+  }
+
+  /**
+   * Returns the last known leader of {@code shard}, or {@link #NO_NODE} if there is none or it is
+   * disconnected.
+   */
+  public int getLeader(int shard) {
+    return isConnected(leaders[shard]) ? leaders[shard] : NO_NODE;
+  }
+
+  /** Returns a number that rises when the map or a leader changes, and converges across nodes. */
+  public long getRoutingVersion() {
+    return clusterMap.getVersion() + termSum;
+  }
+
+  /** Returns false from a disconnect notice for {@code nodeId} until the next connect notice. */
+  public boolean isConnected(int nodeId) {
+    return !disconnectedNodes.get(nodeId);
+  }
+
+  public void updateMap(ClusterMap newMap) {
+    if (newMap.getVersion() > clusterMap.getVersion()) {
+      clusterMap = newMap;
+      listeners.forEach(Listener::onMapChanged);
+    }
+  }
+
+  public void updateLeader(int shard, int leader, long term) {
+    if (leader != NO_NODE && term > leaderTerms[shard]) {
+      termSum += term - leaderTerms[shard];
+      leaderTerms[shard] = term;
+      leaders[shard] = leader;
+      listeners.forEach(listener -> listener.onLeaderChanged(shard));
+    }
+  }
+
+  /** Writes the last known leader of {@code shard}, for {@link #readLeader} on another node. */
+  public void writeLeader(int shard, WireWriter output) {
+    output.writeVarint(leaders[shard]).writeVarint(leaderTerms[shard]);
+  }
+
+  public void readLeader(int shard, WireReader input) {
+    updateLeader(shard, input.readVarint32(), input.readVarint());
+  }
+
+  public void markConnected(int nodeId) {
+    disconnectedNodes.clear(nodeId);
+    listeners.forEach(listener -> listener.onPeerConnected(nodeId));
+  }
+
+  public void markDisconnected(int nodeId) {
+    disconnectedNodes.set(nodeId);
+    listeners.forEach(listener -> listener.onPeerDisconnected(nodeId));
+  }
+}
