@@ -1,6 +1,7 @@
 package io.raftgraph.engine.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.raftgraph.storage.file.FileSystem;
 import java.util.random.RandomGenerator;
 
 /**
