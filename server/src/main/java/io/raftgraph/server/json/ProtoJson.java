@@ -1,0 +1,110 @@
+package io.raftgraph.server.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.google.protobuf.Message;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/**
+ * Converts any protobuf message to and from JSON, driven by its descriptor.
+ *
+ * <p>The mapping differs from protobuf's canonical one: fields keep their schema names, 64-bit
+ * integers are JSON numbers, and {@code repeated Property}, {@code PropertyMap} and {@code Value}
+ * are plain JSON objects and values. Fields without explicit presence are always printed.
+ */
+public final class ProtoJson {
+  /** Below protobuf's recursion limit of 100, so that every accepted document can be decoded. */
+  private static final int MAX_NESTING_DEPTH = 64;
+
+  private static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .rootValueSeparator("")
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+          .build();
+
+  private ProtoJson() {}
+
+  /**
+   * Parses one UTF-8 JSON object into {@code builder} and returns {@code builder}.
+   *
+   * @throws RaftGraphException {@code INVALID_ARGUMENT}; the message never quotes a value
+   */
+  public static <B extends Message.Builder> B parse(byte[] json, B builder) {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      new JsonMessageReader(parser).readDocument(builder);
+      return builder;
+    } catch (JsonProcessingException e) {
+      // Jackson's message quotes the input, which may contain a key or a property value.
+      JsonLocation location = e.getLocation();
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          location == null
+              ? "the JSON is nested deeper than "
+                  + MAX_NESTING_DEPTH
+                  + " levels or has an oversized token"
+              : "malformed JSON or duplicate field at line "
+                  + location.getLineNr()
+                  + ", column "
+                  + location.getColumnNr());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns {@code message} as one line of UTF-8 JSON. */
+  public static byte[] toBytes(Message message) {
+    return encode(message, false);
+  }
+
+  /** Returns {@code message} as one line of JSON. */
+  public static String toText(Message message) {
+    return new String(toBytes(message), UTF_8);
+  }
+
+  public static String toIndentedText(Message message) {
+    return new String(encode(message, true), UTF_8);
+  }
+
+  /** Returns the object that every failed request answers with: {@code detail} under "error". */
+  public static String toErrorText(ErrorDetail detail) {
+    return "{\"error\":" + toText(detail) + "}";
+  }
+
+  /** Returns a generator for {@link JsonMessageWriter} that leaves {@code output} open. */
+  public static JsonGenerator createGenerator(OutputStream output) throws IOException {
+    return FACTORY.createGenerator(output);
+  }
+
+  private static byte[] encode(Message message, boolean indent) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = createGenerator(output)) {
+      if (indent) {
+        generator.useDefaultPrettyPrinter();
+      }
+      JsonMessageWriter.writeMessage(generator, message);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+}
