@@ -1,11 +1,4 @@
 package io.raftgraph.engine.runtime;
 
-import java.nio.file.Path;
-
-/**
- * What a node knows before it reads its disk.
- *
- * @param witnessDirectory a directory whose content ends with the machine's boot
- */
-public record NodeConfig(
-    int nodeId, int loopCount, Path dataDirectory, Path witnessDirectory, Settings settings) {}
+/** What a node knows before it reads its disk. */
+public record NodeConfig(int nodeId, int loopCount, Settings settings) {}

@@ -26,7 +26,11 @@ public interface Platform {
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 
+  /** Returns the node's data directory. */
   FileSystem getFileSystem();
+
+  /** Returns a directory of this node whose content ends with the machine's boot. */
+  FileSystem getWitnessFileSystem();
 
   MeterRegistry getMeterRegistry();
 
