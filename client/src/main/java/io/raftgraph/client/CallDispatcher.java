@@ -1,0 +1,217 @@
+package io.raftgraph.client;
+
+import io.netty.channel.EventLoop;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Admits, batches, retries and completes calls. The calls that are submitted while the loop is busy
+ * form one message per node. Only {@link #submitCall} may be called outside the loop.
+ */
+final class CallDispatcher {
+  static final ErrorDetail CLOSED_ERROR =
+      Errors.createDetail(ErrorCode.UNAVAILABLE, "the client is closed");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CallDispatcher.class);
+  private static final long STALL_CHECK_INTERVAL_MS = 50;
+  private static final int MAX_CALLS_PER_DISPATCH = 4096;
+  private static final ErrorDetail NO_NODE_ERROR =
+      Errors.createDetail(ErrorCode.UNAVAILABLE, "no node of the cluster is reachable");
+  private static final ErrorDetail OVERLOADED_ERROR =
+      Errors.createDetail(
+          ErrorCode.OVERLOADED,
+          "the client's unanswered requests exceed maxInFlightBytes; retry later");
+
+  private final EventLoop loop;
+  private final TopologyTracker tracker;
+  private final CallRouter router;
+  private final long maxInFlightBytes;
+  private final AtomicLong inFlightBytes = new AtomicLong();
+  private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
+  private final Set<PendingCall> delayedCalls = new HashSet<>();
+  private boolean stallCheckScheduled;
+  private boolean topologySuspect;
+  private volatile boolean closed;
+
+  CallDispatcher(
+      EventLoop loop,
+      ChannelPool channels,
+      TopologyTracker tracker,
+      ClusterClock clock,
+      long maxInFlightBytes) {
+    this.loop = loop;
+    this.tracker = tracker;
+    this.maxInFlightBytes = maxInFlightBytes;
+    router =
+        new CallRouter(
+            node ->
+                new NodeConnection(
+                    node, channels.getChannel(node.getGrpcAddress()), this, tracker, clock));
+  }
+
+  void submitCall(PendingCall call) {
+    if (call.request.length > Limits.MAX_REQUEST_BYTES) {
+      // The node would close the stream, and so fail the other calls on it.
+      call.handler.onError(
+          Errors.createDetail(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the request has %d bytes and the limit is %d; split it"
+                  .formatted(call.request.length, Limits.MAX_REQUEST_BYTES)));
+    } else if (inFlightBytes.addAndGet(call.getMemoryBytes()) > maxInFlightBytes) {
+      failCall(call, OVERLOADED_ERROR);
+    } else {
+      enqueueCall(call);
+    }
+  }
+
+  void completeCall(PendingCall call, byte[] response, int offset, int length) {
+    inFlightBytes.addAndGet(-call.getMemoryBytes());
+    try {
+      call.handler.onResponse(response, offset, length);
+    } catch (RuntimeException failure) {
+      LOGGER.error("ResponseHandler.onResponse threw an exception", failure);
+    }
+  }
+
+  /** Ends an attempt. A retry is always dispatched by a later task of the loop. */
+  void handleFailure(PendingCall call, ErrorDetail error) {
+    topologySuspect |=
+        error.getCode() == ErrorCode.UNAVAILABLE
+            || error.getCode() == ErrorCode.NO_QUORUM
+            || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    long delayMs = call.recordFailure(error, ClusterClock.getMonotonicMs());
+    if (delayMs < 0 || closed) {
+      failCall(call, call.getFinalError());
+    } else if (delayMs == 0) {
+      enqueueCall(call);
+    } else {
+      delayedCalls.add(call);
+      loop.schedule(() -> resumeCall(call), delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /**
+   * Returns whether leadership has moved, since the call's attempt, to a node that it did not try.
+   */
+  boolean hasNewLeader(PendingCall call) {
+    Topology topology = tracker.getTopology();
+    int leader =
+        topology.getLeader(ShardRouting.getShard(call.vertexHash, topology.getShardCount()));
+    return leader != 0 && leader != call.attemptLeader && leader != call.attemptNode;
+  }
+
+  void close() {
+    closed = true;
+    router.getConnections().forEach(connection -> connection.failConnection(CLOSED_ERROR));
+    readyCalls.addAll(delayedCalls);
+    delayedCalls.clear();
+    failReadyCalls();
+  }
+
+  private void resumeCall(PendingCall call) {
+    if (delayedCalls.remove(call)) {
+      enqueueCall(call);
+    }
+  }
+
+  private void enqueueCall(PendingCall call) {
+    readyCalls.add(call);
+    if (closed) {
+      failReadyCalls();
+    } else {
+      scheduleDispatch();
+    }
+  }
+
+  private void scheduleDispatch() {
+    if (!dispatchScheduled.get() && dispatchScheduled.compareAndSet(false, true)) {
+      try {
+        loop.execute(this::dispatchCalls);
+      } catch (RejectedExecutionException loopTerminated) {
+        closed = true;
+        failReadyCalls();
+      }
+    }
+  }
+
+  private void dispatchCalls() {
+    dispatchScheduled.set(false);
+    if (closed) {
+      return;
+    }
+    Topology topology = tracker.getTopology();
+    router.updateConnections(topology);
+    long nowMs = ClusterClock.getMonotonicMs();
+    PendingCall call;
+    for (int i = 0; i < MAX_CALLS_PER_DISPATCH && (call = readyCalls.poll()) != null; i++) {
+      startAttempt(call, topology, nowMs);
+    }
+    router.getConnections().forEach(NodeConnection::flush);
+    scheduleStallCheck();
+    if (!readyCalls.isEmpty()) {
+      scheduleDispatch();
+    }
+  }
+
+  private void startAttempt(PendingCall call, Topology topology, long nowMs) {
+    int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
+    NodeConnection connection = router.selectConnection(call, topology, shard, nowMs);
+    if (connection == null) {
+      handleFailure(call, NO_NODE_ERROR);
+      return;
+    }
+    call.attemptTimeMs = nowMs;
+    call.attemptLeader = topology.getLeader(shard);
+    call.attemptNode = connection.nodeId;
+    connection.enqueueCall(call);
+  }
+
+  private void scheduleStallCheck() {
+    if (!stallCheckScheduled && !closed && inFlightBytes.get() > 0) {
+      stallCheckScheduled = true;
+      loop.schedule(this::checkStalledCalls, STALL_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkStalledCalls() {
+    stallCheckScheduled = false;
+    if (topologySuspect) {
+      topologySuspect = false;
+      tracker.refreshTopology();
+    }
+    long nowMs = ClusterClock.getMonotonicMs();
+    router.getConnections().forEach(connection -> connection.checkStalledCalls(nowMs));
+    scheduleStallCheck();
+  }
+
+  /** Thread-safe. */
+  private void failReadyCalls() {
+    for (PendingCall call = readyCalls.poll(); call != null; call = readyCalls.poll()) {
+      call.recordFailure(CLOSED_ERROR, call.deadlineMs);
+      failCall(call, call.getFinalError());
+    }
+  }
+
+  private void failCall(PendingCall call, ErrorDetail error) {
+    inFlightBytes.addAndGet(-call.getMemoryBytes());
+    try {
+      call.handler.onError(error);
+    } catch (RuntimeException failure) {
+      LOGGER.error("ResponseHandler.onError threw an exception", failure);
+    }
+  }
+}

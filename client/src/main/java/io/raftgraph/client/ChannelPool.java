@@ -1,0 +1,52 @@
+package io.raftgraph.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One lazily connected gRPC channel per address. Thread-safe. */
+final class ChannelPool {
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
+
+  private final Map<String, ManagedChannel> channels = new HashMap<>();
+  private final EventLoop loop;
+  private final ChannelCredentials credentials;
+  private final Metadata headers = new Metadata();
+  private boolean closed;
+
+  ChannelPool(EventLoop loop, ChannelCredentials credentials, @Nullable String token) {
+    this.loop = loop;
+    this.credentials = credentials;
+    if (token != null) {
+      headers.put(
+          Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
+    }
+  }
+
+  synchronized ManagedChannel getChannel(String address) {
+    ManagedChannel channel = channels.computeIfAbsent(address, this::createChannel);
+    return closed ? channel.shutdownNow() : channel;
+  }
+
+  synchronized void close() {
+    closed = true;
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private ManagedChannel createChannel(String address) {
+    return ClientThreads.bindChannel(
+            NettyChannelBuilder.forTarget("dns:///" + address, credentials), loop)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .maxInboundMessageSize(Integer.MAX_VALUE)
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .build();
+  }
+}

@@ -1,0 +1,98 @@
+package io.raftgraph.client;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a {@link RaftGraphClient}. One builder can connect any number of clients. */
+public final class ClientBuilder {
+  final List<String> addresses;
+  ChannelCredentials credentials = InsecureChannelCredentials.create();
+  @Nullable String token;
+  @Nullable ClientThreads threads;
+  Executor callbackExecutor = ForkJoinPool.commonPool();
+  Duration timeout = Duration.ofSeconds(10);
+  long maxInFlightBytes = 64L << 20;
+
+  ClientBuilder(List<String> addresses) {
+    if (addresses.isEmpty()) {
+      throw new IllegalArgumentException("addresses must contain at least one HOST:PORT");
+    }
+    for (String address : addresses) {
+      if (!address.matches("[^\\s/]+:\\d{1,5}")) {
+        throw new IllegalArgumentException("address must be HOST:PORT, but is '" + address + "'");
+      }
+    }
+    this.addresses = List.copyOf(addresses);
+  }
+
+  /** Enables TLS, and trusts the certificate authorities in the PEM file {@code caFile}. */
+  public ClientBuilder setTrustedCertificates(Path caFile) throws IOException {
+    return setCredentials(TlsChannelCredentials.newBuilder().trustManager(caFile.toFile()).build());
+  }
+
+  /** Sets any transport security that gRPC supports. The default is plaintext. */
+  public ClientBuilder setCredentials(ChannelCredentials credentials) {
+    this.credentials = credentials;
+    return this;
+  }
+
+  /** Sets the bearer token that is sent with every call. */
+  public ClientBuilder setToken(String token) {
+    this.token = token;
+    return this;
+  }
+
+  /** Shares {@code threads}, which the caller closes. By default a client starts its own thread. */
+  public ClientBuilder setThreads(ClientThreads threads) {
+    this.threads = threads;
+    return this;
+  }
+
+  /** Sets the executor that parses responses and completes futures. Default: the common pool. */
+  public ClientBuilder setCallbackExecutor(Executor callbackExecutor) {
+    this.callbackExecutor = callbackExecutor;
+    return this;
+  }
+
+  /** Sets the time for all attempts of a request without {@code timeout_ms}. Default: 10 s. */
+  public ClientBuilder setTimeout(Duration timeout) {
+    if (timeout.toMillis() < 1) {
+      throw new IllegalArgumentException("timeout must be at least 1 ms, but is " + timeout);
+    }
+    this.timeout = timeout;
+    return this;
+  }
+
+  /**
+   * Bounds the memory of unanswered requests, each counted as its size plus 256 bytes. Further
+   * requests fail at once with {@code OVERLOADED}. Default: 64 MiB.
+   */
+  public ClientBuilder setMaxInFlightBytes(long maxInFlightBytes) {
+    this.maxInFlightBytes = maxInFlightBytes;
+    return this;
+  }
+
+  /**
+   * Fetches the routing table and returns a client.
+   *
+   * @throws RaftGraphException if no address answers, or the token is refused
+   */
+  public RaftGraphClient connect() {
+    RaftGraphClient client = new RaftGraphClient(this);
+    try {
+      client.awaitResult(client::refreshTopology);
+      return client;
+    } catch (RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.raftgraph.client;
+
+import io.raftgraph.protocol.v1.DeleteEdge;
+import io.raftgraph.protocol.v1.DeleteVertex;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PutEdge;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the common mutations. Conditions and increments need the generated builders. */
+public final class Mutations {
+  private Mutations() {}
+
+  /** Merges {@code properties}, whose values are those of {@link Elements}, into {@code vertex}. */
+  public static Mutation putVertex(
+      VertexId vertex, Map<String, ? extends @Nullable Object> properties) {
+    return Mutation.newBuilder()
+        .setPutVertex(
+            PutVertex.newBuilder()
+                .setVertex(vertex)
+                .addAllProperties(Elements.createProperties(properties)))
+        .build();
+  }
+
+  /** A new edge gets the commit time as its timestamp. */
+  public static Mutation putEdge(
+      VertexId source,
+      String label,
+      VertexId target,
+      String key,
+      Map<String, ? extends @Nullable Object> properties) {
+    return Mutation.newBuilder()
+        .setPutEdge(
+            PutEdge.newBuilder()
+                .setSource(source)
+                .setLabel(label)
+                .setTarget(target)
+                .setKey(key)
+                .addAllProperties(Elements.createProperties(properties)))
+        .build();
+  }
+
+  public static Mutation putEdge(
+      VertexId source,
+      String label,
+      VertexId target,
+      String key,
+      long timestampMs,
+      Map<String, ? extends @Nullable Object> properties) {
+    Mutation.Builder mutation = putEdge(source, label, target, key, properties).toBuilder();
+    mutation.getPutEdgeBuilder().setTimestampMs(timestampMs);
+    return mutation.build();
+  }
+
+  public static Mutation deleteVertex(VertexId vertex) {
+    return Mutation.newBuilder()
+        .setDeleteVertex(DeleteVertex.newBuilder().setVertex(vertex))
+        .build();
+  }
+
+  public static Mutation deleteEdge(VertexId source, String label, VertexId target, String key) {
+    return Mutation.newBuilder()
+        .setDeleteEdge(
+            DeleteEdge.newBuilder().setSource(source).setLabel(label).setTarget(target).setKey(key))
+        .build();
+  }
+
+  public static WriteRequest createRequest(Mutation... mutations) {
+    return WriteRequest.newBuilder().addAllMutations(Arrays.asList(mutations)).build();
+  }
+
+  /** Returns the vertex in whose shard {@code mutation} is decided. */
+  public static VertexId getDecidingVertex(Mutation mutation) {
+    return switch (mutation.getKindCase()) {
+      case PUT_VERTEX -> mutation.getPutVertex().getVertex();
+      case PUT_EDGE -> mutation.getPutEdge().getSource();
+      case DELETE_VERTEX -> mutation.getDeleteVertex().getVertex();
+      case DELETE_EDGE -> mutation.getDeleteEdge().getSource();
+      case DELETE_EDGES -> mutation.getDeleteEdges().getVertex();
+      case KIND_NOT_SET -> VertexId.getDefaultInstance();
+    };
+  }
+}

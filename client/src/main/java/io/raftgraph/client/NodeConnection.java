@@ -1,0 +1,225 @@
+package io.raftgraph.client;
+
+import io.grpc.ManagedChannel;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The batch stream to one node, its unanswered calls and the node's health. Owned by the loop. */
+final class NodeConnection implements BatchStream.Listener {
+  /** An attempt of this age is stalled. Also the time that a reply may take after its deadline. */
+  private static final long STALL_THRESHOLD_MS = 200;
+
+  private static final long PROBE_TIMEOUT_MS = 800;
+  private static final long RECONNECT_INTERVAL_MS = 100;
+  private static final long RECONNECT_TIMEOUT_MS = 5000;
+
+  final int nodeId;
+  final String address;
+  private final ManagedChannel channel;
+  private final CallDispatcher dispatcher;
+  private final TopologyTracker tracker;
+  private final ClusterClock clock;
+
+  // Both collections are ordered by attempt time.
+  private final ArrayDeque<PendingCall> unsentCalls = new ArrayDeque<>();
+  private final Map<Long, PendingCall> sentCalls = new LinkedHashMap<>();
+
+  private @Nullable BatchStream stream;
+
+  /** Calls wait for the stream's first response, so that a failure to connect is not ambiguous. */
+  private boolean established;
+
+  /** True from a failure until a new stream is established. */
+  private boolean failed;
+
+  private boolean probing;
+  private boolean fetchingTopology;
+  private long nextCallId = 1;
+  private long openTimeMs;
+  private long receiveTimeMs;
+  private long routingVersion;
+
+  NodeConnection(
+      NodeInfo node,
+      ManagedChannel channel,
+      CallDispatcher dispatcher,
+      TopologyTracker tracker,
+      ClusterClock clock) {
+    nodeId = node.getId();
+    address = node.getGrpcAddress();
+    this.channel = channel;
+    this.dispatcher = dispatcher;
+    this.tracker = tracker;
+    this.clock = clock;
+    routingVersion = tracker.getTopology().routing().getRoutingVersion();
+  }
+
+  /** Returns whether calls may be routed here. If not, reconnects in the background. */
+  boolean checkAvailability(long nowMs) {
+    if (!failed) {
+      return true;
+    }
+    if (stream != null && nowMs - openTimeMs > RECONNECT_TIMEOUT_MS) {
+      closeStream();
+      // The TCP connection may be dead, so the next stream gets a new one.
+      channel.enterIdle();
+    }
+    if (stream == null && nowMs - openTimeMs >= RECONNECT_INTERVAL_MS) {
+      openStream(nowMs);
+    }
+    return false;
+  }
+
+  void enqueueCall(PendingCall call) {
+    unsentCalls.add(call);
+  }
+
+  void flush() {
+    if (unsentCalls.isEmpty()) {
+      return;
+    }
+    long nowMs = ClusterClock.getMonotonicMs();
+    BatchStream current = stream == null ? openStream(nowMs) : stream;
+    while (established && !unsentCalls.isEmpty() && current.isWritable()) {
+      PendingCall call = unsentCalls.remove();
+      sentCalls.put(nextCallId, call);
+      current.appendCall(
+          nextCallId++, call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
+    }
+    current.flush();
+  }
+
+  /**
+   * Ends the stalled attempts that timed out or whose shard has a new leader, and probes the node.
+   */
+  void checkStalledCalls(long nowMs) {
+    boolean unsentStalled = endStalledAttempts(unsentCalls, false, nowMs);
+    boolean sentStalled = endStalledAttempts(sentCalls.values(), true, nowMs);
+    if (unsentStalled || sentStalled) {
+      tracker.refreshTopology();
+      if (!probing && (!established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS)) {
+        probeNode();
+      }
+    }
+  }
+
+  /** Closes the stream and fails every attempt on it with {@code error}. */
+  void failConnection(ErrorDetail error) {
+    closeStream();
+    failed = true;
+    sentCalls
+        .values()
+        .forEach(
+            call -> dispatcher.handleFailure(call, call.createUnansweredError(error.getMessage())));
+    sentCalls.clear();
+    unsentCalls.forEach(call -> dispatcher.handleFailure(call, error));
+    unsentCalls.clear();
+  }
+
+  @Override
+  public void onResponse(long callId, byte[] response, int offset, int length) {
+    PendingCall call = sentCalls.remove(callId);
+    if (call != null) {
+      dispatcher.completeCall(call, response, offset, length);
+    }
+  }
+
+  @Override
+  public void onError(long callId, ErrorDetail error) {
+    PendingCall call = sentCalls.remove(callId);
+    if (call != null) {
+      dispatcher.handleFailure(call, error);
+    }
+  }
+
+  @Override
+  public void onBatchEnd(long clusterTimeMs, long reportedVersion) {
+    receiveTimeMs = ClusterClock.getMonotonicMs();
+    clock.observeTime(clusterTimeMs);
+    if (reportedVersion != routingVersion && !fetchingTopology) {
+      routingVersion = reportedVersion;
+      fetchingTopology = true;
+      tracker
+          .fetchTopology(address, PROBE_TIMEOUT_MS)
+          .whenComplete((unused, failure) -> fetchingTopology = false);
+    }
+    if (!established) {
+      established = true;
+      failed = false;
+      flush();
+    }
+  }
+
+  @Override
+  public void onWritable() {
+    flush();
+  }
+
+  @Override
+  public void onClose(Throwable failure) {
+    ErrorDetail error = UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE);
+    failConnection(error);
+    // A node that refuses the token is healthy, and later calls must get the same refusal.
+    failed = Errors.isTransient(error.getCode());
+  }
+
+  /** Returns whether {@code calls} had a stalled attempt. */
+  private boolean endStalledAttempts(Collection<PendingCall> calls, boolean sent, long nowMs) {
+    boolean stalled = false;
+    for (Iterator<PendingCall> iterator = calls.iterator(); iterator.hasNext(); ) {
+      PendingCall call = iterator.next();
+      if (nowMs - call.attemptTimeMs < STALL_THRESHOLD_MS) {
+        break;
+      }
+      stalled = true;
+      if (nowMs - call.deadlineMs >= STALL_THRESHOLD_MS || dispatcher.hasNewLeader(call)) {
+        iterator.remove();
+        String message = "no answer from " + address + " within the timeout";
+        dispatcher.handleFailure(
+            call,
+            sent
+                ? call.createUnansweredError(message)
+                : Errors.createDetail(ErrorCode.UNAVAILABLE, message));
+      }
+    }
+    return stalled;
+  }
+
+  /** Distinguishes a slow call from a paused or unreachable node. */
+  private void probeNode() {
+    probing = true;
+    long previousReceiveTimeMs = receiveTimeMs;
+    tracker
+        .fetchTopology(address, PROBE_TIMEOUT_MS)
+        .whenComplete(
+            (unused, failure) -> {
+              probing = false;
+              if (failure != null && !failed && receiveTimeMs == previousReceiveTimeMs) {
+                onClose(failure);
+              }
+            });
+  }
+
+  private BatchStream openStream(long nowMs) {
+    openTimeMs = nowMs;
+    channel.resetConnectBackoff();
+    stream = new BatchStream(channel, this);
+    return stream;
+  }
+
+  private void closeStream() {
+    if (stream != null) {
+      stream.cancel();
+    }
+    stream = null;
+    established = false;
+  }
+}

@@ -1,0 +1,125 @@
+package io.raftgraph.client;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** One request across its attempts. Owned by the client's loop after submission. */
+final class PendingCall {
+  private static final int OVERHEAD_BYTES = 256;
+  private static final long MAX_BACKOFF_MS = 500;
+
+  /** Retries end before the server's default deduplication window of 5 minutes does. */
+  private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
+
+  final CallType type;
+  final long vertexHash;
+  final Consistency consistency;
+  final byte[] request;
+  final ResponseHandler handler;
+  final long deadlineMs;
+  private final long retryDeadlineMs;
+
+  long attemptTimeMs;
+
+  /** The shard's leader according to the routing table at {@link #attemptTimeMs}. */
+  int attemptLeader;
+
+  /** The node of the latest attempt, or 0. */
+  int attemptNode;
+
+  private int failureCount;
+
+  /** Whether some attempt may have taken effect without reporting it. */
+  private boolean ambiguous;
+
+  private ErrorDetail error = ErrorDetail.getDefaultInstance();
+
+  PendingCall(
+      CallType type,
+      long vertexHash,
+      Consistency consistency,
+      byte[] request,
+      long timeoutMs,
+      ResponseHandler handler) {
+    this.type = type;
+    this.vertexHash = vertexHash;
+    this.consistency = consistency;
+    this.request = request;
+    this.handler = handler;
+    attemptTimeMs = ClusterClock.getMonotonicMs();
+    deadlineMs = attemptTimeMs + timeoutMs;
+    retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
+  }
+
+  int getMemoryBytes() {
+    return request.length + OVERHEAD_BYTES;
+  }
+
+  /** Returns the node that the next attempt should avoid, or 0. */
+  int getAvoidedNode() {
+    // Another node would only forward the request to the same overloaded leader.
+    return error.getCode() == ErrorCode.OVERLOADED ? 0 : attemptNode;
+  }
+
+  /** Returns the error for an attempt that was sent and not answered. */
+  ErrorDetail createUnansweredError(String message) {
+    return Errors.createDetail(
+        type == CallType.WRITE ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message);
+  }
+
+  /** Records a failed attempt. Returns the delay before the next one, or -1 if there is none. */
+  long recordFailure(ErrorDetail failure, long nowMs) {
+    ambiguous |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN || hasUnknownPart(error);
+    // A later refusal does not undo the part that an earlier attempt applied.
+    if (error.getCode() != ErrorCode.PARTIALLY_APPLIED
+        || failure.getCode() == ErrorCode.PARTIALLY_APPLIED) {
+      error = failure;
+    }
+    int exponent = failureCount++ + (failure.getCode() == ErrorCode.OVERLOADED ? 6 : 0);
+    long maxDelayMs = Math.min(MAX_BACKOFF_MS, 1L << Math.min(exponent, 16));
+    long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 2, maxDelayMs);
+    return isRetryable(failure) && nowMs + delayMs < retryDeadlineMs ? delayMs : -1;
+  }
+
+  /** Returns the error to report after the last {@link #recordFailure}. */
+  ErrorDetail getFinalError() {
+    if (!ambiguous || isSameForEveryAttempt(error)) {
+      return error;
+    }
+    return Errors.createDetail(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the write may have been applied; retry it with the same request_id. Last failure: "
+            + error.getMessage());
+  }
+
+  /** These errors follow from the request itself, or from the outcome logged under its id. */
+  private static boolean isSameForEveryAttempt(ErrorDetail error) {
+    return switch (error.getCode()) {
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONDITION_FAILED, REQUEST_ID_REUSED -> true;
+      case PARTIALLY_APPLIED -> !isRetryable(error);
+      default -> false;
+    };
+  }
+
+  private static boolean isRetryable(ErrorDetail error) {
+    return error.getCode() == ErrorCode.PARTIALLY_APPLIED
+        ? error.getResultsList().stream().anyMatch(result -> isRetryable(result.getErrorCode()))
+        : isRetryable(error.getCode());
+  }
+
+  /** STORAGE_FULL is transient, but does not end within a request's timeout. */
+  private static boolean isRetryable(ErrorCode code) {
+    return code == ErrorCode.OUTCOME_UNKNOWN
+        || (Errors.isTransient(code) && code != ErrorCode.STORAGE_FULL);
+  }
+
+  private static boolean hasUnknownPart(ErrorDetail error) {
+    return error.getResultsCount() > 0
+        && error.getResultsList().stream()
+            .anyMatch(result -> result.getErrorCode() == ErrorCode.OUTCOME_UNKNOWN);
+  }
+}

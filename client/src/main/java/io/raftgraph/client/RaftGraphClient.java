@@ -1,0 +1,297 @@
+package io.raftgraph.client;
+
+import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
+import io.netty.channel.EventLoop;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.SubgraphResponse;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * A thread-safe client that routes each request to its shard's leader, batches concurrent requests,
+ * and retries until the request's timeout.
+ *
+ * <p>A blocking method throws {@link RaftGraphException}, and the future of an async method fails
+ * with it. Cancelling a future or interrupting a thread does not cancel the request.
+ */
+public final class RaftGraphClient implements AutoCloseable {
+  private final ClientThreads threads;
+  private final boolean ownsThreads;
+  private final EventLoop loop;
+  private final Executor callbackExecutor;
+  private final long timeoutMs;
+  private final ClusterClock clock = new ClusterClock();
+  private final ChannelPool channels;
+  private final TopologyTracker tracker;
+  private final CallDispatcher dispatcher;
+  private final String requestIdPrefix = createRequestIdPrefix();
+  private final AtomicLong requestCount = new AtomicLong();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  RaftGraphClient(ClientBuilder options) {
+    ownsThreads = options.threads == null;
+    threads = options.threads == null ? new ClientThreads(1) : options.threads;
+    loop = threads.getNextLoop();
+    callbackExecutor = options.callbackExecutor;
+    timeoutMs = options.timeout.toMillis();
+    channels = new ChannelPool(loop, options.credentials, options.token);
+    tracker = new TopologyTracker(loop, channels, clock, options.addresses, timeoutMs);
+    dispatcher = new CallDispatcher(loop, channels, tracker, clock, options.maxInFlightBytes);
+  }
+
+  /** Connects with default options to {@code addresses}: {@code HOST:PORT[,...]} of any nodes. */
+  public static RaftGraphClient connect(String addresses) {
+    return newBuilder(List.of(addresses.split(","))).connect();
+  }
+
+  public static ClientBuilder newBuilder(List<String> addresses) {
+    return new ClientBuilder(addresses);
+  }
+
+  public WriteResponse write(Mutation... mutations) {
+    return write(Mutations.createRequest(mutations));
+  }
+
+  /**
+   * Applies {@code request} at most once. Sets its id and first attempt time if it has none.
+   *
+   * @throws IncompleteWriteException if the write may have been applied, wholly or in part
+   */
+  public WriteResponse write(WriteRequest request) {
+    return sendBlocking(TypedCall.of(addIdentity(request)));
+  }
+
+  public CompletableFuture<WriteResponse> writeAsync(Mutation... mutations) {
+    return writeAsync(Mutations.createRequest(mutations));
+  }
+
+  public CompletableFuture<WriteResponse> writeAsync(WriteRequest request) {
+    return sendTyped(TypedCall.of(addIdentity(request)), callbackExecutor);
+  }
+
+  public GetResponse get(VertexId vertex) {
+    return get(GetRequest.newBuilder().setVertex(vertex).build());
+  }
+
+  public GetResponse get(GetRequest request) {
+    return sendBlocking(TypedCall.of(request));
+  }
+
+  public CompletableFuture<GetResponse> getAsync(GetRequest request) {
+    return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  public TraverseResponse traverse(TraverseRequest request) {
+    return sendBlocking(TypedCall.of(request));
+  }
+
+  public CompletableFuture<TraverseResponse> traverseAsync(TraverseRequest request) {
+    return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  public FindPathsResponse findPaths(FindPathsRequest request) {
+    return sendBlocking(TypedCall.of(request));
+  }
+
+  public CompletableFuture<FindPathsResponse> findPathsAsync(FindPathsRequest request) {
+    return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  public SubgraphResponse getSubgraph(SubgraphRequest request) {
+    return sendBlocking(TypedCall.of(request));
+  }
+
+  public CompletableFuture<SubgraphResponse> getSubgraphAsync(SubgraphRequest request) {
+    return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  public ScanVerticesResponse scanVertices(ScanVerticesRequest request) {
+    return sendBlocking(TypedCall.of(request));
+  }
+
+  public CompletableFuture<ScanVerticesResponse> scanVerticesAsync(ScanVerticesRequest request) {
+    return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  public StatusResponse getStatus() {
+    return call(
+        ClusterServiceGrpc.getStatusMethod().toBuilder().setSafe(true).build(),
+        StatusRequest.getDefaultInstance());
+  }
+
+  /**
+   * Sends an encoded request to a shard's leader, with no message objects on either path. Routing,
+   * retries and request ids are those of the other methods, and the timeout is the client's.
+   *
+   * @param vertexHash the {@link ShardRouting#hashVertex} of the request's first vertex
+   * @param request is copied before this method returns
+   */
+  public void sendEncoded(
+      CallType type, long vertexHash, WireWriter request, ResponseHandler handler) {
+    byte[] prefix =
+        type == CallType.WRITE
+            ? addIdentity(WriteRequest.getDefaultInstance()).toByteArray()
+            : new byte[0];
+    byte[] encoded = Arrays.copyOf(prefix, prefix.length + request.size());
+    System.arraycopy(request.array(), 0, encoded, prefix.length, request.size());
+    dispatcher.submitCall(
+        new PendingCall(type, vertexHash, Consistency.LEADER, encoded, timeoutMs, handler));
+  }
+
+  /** Calls any unary RPC with the client's timeout. See {@link #callAsync}. */
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request) {
+    return call(method, request, Duration.ofMillis(timeoutMs));
+  }
+
+  public <Q, R> R call(MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return awaitResult(() -> callAsync(method, request, timeout));
+  }
+
+  /**
+   * Calls any unary RPC once, on the first responsive node. If the connection fails during the
+   * call, the error is {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} for a safe {@code method}.
+   * The future completes on the I/O thread.
+   */
+  public <Q, R> CompletableFuture<R> callAsync(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    ErrorCode transportCode = method.isSafe() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
+    return runOnLoop(tracker::findResponsiveAddress)
+        .thenCompose(
+            address ->
+                UnaryCalls.sendCall(
+                        channels.getChannel(address), method, request, timeout.toMillis())
+                    .exceptionally(
+                        failure -> {
+                          throw new RaftGraphException(
+                              UnaryCalls.convertFailure(failure, address, transportCode));
+                        }));
+  }
+
+  /** Returns the last routing table that the client fetched. */
+  public Topology getTopology() {
+    return tracker.getTopology();
+  }
+
+  /** Fetches the routing table again. The future completes on the I/O thread. */
+  public CompletableFuture<Topology> refreshTopology() {
+    return runOnLoop(tracker::refreshTopology).thenApply(address -> tracker.getTopology());
+  }
+
+  /** Returns the channel to a node, with the client's TLS and token. See {@link #getExecutor}. */
+  public Channel getChannel(int nodeId) {
+    return channels.getChannel(getTopology().getAddress(nodeId));
+  }
+
+  /** Returns the client's I/O thread, which runs the callbacks of its channels. Never block it. */
+  public ScheduledExecutorService getExecutor() {
+    return loop;
+  }
+
+  /** Fails the unanswered requests and closes the connections. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true) || loop.isShuttingDown()) {
+      return;
+    }
+    loop.execute(
+        () -> {
+          dispatcher.close();
+          channels.close();
+          if (ownsThreads) {
+            threads.close();
+          }
+        });
+  }
+
+  <R> R awaitResult(Supplier<CompletableFuture<R>> operation) {
+    if (loop.inEventLoop()) {
+      throw new IllegalStateException(
+          "a blocking method would deadlock the client's I/O thread; use the async method");
+    }
+    try {
+      return operation.get().join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  private <R> CompletableFuture<R> runOnLoop(Supplier<CompletableFuture<R>> operation) {
+    if (closed.get()) {
+      return CompletableFuture.failedFuture(new RaftGraphException(CallDispatcher.CLOSED_ERROR));
+    }
+    return CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
+  }
+
+  private <R> R sendBlocking(TypedCall<R> call) {
+    // The calling thread runs the completion, so that the I/O thread does not parse the response.
+    CompletableFuture<Runnable> completion = new CompletableFuture<>();
+    return awaitResult(
+        () -> {
+          CompletableFuture<R> result = sendTyped(call, completion::complete);
+          completion.join().run();
+          return result;
+        });
+  }
+
+  private <R> CompletableFuture<R> sendTyped(TypedCall<R> call, Executor executor) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    byte[] vertex = call.vertex().toByteArray();
+    dispatcher.submitCall(
+        new PendingCall(
+            call.type(),
+            ShardRouting.hashVertex(vertex, 0, vertex.length),
+            call.consistency(),
+            call.request().toByteArray(),
+            call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
+            call.createHandler(result, executor)));
+    return result;
+  }
+
+  private WriteRequest addIdentity(WriteRequest request) {
+    WriteRequest.Builder builder = request.toBuilder();
+    if (request.getRequestId().isEmpty()) {
+      builder.setRequestId(requestIdPrefix + Long.toHexString(requestCount.incrementAndGet()));
+    }
+    if (request.getFirstAttemptTimeMs() == 0) {
+      builder.setFirstAttemptTimeMs(clock.getClusterTimeMs());
+    }
+    return builder.build();
+  }
+
+  private static String createRequestIdPrefix() {
+    byte[] randomBytes = new byte[12];
+    new SecureRandom().nextBytes(randomBytes);
+    return Base64.getUrlEncoder().encodeToString(randomBytes);
+  }
+}

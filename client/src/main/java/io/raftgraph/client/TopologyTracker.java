@@ -1,0 +1,140 @@
+package io.raftgraph.client;
+
+import io.netty.channel.EventLoop;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.RoutingResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the routing table current. Only {@link #getTopology} may be called outside the loop. */
+final class TopologyTracker {
+  /** The time after which a search also asks the next node. */
+  private static final long HEDGE_DELAY_MS = 100;
+
+  /** A table of this age is replaced even by a lower version: versions restart with a cluster. */
+  private static final long VERSION_VALIDITY_MS = 2000;
+
+  private final EventLoop loop;
+  private final ChannelPool channels;
+  private final ClusterClock clock;
+  private final List<String> seedAddresses;
+  private final long timeoutMs;
+  private volatile Topology topology = new Topology(RoutingResponse.getDefaultInstance());
+  private long updateTimeMs;
+  private CompletableFuture<String> search = CompletableFuture.completedFuture("");
+
+  TopologyTracker(
+      EventLoop loop,
+      ChannelPool channels,
+      ClusterClock clock,
+      List<String> seedAddresses,
+      long timeoutMs) {
+    this.loop = loop;
+    this.channels = channels;
+    this.clock = clock;
+    this.seedAddresses = seedAddresses;
+    this.timeoutMs = timeoutMs;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  /** Fetches the table from a random responsive node. Concurrent callers share one search. */
+  CompletableFuture<String> refreshTopology() {
+    if (search.isDone()) {
+      List<String> addresses = listAddresses();
+      Collections.shuffle(addresses);
+      search = new Search(addresses).askNextNode();
+    }
+    return search;
+  }
+
+  /** Returns the address of a node that has just answered, preferring the seed addresses. */
+  CompletableFuture<String> findResponsiveAddress() {
+    return new Search(listAddresses()).askNextNode();
+  }
+
+  /** Fetches the table from the node at {@code address}. */
+  CompletableFuture<Void> fetchTopology(String address, long fetchTimeoutMs) {
+    return UnaryCalls.sendCall(
+            channels.getChannel(address),
+            ClusterServiceGrpc.getGetRoutingMethod(),
+            RoutingRequest.getDefaultInstance(),
+            fetchTimeoutMs)
+        .thenAccept(this::acceptRouting);
+  }
+
+  private void acceptRouting(RoutingResponse routing) {
+    long nowMs = ClusterClock.getMonotonicMs();
+    if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
+            >= 0
+        || nowMs - updateTimeMs > VERSION_VALIDITY_MS) {
+      topology = new Topology(routing);
+      updateTimeMs = nowMs;
+      clock.observeTime(routing.getClusterTimeMs());
+    }
+  }
+
+  private List<String> listAddresses() {
+    Set<String> addresses = new LinkedHashSet<>(seedAddresses);
+    topology.getNodes().forEach(node -> addresses.add(node.getGrpcAddress()));
+    return new ArrayList<>(addresses);
+  }
+
+  /** Asks one node after another until one answers or all have failed. */
+  private final class Search {
+    private final CompletableFuture<String> result = new CompletableFuture<>();
+    private final Iterator<String> addresses;
+    private int remainingCount;
+    private @Nullable ErrorDetail error;
+
+    Search(List<String> addresses) {
+      this.addresses = addresses.iterator();
+      remainingCount = addresses.size();
+    }
+
+    CompletableFuture<String> askNextNode() {
+      if (!result.isDone() && addresses.hasNext()) {
+        String address = addresses.next();
+        Future<?> hedge = loop.schedule(this::askNextNode, HEDGE_DELAY_MS, TimeUnit.MILLISECONDS);
+        fetchTopology(address, timeoutMs)
+            .whenComplete(
+                (unused, failure) -> {
+                  hedge.cancel(false);
+                  if (failure == null) {
+                    result.complete(address);
+                  } else {
+                    handleFailure(
+                        UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE));
+                  }
+                });
+      }
+      return result;
+    }
+
+    private void handleFailure(ErrorDetail failure) {
+      // A refusal, such as UNAUTHENTICATED, explains more than an unreachable node does.
+      if (error == null || error.getCode() == ErrorCode.UNAVAILABLE) {
+        error = failure;
+      }
+      if (--remainingCount == 0) {
+        result.completeExceptionally(new RaftGraphException(error));
+      } else {
+        askNextNode();
+      }
+    }
+  }
+}
