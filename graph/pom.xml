@@ -18,5 +18,9 @@
       <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,10 +1,10 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.wire.WireReader;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
 
 /** A reusable cursor over an encoded {@code PropertyMap} that is sorted by name. */
 public final class PropertyReader {

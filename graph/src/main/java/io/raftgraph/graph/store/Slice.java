@@ -1,12 +1,13 @@
 package io.raftgraph.graph.store;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a range of a byte array, compared by its unsigned bytes. */
 public final class Slice implements Comparable<Slice> {

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import java.util.Objects;
+
 /** Stateless varint access by offset, for comparators that several threads share. */
 final class Varints {
   private Varints() {}

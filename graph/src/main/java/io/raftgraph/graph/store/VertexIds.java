@@ -2,6 +2,7 @@ package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /** Reads canonically encoded {@link VertexId} messages, in which an empty field is absent. */
 public final class VertexIds {
   private static final int LABEL_TAG = (VertexId.LABEL_FIELD_NUMBER << 3) | 2;
