@@ -18,6 +18,13 @@ public final class Buffers {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
+  /** Copies the remaining bytes of {@code buffer}. */
+  public static byte[] toArray(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.get(bytes);
+    return bytes;
+  }
+
   /** Returns the CRC32C of an absolute range of {@code buffer}. */
   public static int computeChecksum(ByteBuffer buffer, int offset, int length) {
     CRC32C checksum = new CRC32C();

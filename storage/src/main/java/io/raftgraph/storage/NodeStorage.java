@@ -1,0 +1,187 @@
+package io.raftgraph.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFullException;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRecovery;
+import io.raftgraph.storage.wal.WalRecord;
+import io.raftgraph.storage.wal.WalRecovery;
+import io.raftgraph.storage.wal.WalRecovery.DiskState;
+import io.raftgraph.storage.wal.WriteAheadLog;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The logs of all replicas of a node, and their recovery at start. Thread-safe. */
+public final class NodeStorage implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeStorage.class);
+
+  private final StorageHost host;
+  private final FileSystem.Lock lock;
+  private final DiskState diskState;
+  private final WriteAheadLog wal;
+  private final WalReuse reuse;
+  private final List<LoopStorage> loops = new ArrayList<>();
+
+  /**
+   * Locks the data directory and recovers it. Blocks. All recovered state is durable on return.
+   *
+   * @param witnessFileSystem storage of this node alone that is erased when the machine reboots
+   * @throws CorruptFileException if data is damaged and {@link StorageOptions#isReplicated} is
+   *     false
+   */
+  public static NodeStorage open(
+      FileSystem fileSystem,
+      FileSystem witnessFileSystem,
+      StorageOptions options,
+      RandomGenerator random,
+      StorageHost host) {
+    FileSystem.Lock lock = fileSystem.lock("lock");
+    WalRecovery walRecovery = new WalRecovery(fileSystem, witnessFileSystem);
+    try {
+      return new NodeStorage(fileSystem, walRecovery, options, random, host, lock);
+    } catch (RuntimeException e) {
+      if (e instanceof UncheckedIOException && !(e instanceof StorageFullException)) {
+        walRecovery.invalidateWitness();
+      }
+      lock.close();
+      throw e;
+    }
+  }
+
+  private NodeStorage(
+      FileSystem fileSystem,
+      WalRecovery walRecovery,
+      StorageOptions options,
+      RandomGenerator random,
+      StorageHost host,
+      FileSystem.Lock lock) {
+    this.host = host;
+    this.lock = lock;
+    Map<Integer, ShardWalState> walStates = new TreeMap<>();
+    fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
+        .filter(name -> name.matches("\\d{1,9}"))
+        .forEach(name -> walStates.put(Integer.valueOf(name), new ShardWalState()));
+    diskState =
+        walRecovery.replay(
+            record ->
+                walStates.computeIfAbsent(record.shard(), _ -> new ShardWalState()).apply(record));
+    LOG.info("The data directory is {}", diskState);
+    walStates
+        .entrySet()
+        .removeIf(
+            state ->
+                state.getValue().isEmpty()
+                    && !fileSystem.exists(ShardLog.getDirectory(state.getKey())));
+    if (diskState == DiskState.CORRUPT) {
+      reportDataLoss(options, "wal");
+    }
+
+    var segmentEnvironment =
+        new SegmentLog.Environment(
+            fileSystem, options.segmentSize(), host::runInBackground, this::fail);
+    Map<Integer, SegmentLog> segmentLogs = new TreeMap<>();
+    List<WalRecord> records = new ArrayList<>();
+    walStates.forEach(
+        (shard, walState) -> {
+          segmentLogs.put(shard, recoverShard(shard, walState, segmentEnvironment, options));
+          records.addAll(walState.toRecords(shard));
+        });
+    var walEnvironment =
+        new WriteAheadLog.Environment(
+            options.walFileSize(),
+            options.walReuseInterval(),
+            host::runInBackground,
+            host::wakeWalWriter,
+            host::halt);
+    wal = walRecovery.startWal(records, walEnvironment, random);
+
+    for (int loopIndex = 0; loopIndex < host.getLoopCount(); loopIndex++) {
+      loops.add(new LoopStorage(loopIndex, host, wal, segmentEnvironment));
+    }
+    walStates.forEach(
+        (shard, walState) ->
+            getLoop(host.getLoopIndex(shard))
+                .addShard(shard, walState, requireNonNull(segmentLogs.get(shard))));
+    reuse = new WalReuse(host, wal, loops);
+    wal.setReuseListener(reuse::releaseBefore);
+  }
+
+  /** Opens the segments of {@code shard}, and reduces {@code walState} to what follows them. */
+  private SegmentLog recoverShard(
+      int shard,
+      ShardWalState walState,
+      SegmentLog.Environment environment,
+      StorageOptions options) {
+    String directory = ShardLog.getDirectory(shard);
+    SnapshotId snapshot =
+        Objects.requireNonNullElse(
+            new SnapshotFiles(environment.fileSystem(), directory).getLatest(),
+            new SnapshotId(0, 0));
+    SegmentRecovery recovery =
+        new SegmentRecovery(environment.fileSystem(), directory, snapshot.index(), snapshot.term());
+    LogPosition end = recovery.getEnd();
+    // The WAL vouches for the other files: a missing, old or damaged one leaves a gap before it.
+    boolean hasGap = end.index() < walState.getBaseIndex();
+    if (hasGap) {
+      reportDataLoss(options, directory);
+    }
+    if (hasGap || diskState != DiskState.CURRENT) {
+      walState.markNotCurrent();
+    }
+    walState.advanceBase(end.index(), end.term());
+    return recovery.open(environment, diskState != DiskState.CURRENT);
+  }
+
+  private static void reportDataLoss(StorageOptions options, String directory) {
+    if (!options.isReplicated()) {
+      throw new CorruptFileException(
+          directory,
+          "saved data is damaged or missing and there is no other replica; restore a backup");
+    }
+    LOG.warn("Saved data in {} is damaged or missing; it will be repaired from peers", directory);
+  }
+
+  /** Returns what recovery found. {@link ShardLog#isCurrent} is the verdict for each replica. */
+  public DiskState getDiskState() {
+    return diskState;
+  }
+
+  public WriteAheadLog getWal() {
+    return wal;
+  }
+
+  public LoopStorage getLoop(int loopIndex) {
+    return loops.get(loopIndex);
+  }
+
+  /** Repeats the writes that found the disk full. Call it periodically. Does not block. */
+  public void retryStalledWrites() {
+    reuse.retryStalledStep();
+    if (wal.isStalled()) {
+      host.wakeWalWriter();
+    }
+  }
+
+  private void fail(RuntimeException cause) {
+    wal.fail(cause);
+  }
+
+  /** Closes all files and writes nothing, like a crash. The event loops must have stopped. */
+  @Override
+  public void close() {
+    wal.close();
+    loops.forEach(loop -> loop.getSegmentLogs().forEach(SegmentLog::close));
+    lock.close();
+  }
+}

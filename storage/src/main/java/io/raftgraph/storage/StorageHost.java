@@ -1,0 +1,23 @@
+package io.raftgraph.storage;
+
+/** The threads of the node that owns a {@link NodeStorage}. Thread-safe. */
+public interface StorageHost {
+  int getLoopCount();
+
+  /** Returns the event loop that owns {@code shard}; fixed until the node stops. */
+  int getLoopIndex(int shard);
+
+  void runOnLoop(int loopIndex, Runnable task);
+
+  /** Runs a task that blocks on file I/O. */
+  void runInBackground(Runnable task);
+
+  /** Causes the WAL thread to run its group commit loop soon. */
+  void wakeWalWriter();
+
+  /** Reports, on loop {@code loopIndex}, that its appends through {@code position} are durable. */
+  void onDurable(int loopIndex, long position);
+
+  /** Stops the node after an I/O failure. */
+  void halt(Throwable cause);
+}

@@ -1,0 +1,346 @@
+package io.raftgraph.storage.segment;
+
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFullException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The committed entries of one shard: segment files, followed by a buffer of unwritten entries.
+ *
+ * <p>Thread-safe. {@link #append} and the getters never block; every other method does file I/O and
+ * belongs on a background thread. Reads verify checksums and throw {@link CorruptFileException}.
+ */
+public final class SegmentLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+  private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
+
+  /**
+   * What all logs of a node share.
+   *
+   * @param failureHandler stops the node after a write or sync failure other than a full disk
+   */
+  public record Environment(
+      FileSystem fileSystem,
+      long segmentSize,
+      Executor executor,
+      Consumer<RuntimeException> failureHandler) {}
+
+  private final Environment environment;
+  private final String directory;
+  private final SegmentFiles files;
+
+  /** Its monitor serializes file modifications, and is taken before the monitor of this log. */
+  private final SegmentWriter writer;
+
+  private boolean stopped;
+  private boolean deleted;
+
+  /** The records after {@code writtenEnd}. This and the next fields are guarded by this log. */
+  private final List<SegmentRecord> unwritten = new ArrayList<>();
+
+  private LogPosition writtenEnd;
+  private LogPosition end;
+  private boolean flushScheduled;
+
+  /** Creates an empty log; its directory is created with the first file. */
+  public SegmentLog(Environment environment, String directory) {
+    this(environment, directory, List.of());
+  }
+
+  SegmentLog(Environment environment, String directory, List<Segment> segments) {
+    this.environment = environment;
+    this.directory = directory;
+    this.files = new SegmentFiles(environment.fileSystem(), segments);
+    this.writer =
+        new SegmentWriter(environment.fileSystem(), directory, environment.segmentSize(), files);
+    this.end = segments.isEmpty() ? LogPosition.START : segments.getLast().getEnd();
+    this.writtenEnd = end;
+  }
+
+  /** Returns the position before the first entry. */
+  public synchronized LogPosition getStart() {
+    List<Segment> segments = files.getSegments();
+    return segments.isEmpty() ? writtenEnd : segments.getFirst().getStart();
+  }
+
+  /** Returns the position after the last entry. */
+  public synchronized LogPosition getEnd() {
+    return end;
+  }
+
+  /** Returns the first index held, which is the last index plus one if the log is empty. */
+  public long getFirstIndex() {
+    return getStart().index() + 1;
+  }
+
+  public long getLastIndex() {
+    return getEnd().index();
+  }
+
+  public List<SegmentRange> getSegmentRanges() {
+    return files.getSegments().stream().map(Segment::getRange).toList();
+  }
+
+  /** Returns the segments in which a read found damage. {@link #adopt} replaces them. */
+  public List<SegmentRange> getCorruptRanges() {
+    return files.getSegments().stream().filter(Segment::isCorrupt).map(Segment::getRange).toList();
+  }
+
+  /** Appends the next entry. A {@code timeMs} below that of the previous entry is raised to it. */
+  public void append(LogEntry entry, long timeMs) {
+    synchronized (this) {
+      if (entry.index() != end.index() + 1) {
+        throw new IllegalArgumentException(
+            "entry " + entry.index() + " does not follow " + end.index() + " in " + directory);
+      }
+      SegmentRecord record = new SegmentRecord(entry, Math.max(timeMs, end.timeMs()));
+      unwritten.add(record);
+      end = end.advance(record);
+      if (flushScheduled
+          || end.offset() - writtenEnd.offset()
+              < Math.min(MAX_WRITE_BUFFER_BYTES, environment.segmentSize() / 2)) {
+        return;
+      }
+      flushScheduled = true;
+    }
+    environment.executor().execute(this::flushInBackground);
+  }
+
+  private void flushInBackground() {
+    try {
+      modifyFiles(this::writeBufferedRecords);
+    } catch (UncheckedIOException e) {
+      // The WAL keeps the entries, and retries through sync() before it reuses their file.
+      LOG.warn("Cannot write to {}: {}", directory, e.getMessage());
+    }
+  }
+
+  private void writeBufferedRecords() {
+    List<SegmentRecord> records;
+    LogPosition position;
+    synchronized (this) {
+      records = List.copyOf(unwritten);
+      position = writtenEnd;
+    }
+    for (int writtenCount = 0; writtenCount < records.size(); ) {
+      int count = writer.write(position, records.subList(writtenCount, records.size()));
+      writtenCount += count;
+      position = files.getSegments().getLast().getEnd();
+      synchronized (this) {
+        unwritten.subList(0, count).clear();
+        writtenEnd = position;
+      }
+    }
+    synchronized (this) {
+      flushScheduled = false;
+    }
+  }
+
+  /** Makes all appended entries durable, or throws {@link StorageFullException}. */
+  public void sync() {
+    modifyFiles(
+        () -> {
+          writeBufferedRecords();
+          writer.sync();
+        });
+  }
+
+  /** Like {@link #sync}, but does nothing after {@link #deleteDirectory}. */
+  public void syncUnlessDeleted() {
+    synchronized (writer) {
+      if (!deleted) {
+        sync();
+      }
+    }
+  }
+
+  /** Closes the log and deletes its directory with all files in it. */
+  public void deleteDirectory() {
+    synchronized (writer) {
+      deleted = true;
+      close();
+      environment.fileSystem().deleteRecursively(directory);
+    }
+  }
+
+  /** Resets the log to its very start, and keeps the files under another name. */
+  public void quarantine() {
+    modifyFiles(
+        () -> {
+          for (Segment segment : files.getSegments()) {
+            if (environment.fileSystem().exists(segment.getPath())) {
+              environment
+                  .fileSystem()
+                  .rename(segment.getPath(), segment.getPath() + SegmentRecovery.QUARANTINE_SUFFIX);
+            }
+          }
+          reset(LogPosition.START);
+        });
+  }
+
+  /** Ends the last segment early unless it is empty, so that it can be deleted or replaced. */
+  public void sealActiveSegment() {
+    modifyFiles(
+        () -> {
+          writeBufferedRecords();
+          List<Segment> segments = files.getSegments();
+          if (!segments.isEmpty() && segments.getLast().getRange().getSizeBytes() > 0) {
+            writer.startSegment(segments.getLast().getEnd());
+          }
+        });
+  }
+
+  /**
+   * Returns consecutive entries from {@code fromIndex}: at least one, unless the log does not hold
+   * that index, and at most one past {@code maxBytes}. May stop early at the end of a segment.
+   */
+  public List<LogEntry> readEntries(long fromIndex, int maxBytes) {
+    List<SegmentRecord> records = getUnwrittenRecords(fromIndex, Long.MAX_VALUE, maxBytes);
+    if (records == null) {
+      records =
+          SegmentRecord.decodeAll(
+              directory, files.readRecords(fromIndex, Long.MAX_VALUE, maxBytes), fromIndex);
+    }
+    return records.stream().map(SegmentRecord::entry).toList();
+  }
+
+  /** Like {@link #readEntries}, but stops after {@code toIndex} and returns the stored bytes. */
+  public byte[] readRecords(long fromIndex, long toIndex, int maxBytes) {
+    List<SegmentRecord> records = getUnwrittenRecords(fromIndex, toIndex, maxBytes);
+    return records == null
+        ? files.readRecords(fromIndex, toIndex, maxBytes)
+        : Buffers.toArray(SegmentRecord.encodeAll(records));
+  }
+
+  /** Returns null if {@code fromIndex} precedes the unwritten records. */
+  private synchronized @Nullable List<SegmentRecord> getUnwrittenRecords(
+      long fromIndex, long toIndex, int maxBytes) {
+    if (fromIndex <= writtenEnd.index()) {
+      return null;
+    }
+    List<SegmentRecord> records = new ArrayList<>();
+    long size = 0;
+    for (long index = fromIndex;
+        index <= Math.min(toIndex, end.index()) && size < maxBytes;
+        index++) {
+      records.add(unwritten.get((int) (index - writtenEnd.index() - 1)));
+      size += records.getLast().getEncodedSize();
+    }
+    return records;
+  }
+
+  /**
+   * Returns the last position that satisfies {@code isAtOrBefore}, or null if none does. The
+   * predicate, such as a bound on index, time or offset, must hold for a prefix of the log.
+   */
+  public @Nullable LogPosition findPosition(Predicate<LogPosition> isAtOrBefore) {
+    synchronized (this) {
+      if (isAtOrBefore.test(writtenEnd)) {
+        LogPosition position = writtenEnd;
+        for (SegmentRecord record : unwritten) {
+          LogPosition next = position.advance(record);
+          if (!isAtOrBefore.test(next)) {
+            break;
+          }
+          position = next;
+        }
+        return position;
+      }
+    }
+    return files.findPosition(isAtOrBefore);
+  }
+
+  /** Reads the segment that starts at {@code start}; damage shows in {@link #getCorruptRanges}. */
+  public void verifySegment(LogPosition start) {
+    List<Segment> segments = files.getSegments();
+    int segmentIndex =
+        Segment.findLastMatch(segments, segment -> segment.getStart().index() <= start.index());
+    if (!segments.isEmpty()) {
+      files.verify(segments.get(segmentIndex));
+      if (segmentIndex < segments.size() - SegmentWriter.INDEXED_SEGMENT_COUNT) {
+        segments.get(segmentIndex).clearIndex();
+      }
+    }
+  }
+
+  /** Deletes the sealed segments that hold only entries before {@code firstRetainedIndex}. */
+  public void truncatePrefix(long firstRetainedIndex) {
+    modifyFiles(
+        () ->
+            writer.deleteSegments(
+                Segment.findLastMatch(
+                    files.getSegments(),
+                    segment -> segment.getStart().index() < firstRetainedIndex)));
+  }
+
+  /** Deletes all entries; the next one follows {@code start}. No append may run concurrently. */
+  public void reset(LogPosition start) {
+    modifyFiles(
+        () -> {
+          writer.deleteSegments(files.getSegments().size());
+          synchronized (this) {
+            unwritten.clear();
+            writtenEnd = start;
+            end = start;
+          }
+        });
+  }
+
+  /** Starts a file for the entries after {@code start} that are copied from another replica. */
+  public SegmentCopy createCopy(LogPosition start) {
+    return new SegmentCopy(environment.fileSystem(), directory, start);
+  }
+
+  /**
+   * Durably adds {@code copy} if it ends where the log starts, or replaces the sealed segment with
+   * the same entries. Returns false, and changes nothing, if it does neither.
+   */
+  public boolean adopt(SegmentCopy copy) {
+    AtomicBoolean adopted = new AtomicBoolean();
+    modifyFiles(
+        () -> {
+          if (files.getSegments().isEmpty()) {
+            writer.startSegment(getStart());
+          }
+          adopted.set(writer.adopt(copy));
+        });
+    return adopted.get();
+  }
+
+  private void modifyFiles(Runnable modification) {
+    synchronized (writer) {
+      if (stopped) {
+        throw new UncheckedIOException(new IOException(directory + " is closed"));
+      }
+      try {
+        modification.run();
+      } catch (UncheckedIOException e) {
+        if (!(e instanceof StorageFullException)) {
+          stopped = true;
+          environment.failureHandler().accept(e);
+        }
+        throw e;
+      }
+    }
+  }
+
+  /** Closes the files without writing buffered entries, which the WAL still holds. */
+  @Override
+  public void close() {
+    synchronized (writer) {
+      stopped = true;
+      writer.close();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.raftgraph.storage.segment;
+
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds, at start, the verified run of segments that continues a shard's snapshot.
+ *
+ * <p>The constructor only reads. Segments after the snapshot are verified in full; older ones by
+ * header and size, because the scrub covers their content.
+ */
+public final class SegmentRecovery {
+  /** Suffix of unusable files, which are kept until the replica has been repaired. */
+  public static final String QUARANTINE_SUFFIX = ".quarantined";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
+
+  private final FileSystem fileSystem;
+  private final String directory;
+  private final LogPosition snapshotEnd;
+  private final List<Segment> run = new ArrayList<>();
+
+  /** {@code snapshotIndex} and {@code snapshotTerm} are 0 if the shard has no snapshot. */
+  public SegmentRecovery(
+      FileSystem fileSystem, String directory, long snapshotIndex, long snapshotTerm) {
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.snapshotEnd = new LogPosition(snapshotIndex, snapshotTerm, 0, 0);
+    findConsecutiveSegments();
+    verifySegmentsAfterSnapshot();
+    if (getEnd().index() < snapshotIndex) {
+      run.clear();
+    }
+  }
+
+  /** Returns the end of the verified committed log. */
+  public LogPosition getEnd() {
+    return run.isEmpty() ? snapshotEnd : run.getLast().getEnd();
+  }
+
+  private void findConsecutiveSegments() {
+    long previousFileSize = 0;
+    for (String name : fileSystem.list(directory)) {
+      if (!name.endsWith(Segment.SUFFIX)) {
+        continue;
+      }
+      String path = directory + "/" + name;
+      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+        LogPosition start = LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE));
+        Segment segment = new Segment(directory, start);
+        if (!segment.getPath().equals(path)) {
+          throw new CorruptFileException(path, "the header does not match the file name");
+        }
+        if (!run.isEmpty()
+            && run.getLast().toFileOffset(start) == previousFileSize
+            && previousFileSize > LogPosition.ENCODED_SIZE) {
+          run.getLast().setEnd(start);
+        } else if (start.index() <= snapshotEnd.index()) {
+          run.clear();
+        } else {
+          return;
+        }
+        run.add(segment);
+        previousFileSize = file.getSize();
+      } catch (CorruptFileException e) {
+        LOG.warn("Ignoring {}", e.getMessage());
+      }
+    }
+  }
+
+  private void verifySegmentsAfterSnapshot() {
+    int first =
+        Segment.findLastMatch(run, segment -> segment.getStart().index() <= snapshotEnd.index());
+    for (int segmentIndex = first; segmentIndex < run.size(); segmentIndex++) {
+      Segment segment = run.get(segmentIndex);
+      try (StorageFile file = fileSystem.open(segment.getPath(), FileSystem.OpenMode.READ)) {
+        SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
+        try {
+          cursor.advanceToEnd();
+        } catch (CorruptFileException e) {
+          LOG.warn(
+              "The verified log ends at index {}: {}",
+              cursor.getPosition().index(),
+              e.getMessage());
+          run.subList(segmentIndex + 1, run.size()).clear();
+        }
+        segment.setEnd(cursor.getPosition());
+      }
+    }
+  }
+
+  /**
+   * Quarantines the files outside the verified run, makes the run durable and opens it.
+   *
+   * @param rewriteTail whether an fsync may have failed, after which the page cache can hold data
+   *     of the last segment that no later fsync would write
+   */
+  public SegmentLog open(SegmentLog.Environment environment, boolean rewriteTail) {
+    Set<String> verifiedPaths = run.stream().map(Segment::getPath).collect(Collectors.toSet());
+    List<String> names = fileSystem.list(directory);
+    for (String name : names) {
+      String path = directory + "/" + name;
+      if (name.endsWith(ChecksummedFileWriter.TEMPORARY_SUFFIX)) {
+        fileSystem.delete(path);
+      } else if (name.endsWith(Segment.SUFFIX) && !verifiedPaths.contains(path)) {
+        fileSystem.rename(path, path + QUARANTINE_SUFFIX);
+      }
+    }
+    if (!names.isEmpty()) {
+      fileSystem.syncDirectory(directory);
+    }
+    SegmentLog log = new SegmentLog(environment, directory, run);
+    if (run.isEmpty()) {
+      log.reset(snapshotEnd);
+    } else {
+      syncLastSegment(rewriteTail);
+    }
+    return log;
+  }
+
+  private void syncLastSegment(boolean rewrite) {
+    long size = run.getLast().toFileOffset(getEnd());
+    try (StorageFile file = fileSystem.open(run.getLast().getPath(), FileSystem.OpenMode.WRITE)) {
+      file.truncate(size);
+      int step = ChecksummedFileWriter.SYNC_INTERVAL_BYTES;
+      for (long offset = 0; rewrite && offset < size; offset += step) {
+        file.write(offset, file.readBuffer(offset, (int) Math.min(step, size - offset)));
+      }
+      file.sync();
+    }
+  }
+}

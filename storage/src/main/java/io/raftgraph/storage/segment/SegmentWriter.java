@@ -1,0 +1,150 @@
+package io.raftgraph.storage.segment;
+
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Modifies the files of a log. Every method blocks, and the caller serializes them.
+ *
+ * <p>A segment is synced before its successor is created, so only the last can have a torn tail.
+ */
+final class SegmentWriter {
+  /** Older segments are rarely read, so their sparse index is rebuilt on demand. */
+  static final int INDEXED_SEGMENT_COUNT = 16;
+
+  private final FileSystem fileSystem;
+  private final String directory;
+  private final long segmentSize;
+  private final SegmentFiles files;
+  private @Nullable StorageFile activeFile;
+  private long unsyncedBytes;
+
+  SegmentWriter(FileSystem fileSystem, String directory, long segmentSize, SegmentFiles files) {
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.segmentSize = segmentSize;
+    this.files = files;
+  }
+
+  /**
+   * Writes the first of {@code records}, which follow {@code start}, with one system call.
+   *
+   * @return the number of records written
+   */
+  int write(LogPosition start, List<SegmentRecord> records) {
+    if (files.getSegments().isEmpty() || isFull(files.getSegments().getLast(), start)) {
+      startSegment(start);
+    }
+    Segment segment = files.getSegments().getLast();
+    LogPosition end = start;
+    int count = 0;
+    while (count < records.size()
+        && !isFull(segment, end)
+        && end.offset() - start.offset() < ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
+      end = end.advance(records.get(count++));
+      segment.addToIndex(end);
+    }
+    if (activeFile == null) {
+      activeFile = fileSystem.open(segment.getPath(), FileSystem.OpenMode.WRITE);
+    }
+    activeFile.write(
+        segment.toFileOffset(start), SegmentRecord.encodeAll(records.subList(0, count)));
+    segment.setEnd(end);
+    unsyncedBytes += end.offset() - start.offset();
+    if (unsyncedBytes >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
+      sync();
+    }
+    return count;
+  }
+
+  /** A segment ends with the record that reaches a multiple of the segment size. */
+  private boolean isFull(Segment segment, LogPosition end) {
+    return Math.floorDiv(end.offset(), segmentSize)
+        != Math.floorDiv(segment.getStart().offset(), segmentSize);
+  }
+
+  /** Seals the last segment and creates an empty one, which appears only with a valid header. */
+  void startSegment(LogPosition start) {
+    List<Segment> segments = new ArrayList<>(files.getSegments());
+    if (activeFile != null) {
+      // A write that failed on a full disk may have left a partial record.
+      activeFile.truncate(segments.getLast().toFileOffset(start));
+      activeFile.sync();
+    }
+    close();
+    Segment segment = new Segment(directory, start);
+    try (SegmentCopy copy = new SegmentCopy(fileSystem, directory, start)) {
+      copy.commit(start);
+    }
+    segments.add(segment);
+    files.setSegments(segments);
+    if (segments.size() > INDEXED_SEGMENT_COUNT) {
+      segments.get(segments.size() - INDEXED_SEGMENT_COUNT - 1).clearIndex();
+    }
+  }
+
+  void sync() {
+    if (activeFile != null && unsyncedBytes > 0) {
+      activeFile.sync();
+      unsyncedBytes = 0;
+    }
+  }
+
+  /** Deletes the first {@code count} segments. */
+  void deleteSegments(int count) {
+    List<Segment> segments = files.getSegments();
+    if (count == segments.size()) {
+      close();
+    }
+    if (count > 0) {
+      files.setSegments(segments.subList(count, segments.size()));
+      segments.subList(0, count).forEach(segment -> fileSystem.delete(segment.getPath()));
+      fileSystem.syncDirectory(directory);
+    }
+  }
+
+  /** Adds {@code copy} before the first segment or in place of a sealed one, if it fits there. */
+  boolean adopt(SegmentCopy copy) {
+    List<Segment> segments = new ArrayList<>(files.getSegments());
+    LogPosition start = copy.getRange().start();
+    LogPosition end = copy.getRange().end();
+    int successorIndex =
+        Segment.findLastMatch(segments, segment -> segment.getStart().index() <= end.index());
+    if (segments.isEmpty()
+        || (successorIndex > 0
+            && segments.get(successorIndex - 1).getStart().index() != start.index())) {
+      return false;
+    }
+    LogPosition successorStart = segments.get(successorIndex).getStart();
+    if (successorStart.index() != end.index()
+        || successorStart.term() != end.term()
+        || start.index() == end.index()) {
+      return false;
+    }
+    long offset = successorStart.offset() - copy.getRange().getSizeBytes();
+    Segment segment =
+        new Segment(
+            directory, new LogPosition(start.index(), start.term(), start.timeMs(), offset));
+    segment.setEnd(successorStart);
+    copy.commit(segment.getStart());
+    if (successorIndex == 0) {
+      segments.addFirst(segment);
+    } else {
+      segments.set(successorIndex - 1, segment);
+    }
+    files.setSegments(segments);
+    return true;
+  }
+
+  void close() {
+    if (activeFile != null) {
+      activeFile.close();
+      activeFile = null;
+      unsyncedBytes = 0;
+    }
+  }
+}

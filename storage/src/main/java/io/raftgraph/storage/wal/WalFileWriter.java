@@ -1,0 +1,81 @@
+package io.raftgraph.storage.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Writes frames to the files of a {@link WalFilePool}. Owned by the WAL thread. */
+final class WalFileWriter implements AutoCloseable {
+  private static final int MAX_RETAINED_BUFFER_SIZE = 16 << 20;
+
+  private final FileSystem fileSystem;
+  private final WalFilePool pool;
+  private final long incarnation;
+  private ByteBuffer buffer = WalFrames.allocateAligned(FileSystem.BLOCK_SIZE);
+  private StorageFile file;
+  private long preallocatedSize;
+  private long offset;
+  private long lastSequence;
+
+  WalFileWriter(FileSystem fileSystem, WalFilePool pool, long incarnation) {
+    this.fileSystem = fileSystem;
+    this.pool = pool;
+    this.incarnation = incarnation;
+    this.file =
+        fileSystem.open(requireNonNull(pool.acquireFile(1)), FileSystem.OpenMode.DIRECT_WRITE);
+    this.preallocatedSize = file.getSize();
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  /**
+   * Writes {@code records} as the next frame and returns its size. Without a free file, the current
+   * one grows.
+   */
+  int write(List<WalRecord> records) {
+    int maxSize = WalFrames.computeMaxFrameSize(records);
+    if (maxSize > buffer.capacity() || buffer.capacity() > MAX_RETAINED_BUFFER_SIZE) {
+      buffer =
+          WalFrames.allocateAligned(
+              Math.max(maxSize, 2 * Math.min(maxSize, MAX_RETAINED_BUFFER_SIZE / 2)));
+    }
+    WalFrames.encode(buffer, incarnation, lastSequence + 1, records);
+    int frameSize = buffer.remaining();
+    if (offset > 0 && offset + frameSize > preallocatedSize) {
+      switchFile();
+    }
+    file.write(offset, buffer);
+    offset += frameSize;
+    lastSequence++;
+    return frameSize;
+  }
+
+  private void switchFile() {
+    String path = pool.acquireFile(lastSequence + 1);
+    if (path != null) {
+      file.close();
+      file = fileSystem.open(path, FileSystem.OpenMode.DIRECT_WRITE);
+      preallocatedSize = file.getSize();
+      offset = 0;
+    }
+    pool.ensureFreeFile();
+  }
+
+  void sync() {
+    file.sync();
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

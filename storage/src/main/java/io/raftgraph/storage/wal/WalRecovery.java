@@ -1,0 +1,161 @@
+package io.raftgraph.storage.wal;
+
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the WAL at start, compares it with the witness, and starts the next incarnation. */
+public final class WalRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(WalRecovery.class);
+
+  /** What is known about the disk. In any state but the first, every replica must recover. */
+  public enum DiskState {
+    /** The WAL reaches the witness. */
+    CURRENT,
+    /** There is no WAL. */
+    EMPTY,
+    /** The WAL looks intact, but no witness confirms it, as after a reboot. */
+    UNCONFIRMED,
+    /** The WAL is older than the witness. */
+    ROLLED_BACK,
+    /** A part of the WAL that was durable is damaged or missing. */
+    CORRUPT
+  }
+
+  private final FileSystem fileSystem;
+  private final FileSystem witnessFileSystem;
+  private final Witness.@Nullable Position witness;
+  private final List<String> paths;
+  private final List<String> replayedPaths = new ArrayList<>();
+  private long nextSequence;
+
+  public WalRecovery(FileSystem fileSystem, FileSystem witnessFileSystem) {
+    this.fileSystem = fileSystem;
+    this.witnessFileSystem = witnessFileSystem;
+    this.witness = Witness.read(witnessFileSystem);
+    this.paths = WalFilePool.listPaths(fileSystem);
+  }
+
+  /** Passes the records of the verified prefix to {@code consumer}. Writes nothing. */
+  public DiskState replay(Consumer<WalRecord> consumer) {
+    WalControl control;
+    try {
+      control = WalControl.read(fileSystem);
+    } catch (CorruptFileException e) {
+      LOG.warn("Cannot replay the WAL: {}", e.getMessage());
+      return DiskState.CORRUPT;
+    }
+    if (control == null) {
+      return DiskState.EMPTY;
+    }
+    if (!replayFiles(control, consumer)) {
+      return DiskState.CORRUPT;
+    }
+    if (witness == null) {
+      return DiskState.UNCONFIRMED;
+    }
+    // If the witness still names the previous incarnation, the last start crashed before it sent
+    // any message, and its first frame holds its verdict on every replica.
+    boolean current =
+        witness.incarnation() == control.incarnation()
+            ? nextSequence > witness.sequence()
+            : witness.incarnation() == control.previousIncarnation() && nextSequence == 2;
+    return current ? DiskState.CURRENT : DiskState.ROLLED_BACK;
+  }
+
+  /** Returns false if the first unreadable frame is known to have been durable. */
+  private boolean replayFiles(WalControl control, Consumer<WalRecord> consumer) {
+    TreeMap<Long, String> pathsByFirstSequence = new TreeMap<>();
+    for (String path : paths) {
+      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+        WalFrames.Header header = WalFrames.readHeader(file, 0, control.incarnation());
+        if (header != null && WalFrames.readRecords(file, 0, header) != null) {
+          pathsByFirstSequence.put(header.sequence(), path);
+        }
+      }
+    }
+    nextSequence = control.firstSequence();
+    for (String path = pathsByFirstSequence.get(nextSequence);
+        path != null;
+        path = pathsByFirstSequence.get(nextSequence)) {
+      replayedPaths.add(path);
+      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+        long endOffset = replayFile(file, control.incarnation(), consumer);
+        if (!pathsByFirstSequence.containsKey(nextSequence)
+            && hasLaterFrame(file, endOffset, control.incarnation())) {
+          return false;
+        }
+      }
+    }
+    return !replayedPaths.isEmpty() && pathsByFirstSequence.higherKey(nextSequence) == null;
+  }
+
+  private long replayFile(StorageFile file, long incarnation, Consumer<WalRecord> consumer) {
+    long offset = 0;
+    while (true) {
+      WalFrames.Header header = WalFrames.readHeader(file, offset, incarnation);
+      if (header == null || header.sequence() != nextSequence) {
+        return offset;
+      }
+      List<WalRecord> records = WalFrames.readRecords(file, offset, header);
+      if (records == null) {
+        return offset;
+      }
+      records.forEach(consumer);
+      offset += header.getFrameSize();
+      nextSequence++;
+    }
+  }
+
+  /** A frame is written only after its predecessor is durable, so a later one proves corruption. */
+  private boolean hasLaterFrame(StorageFile file, long fromOffset, long incarnation) {
+    long size = file.getSize();
+    for (long offset = fromOffset; offset < size; offset += FileSystem.BLOCK_SIZE) {
+      WalFrames.Header header = WalFrames.readHeader(file, offset, incarnation);
+      if (header != null && header.sequence() > nextSequence) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Deletes the witness, after an I/O failure during recovery. */
+  public void invalidateWitness() {
+    Witness.delete(witnessFileSystem);
+  }
+
+  /**
+   * Starts a new WAL whose first frame is {@code records}.
+   *
+   * <p>The frame goes to a file that was not replayed, so until the control file is replaced a
+   * crash leaves the old WAL intact. The witness is updated last.
+   */
+  public WriteAheadLog startWal(
+      List<WalRecord> records, WriteAheadLog.Environment environment, RandomGenerator random) {
+    fileSystem.createDirectories(WalControl.DIRECTORY);
+    // The control file that was read may have been renamed but not yet synced.
+    fileSystem.syncDirectory(WalControl.DIRECTORY);
+    WalControl control =
+        new WalControl(random.nextLong() | 1, witness == null ? 0 : witness.incarnation(), 1);
+    List<String> unusedPaths =
+        paths.stream().filter(path -> !replayedPaths.contains(path)).toList();
+    WalFilePool pool = new WalFilePool(fileSystem, environment, control, unusedPaths);
+    WalFileWriter writer = new WalFileWriter(fileSystem, pool, control.incarnation());
+    writer.write(records);
+    writer.sync();
+    fileSystem.syncDirectory(WalControl.DIRECTORY);
+    control.write(fileSystem);
+    pool.addFreeFiles(replayedPaths);
+    Witness newWitness = new Witness(witnessFileSystem);
+    newWitness.update(control.incarnation(), 1);
+    return new WriteAheadLog(environment, pool, writer, newWitness);
+  }
+}

@@ -1,0 +1,68 @@
+package io.raftgraph.storage.wal;
+
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable end of the WAL, kept outside the data directory in storage that a reboot erases.
+ *
+ * <p>A disk that does not reach it was rolled back. The incarnation is random, so it also
+ * identifies the node and its cluster.
+ */
+final class Witness implements AutoCloseable {
+  private static final String PATH = "witness";
+  private static final int CHECKSUM_OFFSET = 20;
+  private static final int SIZE = 24;
+
+  record Position(long incarnation, long sequence) {}
+
+  private final FileSystem fileSystem;
+  private final StorageFile file;
+  private final ByteBuffer buffer = Buffers.allocate(SIZE);
+
+  Witness(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
+    this.file = fileSystem.open(PATH, FileSystem.OpenMode.WRITE);
+  }
+
+  /** Returns null if the witness is missing or damaged. */
+  static @Nullable Position read(FileSystem fileSystem) {
+    if (!fileSystem.exists(PATH)) {
+      return null;
+    }
+    try (StorageFile file = fileSystem.open(PATH, FileSystem.OpenMode.READ)) {
+      if (file.getSize() != SIZE) {
+        return null;
+      }
+      ByteBuffer content = file.readBuffer(0, SIZE);
+      boolean valid =
+          content.getInt() == WalFrames.MAGIC
+              && content.getInt(CHECKSUM_OFFSET)
+                  == Buffers.computeChecksum(content, 0, CHECKSUM_OFFSET);
+      return valid ? new Position(content.getLong(), content.getLong()) : null;
+    }
+  }
+
+  static void delete(FileSystem fileSystem) {
+    fileSystem.delete(PATH);
+  }
+
+  /** One write to memory-backed storage; the witness is never synced. */
+  void update(long incarnation, long sequence) {
+    buffer.clear().putInt(WalFrames.MAGIC).putLong(incarnation).putLong(sequence);
+    file.write(0, buffer.putInt(Buffers.computeChecksum(buffer, 0, CHECKSUM_OFFSET)).flip());
+  }
+
+  /** Later updates go to the deleted file, so they cannot restore the witness. */
+  void invalidate() {
+    delete(fileSystem);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,169 @@
+package io.raftgraph.storage.wal;
+
+import io.raftgraph.storage.file.StorageFullException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Group commit for all replicas of a node.
+ *
+ * <p>Event loops submit references to records through a lock-free queue; encoding and I/O happen on
+ * the WAL thread, which runs {@code while (writeBatch()) syncBatch();} after each wake-up. The
+ * queue is bounded by Raft's limits on entries that are not yet durable.
+ */
+public final class WriteAheadLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+
+  /**
+   * The sizes and the threads of a WAL.
+   *
+   * @param reuseIntervalBytes the bytes written between two releases of old files
+   * @param wakeWriter causes the WAL thread to run
+   * @param halt stops the node
+   */
+  public record Environment(
+      long fileSize,
+      long reuseIntervalBytes,
+      Executor executor,
+      Runnable wakeWriter,
+      Consumer<RuntimeException> halt) {}
+
+  record Submission(WalAppender appender, List<WalRecord> records, long position) {}
+
+  private final Environment environment;
+  private final WalFilePool pool;
+  private final WalFileWriter writer;
+  private final Witness witness;
+  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+  private final List<WalRecord> batch = new ArrayList<>();
+  private final Map<WalAppender, Submission> lastSubmissions = new LinkedHashMap<>();
+  private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLong syncCount = new AtomicLong();
+  private volatile LongConsumer reuseListener = sequence -> {};
+  private volatile long reuseThresholdBytes;
+  private volatile boolean stalled;
+  private volatile boolean stopped;
+
+  WriteAheadLog(Environment environment, WalFilePool pool, WalFileWriter writer, Witness witness) {
+    this.environment = environment;
+    this.pool = pool;
+    this.writer = writer;
+    this.witness = witness;
+    this.reuseThresholdBytes = environment.reuseIntervalBytes();
+  }
+
+  /**
+   * Sets the listener that is asked, on the WAL thread, to make the frames before a sequence
+   * unnecessary and then call {@link #releaseBefore}. There is one request at a time.
+   */
+  public void setReuseListener(LongConsumer reuseListener) {
+    this.reuseListener = reuseListener;
+  }
+
+  void submit(Submission submission) {
+    submissions.add(submission);
+    if (!stalled) {
+      environment.wakeWriter().run();
+    }
+  }
+
+  /**
+   * Writes all submitted records as one frame.
+   *
+   * @return whether a frame was written, in which case {@link #syncBatch} must be the next call
+   */
+  public synchronized boolean writeBatch() {
+    for (Submission submission = submissions.poll();
+        submission != null;
+        submission = submissions.poll()) {
+      batch.addAll(submission.records());
+      lastSubmissions.put(submission.appender(), submission);
+    }
+    if (batch.isEmpty() || stopped) {
+      return false;
+    }
+    try {
+      writtenBytes.addAndGet(writer.write(batch));
+      batch.clear();
+      stalled = false;
+      return true;
+    } catch (StorageFullException e) {
+      if (!stalled) {
+        LOG.error("The disk is full; the WAL waits for free space");
+      }
+      stalled = true;
+    } catch (UncheckedIOException e) {
+      fail(e);
+    }
+    return false;
+  }
+
+  /** Syncs the written frame, updates the witness, and only then reports durability. */
+  public synchronized void syncBatch() {
+    if (stopped) {
+      return;
+    }
+    try {
+      writer.sync();
+      witness.update(writer.getIncarnation(), writer.getLastSequence());
+    } catch (UncheckedIOException e) {
+      fail(e);
+      return;
+    }
+    syncCount.incrementAndGet();
+    lastSubmissions.forEach(
+        (appender, submission) -> appender.reportDurable(submission.position()));
+    lastSubmissions.clear();
+    if (writtenBytes.get() >= reuseThresholdBytes) {
+      reuseThresholdBytes = Long.MAX_VALUE;
+      reuseListener.accept(writer.getLastSequence());
+    }
+  }
+
+  /** Completes a request of the reuse listener. Blocks; any thread. */
+  public void releaseBefore(long sequence) {
+    pool.releaseBefore(sequence);
+    // Counting from here excludes the re-appended tails, so they cannot trigger the next request.
+    reuseThresholdBytes = writtenBytes.get() + environment.reuseIntervalBytes();
+  }
+
+  /** Returns whether the last write found the disk full. Waking the WAL thread retries it. */
+  public boolean isStalled() {
+    return stalled;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes.get();
+  }
+
+  public long getSyncCount() {
+    return syncCount.get();
+  }
+
+  /** Deletes the witness and stops the node, because the disk may have lost data. Any thread. */
+  public void fail(RuntimeException cause) {
+    if (!stopped) {
+      stopped = true;
+      witness.invalidate();
+      environment.halt().accept(cause);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    stopped = true;
+    writer.close();
+    witness.close();
+  }
+}
