@@ -41,8 +41,8 @@ public interface RaftHost {
 
   /**
    * Reports a change of term, leader, {@link RaftNode#role}, {@link RaftNode#isLeaderReady} or
-   * {@link RaftNode#configuration}. A loss of leadership is reported before any later entry is
-   * applied.
+   * {@link RaftNode#configuration}, and the start or end of a leadership transfer. A loss of
+   * leadership is reported before any later entry is applied.
    */
   void onStateChanged();
 

@@ -1,0 +1,184 @@
+package io.raftgraph.raft;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Campaigns and votes. A campaign is a pre-vote, which changes no persistent state, and then a
+ * vote. Either is won with a majority of current voters, or with all voters.
+ *
+ * <p>Followers notice a leader's crash at the same instant. So that they do not split the vote, a
+ * pre-candidate supports a rival only if the rival ranks higher, and then withdraws. Every second
+ * attempt omits this tie-break, so that a rival that cannot win blocks nobody.
+ */
+final class Election {
+  private enum Phase {
+    NONE,
+    PRE_VOTE,
+    VOTE
+  }
+
+  private final ReplicaState state;
+  private final Recovery recovery;
+
+  /** Whether each voter that supports this phase is current. */
+  private final Map<Integer, Boolean> grants = new HashMap<>();
+
+  private Phase phase = Phase.NONE;
+  private int attemptCount;
+  private long timeoutNs;
+  private long deadlineNs;
+
+  /** Whether this term's vote is to be sent when it is durable. */
+  private boolean grantPending;
+
+  Election(ReplicaState state, Recovery recovery) {
+    this.state = state;
+    this.recovery = recovery;
+    resetTimer();
+  }
+
+  boolean isCampaigning() {
+    return phase != Phase.NONE;
+  }
+
+  boolean isTimedOut() {
+    return state.uptimeNs() >= deadlineNs;
+  }
+
+  void resetTimer() {
+    long minTimeoutNs = state.options.electionTimeoutNs();
+    timeoutNs = minTimeoutNs + state.random.nextLong(minTimeoutNs / 2 + 1);
+    deadlineNs = state.uptimeNs() + timeoutNs;
+  }
+
+  void cancelCampaign() {
+    phase = Phase.NONE;
+    grantPending = false;
+  }
+
+  void onLeaderKnown() {
+    cancelCampaign();
+    attemptCount = 0;
+    deadlineNs = state.uptimeNs() + timeoutNs;
+  }
+
+  /** Returns whether this replica has campaigned since it last knew a leader. */
+  boolean hasCampaigned() {
+    return attemptCount > 0 || isCampaigning();
+  }
+
+  void startPreVote() {
+    attemptCount++;
+    startPhase(Phase.PRE_VOTE);
+  }
+
+  /** A replica whose disk has not completed its last vote would only raise the term again. */
+  boolean isPreVoteWon() {
+    return phase == Phase.PRE_VOTE && state.isHardStateDurable() && hasEnoughGrants();
+  }
+
+  /** Sends the requests in parallel with the fsync; {@link #isWon} waits for the latter. */
+  void startVote() {
+    state.persistVote(state.term() + 1, state.nodeId);
+    startPhase(Phase.VOTE);
+  }
+
+  boolean isWon() {
+    return phase == Phase.VOTE && state.isHardStateDurable() && hasEnoughGrants();
+  }
+
+  /** Sends the request of the running phase to each voter that has not granted it. */
+  void sendRequests() {
+    if (isCampaigning()) {
+      state.configuration().voters().forEach(this::sendRequest);
+    }
+  }
+
+  void sendRequest(int nodeId) {
+    if (isCampaigning() && state.configuration().isVoter(nodeId) && !grants.containsKey(nodeId)) {
+      RaftLog log = state.log;
+      state.sendMessage(
+          nodeId,
+          new Message.VoteRequest(phase == Phase.PRE_VOTE, log.lastIndex(), log.lastTerm()));
+    }
+  }
+
+  /** Returns a positive number if the candidate's log is newer than this one, or 0 if as new. */
+  int compareLogs(Message.VoteRequest request) {
+    int byTerm = Long.compare(request.lastTerm(), state.log.lastTerm());
+    return byTerm != 0 ? byTerm : Long.compare(request.lastIndex(), state.log.lastIndex());
+  }
+
+  void onPreVoteRequest(Envelope envelope, Message.VoteRequest request, boolean hasLiveLeader) {
+    int logOrder = compareLogs(request);
+    boolean granted =
+        !hasLiveLeader && envelope.term() == state.term() && logOrder >= 0 && recovery.canVote();
+    if (phase == Phase.PRE_VOTE && attemptCount % 2 == 1) {
+      boolean outranksRival =
+          logOrder < 0 || (logOrder == 0 && state.incarnation() > envelope.senderIncarnation());
+      if (outranksRival) {
+        granted = false;
+        // The rival may have refused the first request because it still had a leader.
+        sendRequest(envelope.senderId());
+      } else if (granted) {
+        phase = Phase.NONE;
+      }
+    }
+    sendReply(envelope.senderId(), true, envelope.term(), granted);
+  }
+
+  void onVoteRequest(Envelope envelope, Message.VoteRequest request) {
+    boolean hasVote = state.votedFor() == Configuration.NO_NODE;
+    if (envelope.term() != state.term()
+        || !(hasVote || state.votedFor() == envelope.senderId())
+        || compareLogs(request) < 0
+        || !recovery.canVote()) {
+      sendReply(envelope.senderId(), false, envelope.term(), false);
+      return;
+    }
+    if (hasVote) {
+      state.persistVote(state.term(), envelope.senderId());
+      phase = Phase.NONE;
+      resetTimer();
+    }
+    grantPending = true;
+    sendGrantIfDurable();
+  }
+
+  void sendGrantIfDurable() {
+    if (grantPending && state.isHardStateDurable()) {
+      grantPending = false;
+      sendReply(state.votedFor(), false, state.term(), true);
+    }
+  }
+
+  void onVoteReply(int voterId, Message.VoteReply reply) {
+    if (phase == (reply.preVote() ? Phase.PRE_VOTE : Phase.VOTE)
+        && reply.requestTerm() == state.term()
+        && reply.granted()) {
+      grants.put(voterId, reply.current());
+    }
+  }
+
+  private void startPhase(Phase newPhase) {
+    phase = newPhase;
+    grants.clear();
+    grants.put(state.nodeId, state.isCurrent());
+    resetTimer();
+    sendRequests();
+  }
+
+  private boolean hasEnoughGrants() {
+    Configuration configuration = state.configuration();
+    long currentCount =
+        configuration.voters().stream().filter(id -> grants.getOrDefault(id, false)).count();
+    return currentCount >= configuration.quorumSize()
+        || grants.keySet().containsAll(configuration.voters());
+  }
+
+  private void sendReply(int nodeId, boolean preVote, long requestTerm, boolean granted) {
+    state.sendMessage(
+        nodeId, new Message.VoteReply(preVote, requestTerm, granted, state.isCurrent()));
+  }
+}

@@ -1,0 +1,100 @@
+package io.raftgraph.raft;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of all other members, and the majorities that a leader computes from it. */
+final class Followers {
+  private final ReplicaState state;
+  private FollowerProgress[] members = {};
+  private long[] voterValues = {};
+  private int lastGeneration;
+
+  Followers(ReplicaState state) {
+    this.state = state;
+    applyConfiguration();
+  }
+
+  /** Returns the backing array, so that the hot path iterates without allocation. */
+  FollowerProgress[] members() {
+    return members;
+  }
+
+  @Nullable FollowerProgress findMember(int nodeId) {
+    for (FollowerProgress member : members) {
+      if (member.nodeId == nodeId) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Adds and removes members to match the latest configuration. */
+  void applyConfiguration() {
+    Configuration configuration = state.configuration();
+    List<FollowerProgress> updated = new ArrayList<>();
+    for (int nodeId : configuration.members()) {
+      if (nodeId != state.nodeId) {
+        FollowerProgress existing = findMember(nodeId);
+        FollowerProgress member = existing == null ? createMember(nodeId) : existing;
+        member.voter = configuration.isVoter(nodeId);
+        updated.add(member);
+      }
+    }
+    members = updated.toArray(FollowerProgress[]::new);
+    voterValues = new long[configuration.voters().size()];
+  }
+
+  /** Forgets all that the previous incarnation of {@code nodeId} reported. */
+  void resetMember(int nodeId) {
+    for (int i = 0; i < members.length; i++) {
+      if (members[i].nodeId == nodeId) {
+        members[i] = createMember(nodeId);
+      }
+    }
+  }
+
+  /** Makes the next flush test whether {@code member} holds the entry at {@code previousIndex}. */
+  void startProbe(FollowerProgress member, long previousIndex) {
+    member.startGeneration(FollowerProgress.Mode.PROBE, ++lastGeneration);
+    member.nextIndex = Math.clamp(previousIndex, member.matchIndex, state.log.lastIndex()) + 1;
+    member.replyRequired = true;
+    state.requestFlush();
+  }
+
+  void startRepair(FollowerProgress member) {
+    member.startGeneration(FollowerProgress.Mode.REPAIR, ++lastGeneration);
+  }
+
+  /** Returns the highest value that a majority of current voters has reached. */
+  long getQuorumValue(long leaderValue, ToLongFunction<FollowerProgress> getValue) {
+    int count = 0;
+    voterValues[count++] = leaderValue;
+    for (FollowerProgress member : members) {
+      if (member.voter) {
+        voterValues[count++] = member.current ? getValue.applyAsLong(member) : 0;
+      }
+    }
+    Arrays.sort(voterValues);
+    return voterValues[(count - 1) / 2];
+  }
+
+  /** Returns the last entry that every member holds. */
+  long getReplicatedIndex() {
+    long index = state.log.lastIndex();
+    for (FollowerProgress member : members) {
+      index = Math.min(index, member.matchIndex);
+    }
+    return index;
+  }
+
+  private FollowerProgress createMember(int nodeId) {
+    FollowerProgress member = new FollowerProgress(nodeId);
+    member.voter = state.configuration().isVoter(nodeId);
+    startProbe(member, state.log.lastIndex());
+    return member;
+  }
+}

@@ -1,0 +1,174 @@
+package io.raftgraph.raft;
+
+import io.raftgraph.raft.FollowerProgress.Mode;
+import java.util.List;
+
+/**
+ * The leader's side of replication: sends entries, handles replies and advances the commit index.
+ */
+final class LeaderReplication {
+  private final ReplicaState state;
+  private final RaftLog log;
+  private final Followers followers;
+  private final LeaderReads reads;
+  private final CommitNotifier commitNotifier;
+  private final long termStartIndex;
+  private long flushedIndex;
+  private boolean heartbeatDue;
+
+  LeaderReplication(
+      ReplicaState state, Followers followers, LeaderReads reads, long termStartIndex) {
+    this.state = state;
+    this.log = state.log;
+    this.followers = followers;
+    this.reads = reads;
+    this.termStartIndex = termStartIndex;
+    commitNotifier = new CommitNotifier(state);
+  }
+
+  /**
+   * A heartbeat is an empty append after the last entry sent. A follower that lost a message
+   * rejects it, and a follower whose reply was lost repeats it, so no other timer retransmits.
+   */
+  void requestHeartbeat() {
+    heartbeatDue = true;
+    for (FollowerProgress member : followers.members()) {
+      member.replyRequired = true;
+    }
+    state.requestFlush();
+  }
+
+  void flush() {
+    boolean hasNewEntries = flushedIndex < log.lastIndex();
+    flushedIndex = log.lastIndex();
+    if (hasNewEntries) {
+      commitNotifier.onEntriesBroadcast();
+    }
+    reads.prepareFlush(hasNewEntries || heartbeatDue);
+    heartbeatDue = false;
+    boolean commitIndexUnsent = false;
+    for (FollowerProgress member : followers.members()) {
+      sendEntries(member);
+      if (member.replyRequired) {
+        sendAppend(member, List.of());
+      }
+      commitIndexUnsent |= lacksCommitIndex(member);
+    }
+    if (commitIndexUnsent && commitNotifier.checkNotificationDue()) {
+      for (FollowerProgress member : followers.members()) {
+        if (lacksCommitIndex(member)) {
+          sendAppend(member, List.of());
+        }
+      }
+    }
+  }
+
+  void onAppendReply(FollowerProgress member, Message.AppendReply reply) {
+    boolean wasAvailable = member.current && member.replyTimeNs != 0;
+    member.replyTimeNs = state.uptimeNs();
+    // Within an incarnation a replica never goes back to recovering, but replies are reordered.
+    member.current |= reply.current();
+    member.recordMatch(Math.min(reply.matchIndex(), log.lastIndex()));
+    if (reply.generation() == member.generation) {
+      updateMode(member, reply);
+    }
+    advanceCommitIndex();
+    reads.onAppendReply(member, reply);
+    if (member.current && !wasAvailable) {
+      reads.onMemberAvailable(member);
+    }
+    if (member.replyRequired || canSendEntries(member) || lacksCommitIndex(member)) {
+      state.requestFlush();
+    }
+  }
+
+  void onEntriesLoaded(FollowerProgress member, long fromIndex, List<Entry> entries) {
+    member.loading = false;
+    if (member.mode == Mode.STREAM && member.nextIndex == fromIndex) {
+      if (entries.isEmpty()) {
+        requestRepair(member);
+      } else {
+        sendAppend(member, entries);
+      }
+    }
+    state.requestFlush();
+  }
+
+  void advanceCommitIndex() {
+    long index = followers.getQuorumValue(log.durableIndex(), member -> member.matchIndex);
+    // Counting replicas commits only entries of this term (figure 8 of the Raft paper).
+    if (index >= termStartIndex && index > log.commitIndex()) {
+      log.commitThrough(index);
+      state.lag.observeCommitIndex(index);
+      state.requestFlush();
+    }
+  }
+
+  private void updateMode(FollowerProgress member, Message.AppendReply reply) {
+    switch (reply.status()) {
+      case ACCEPTED -> member.mode = Mode.STREAM;
+      case REJECTED -> followers.startProbe(member, reply.retryIndex());
+      case REPAIRING -> {
+        if (member.mode != Mode.REPAIR) {
+          member.startGeneration(Mode.REPAIR, member.generation);
+        }
+      }
+    }
+  }
+
+  private boolean canSendEntries(FollowerProgress member) {
+    return member.mode == Mode.STREAM
+        && member.nextIndex <= log.lastIndex()
+        && member.inFlightBytes() < state.options.maxInFlightBytes()
+        && !member.loading;
+  }
+
+  private boolean lacksCommitIndex(FollowerProgress member) {
+    return member.mode == Mode.STREAM
+        && member.sentCommitIndex < Math.min(log.commitIndex(), member.nextIndex - 1);
+  }
+
+  private void sendEntries(FollowerProgress member) {
+    while (canSendEntries(member)) {
+      if (member.nextIndex > log.baseIndex()) {
+        sendAppend(member, log.getEntries(member.nextIndex, state.options.maxMessageBytes()));
+      } else if (log.baseIndex() - member.nextIndex < state.options.maxReplayEntries()) {
+        member.loading = true;
+        state.host.loadEntries(member.nodeId, member.nextIndex, state.options.maxMessageBytes());
+      } else {
+        requestRepair(member);
+      }
+    }
+  }
+
+  private void requestRepair(FollowerProgress member) {
+    followers.startRepair(member);
+    state.sendMessage(
+        member.nodeId,
+        new Message.RepairRequest(member.generation, log.appliedIndex(), state.configuration()));
+  }
+
+  private void sendAppend(FollowerProgress member, List<Entry> entries) {
+    long previousIndex = member.nextIndex - 1;
+    state.sendMessage(
+        member.nodeId,
+        new Message.Append(
+            member.generation,
+            previousIndex,
+            log.getTerm(previousIndex),
+            entries,
+            log.commitIndex(),
+            followers.getReplicatedIndex(),
+            log.lastIndex(),
+            reads.round(),
+            member.replyRequired,
+            member.echoedTimeNs,
+            member.echoedIndex));
+    member.sentCommitIndex = log.commitIndex();
+    member.replyRequired = false;
+    member.echoedTimeNs = 0;
+    if (!entries.isEmpty()) {
+      member.recordSent(entries);
+    }
+  }
+}

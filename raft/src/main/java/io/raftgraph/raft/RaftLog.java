@@ -1,0 +1,232 @@
+package io.raftgraph.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The in-memory tail of the log, and the indexes that divide it.
+ *
+ * <p>Invariant: {@code baseIndex <= appliedIndex <= min(commitIndex, durableIndex)}, and both of
+ * these are at most {@code lastIndex}. The entries after {@code baseIndex} are in memory.
+ */
+final class RaftLog {
+  private static final int INITIAL_CAPACITY = 16;
+
+  private final RaftHost host;
+  private final ArrayDeque<Configuration> uncommittedConfigurations = new ArrayDeque<>();
+
+  /** Ring buffers, addressed by the low bits of an entry's index. */
+  private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
+
+  private long[] walPositions = new long[INITIAL_CAPACITY];
+
+  private Configuration committedConfiguration;
+  private long baseIndex;
+  private long baseTerm;
+  private long appliedIndex;
+  private long commitIndex;
+  private long durableIndex;
+  private long lastIndex;
+  private long appliedBytes;
+  private long unappliedBytes;
+
+  RaftLog(RaftHost host, StoredState stored) {
+    this.host = host;
+    committedConfiguration = stored.configuration();
+    baseTerm = stored.appliedTerm();
+    baseIndex = appliedIndex = commitIndex = lastIndex = stored.appliedIndex();
+    for (Entry entry : stored.entries()) {
+      if (entry.index() == baseIndex && entry.term() != baseTerm) {
+        break;
+      }
+      if (entry.index() == lastIndex + 1 && entry.term() >= lastTerm()) {
+        addEntry(entry, 0);
+      }
+    }
+    durableIndex = lastIndex;
+  }
+
+  long baseIndex() {
+    return baseIndex;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  long commitIndex() {
+    return commitIndex;
+  }
+
+  long durableIndex() {
+    return durableIndex;
+  }
+
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  long lastTerm() {
+    return getTerm(lastIndex);
+  }
+
+  long unappliedBytes() {
+    return unappliedBytes;
+  }
+
+  Configuration committedConfiguration() {
+    return committedConfiguration;
+  }
+
+  Configuration latestConfiguration() {
+    Configuration latest = uncommittedConfigurations.peekLast();
+    return latest == null ? committedConfiguration : latest;
+  }
+
+  /** Returns the entry at {@code index}, which must be in memory. */
+  Entry getEntry(long index) {
+    return requireNonNull(entries[toSlot(index)]);
+  }
+
+  /** Returns the term at {@code index}, or 0 if it is before the tail or after the log. */
+  long getTerm(long index) {
+    if (index == baseIndex) {
+      return baseTerm;
+    }
+    return index < baseIndex || index > lastIndex ? 0 : getEntry(index).term();
+  }
+
+  /** Returns at least one entry from {@code fromIndex} on, and more up to {@code maxBytes}. */
+  List<Entry> getEntries(long fromIndex, int maxBytes) {
+    Entry first = getEntry(fromIndex);
+    if (fromIndex == lastIndex) {
+      return List.of(first);
+    }
+    List<Entry> batch = new ArrayList<>();
+    batch.add(first);
+    long bytes = first.sizeBytes();
+    for (long index = fromIndex + 1; index <= lastIndex; index++) {
+      bytes += getEntry(index).sizeBytes();
+      if (bytes > maxBytes) {
+        break;
+      }
+      batch.add(getEntry(index));
+    }
+    return batch;
+  }
+
+  /** Appends and persists {@code entry}, which replaces any entries at or after its index. */
+  void appendEntry(Entry entry) {
+    if (entry.index() <= commitIndex || entry.index() > lastIndex + 1) {
+      throw new IllegalStateException(
+          "index " + entry.index() + " is outside " + (commitIndex + 1) + ".." + (lastIndex + 1));
+    }
+    truncateAfter(entry.index() - 1);
+    addEntry(entry, host.persistEntry(entry));
+  }
+
+  void onDurable(long walPosition) {
+    while (durableIndex < lastIndex && walPositions[toSlot(durableIndex + 1)] <= walPosition) {
+      durableIndex++;
+    }
+  }
+
+  void commitThrough(long index) {
+    commitIndex = Math.max(commitIndex, index);
+    while (!uncommittedConfigurations.isEmpty()
+        && uncommittedConfigurations.getFirst().index() <= commitIndex) {
+      committedConfiguration = uncommittedConfigurations.removeFirst();
+    }
+  }
+
+  /** Marks the next committed and durable entry as applied and returns it, if there is one. */
+  @Nullable Entry pollApplicableEntry() {
+    if (appliedIndex >= Math.min(commitIndex, durableIndex)) {
+      return null;
+    }
+    Entry entry = getEntry(++appliedIndex);
+    unappliedBytes -= entry.sizeBytes();
+    appliedBytes += entry.sizeBytes();
+    return entry;
+  }
+
+  /** Evicts applied entries through {@code index}, and more until {@code maxBytes} remain. */
+  void evictEntries(long index, long maxBytes) {
+    while (baseIndex < appliedIndex && (baseIndex < index || appliedBytes > maxBytes)) {
+      Entry entry = removeEntry(++baseIndex);
+      baseTerm = entry.term();
+      appliedBytes -= entry.sizeBytes();
+    }
+  }
+
+  /** Implements {@link RaftNode#installCommittedPrefix}. */
+  boolean installPrefix(long index, long term, Configuration configuration) {
+    boolean discardsTail = getTerm(index) != term;
+    if (discardsTail) {
+      truncateAfter(appliedIndex);
+    }
+    evictEntries(appliedIndex, 0);
+    while (baseIndex < Math.min(index, lastIndex)) {
+      unappliedBytes -= removeEntry(++baseIndex).sizeBytes();
+    }
+    baseIndex = appliedIndex = index;
+    baseTerm = term;
+    lastIndex = Math.max(lastIndex, index);
+    durableIndex = Math.max(durableIndex, index);
+    commitThrough(index);
+    if (configuration.index() > committedConfiguration.index()) {
+      committedConfiguration = configuration;
+    }
+    return discardsTail;
+  }
+
+  private void truncateAfter(long index) {
+    while (lastIndex > index) {
+      Entry entry = removeEntry(lastIndex--);
+      unappliedBytes -= entry.sizeBytes();
+      if (entry.type() == Entry.CONFIGURATION) {
+        uncommittedConfigurations.pollLast();
+      }
+    }
+    durableIndex = Math.min(durableIndex, index);
+  }
+
+  private void addEntry(Entry entry, long walPosition) {
+    if (lastIndex - baseIndex == entries.length) {
+      growBuffers();
+    }
+    lastIndex = entry.index();
+    entries[toSlot(lastIndex)] = entry;
+    walPositions[toSlot(lastIndex)] = walPosition;
+    unappliedBytes += entry.sizeBytes();
+    if (entry.type() == Entry.CONFIGURATION) {
+      uncommittedConfigurations.add(Configuration.decode(entry.payload()));
+    }
+  }
+
+  private Entry removeEntry(long index) {
+    Entry entry = getEntry(index);
+    entries[toSlot(index)] = null;
+    return entry;
+  }
+
+  private void growBuffers() {
+    @Nullable Entry[] grownEntries = new Entry[entries.length * 2];
+    long[] grownPositions = new long[grownEntries.length];
+    for (long index = baseIndex + 1; index <= lastIndex; index++) {
+      int slot = (int) index & (grownEntries.length - 1);
+      grownEntries[slot] = entries[toSlot(index)];
+      grownPositions[slot] = walPositions[toSlot(index)];
+    }
+    entries = grownEntries;
+    walPositions = grownPositions;
+  }
+
+  private int toSlot(long index) {
+    return (int) index & (entries.length - 1);
+  }
+}

@@ -1,0 +1,319 @@
+package io.raftgraph.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a Raft group. It has no thread, clock or I/O of its own: one thread feeds it
+ * events, and it acts through its {@link RaftHost}.
+ */
+public final class RaftNode {
+  private final ReplicaState state;
+  private final RaftLog log;
+  private final RoleMachine roles;
+  private final HostNotifier notifier;
+
+  /** {@code random} supplies the incarnation, so it must differ between starts. */
+  public RaftNode(
+      int nodeId, RaftOptions options, RaftHost host, RandomGenerator random, StoredState stored) {
+    state = new ReplicaState(nodeId, options, host, random, stored);
+    log = state.log;
+    roles = new RoleMachine(state);
+    notifier = new HostNotifier(state, roles);
+  }
+
+  /** Announces the replica to its peers. Call it once, before any event. */
+  public void start() {
+    roles.startIncarnation(!state.isCurrent());
+    notifier.notifyHost();
+  }
+
+  /** Makes the node ignore all further events. */
+  public void stop() {
+    notifier.stop();
+  }
+
+  public void receive(Envelope envelope) {
+    if (notifier.isStopped()) {
+      return;
+    }
+    if (state.recordIncarnation(envelope)) {
+      roles.onIncarnationChanged(envelope.senderId());
+    }
+    if (envelope.receiverIncarnation() != state.incarnation()) {
+      state.sendMessage(envelope.senderId(), new Message.Hello());
+    } else if (!stopIfHistoryReplaced(envelope.term())) {
+      roles.receive(envelope);
+      notifier.notifyHost();
+    }
+  }
+
+  /** Runs the timers. Call it at least twice per heartbeat interval. */
+  public void tick() {
+    if (!notifier.isStopped()) {
+      roles.tick();
+      notifier.notifyHost();
+    }
+  }
+
+  /** Sends the entries, acknowledgements and read rounds that accumulated since the last call. */
+  public void flush() {
+    if (!notifier.isStopped()) {
+      state.clearFlushRequest();
+      roles.flush();
+      notifier.notifyHost();
+    }
+  }
+
+  /** Reports that all writes up to {@code walPosition} are durable. */
+  public void onDurable(long walPosition) {
+    if (!notifier.isStopped()) {
+      state.onDurable(walPosition);
+      roles.onDurable();
+      notifier.notifyHost();
+    }
+  }
+
+  /** Reports a closed connection. If it was the leader's, a pre-vote starts without a timeout. */
+  public void onPeerDisconnected(int nodeId) {
+    if (!notifier.isStopped()) {
+      roles.onPeerDisconnected(nodeId);
+      notifier.notifyHost();
+    }
+  }
+
+  /**
+   * Answers {@link RaftHost#loadEntries}. Empty {@code entries} make the follower repair itself.
+   */
+  public void onEntriesLoaded(int followerId, long fromIndex, List<Entry> entries) {
+    Leader leader = getLeader();
+    if (leader != null) {
+      leader.onEntriesLoaded(followerId, fromIndex, entries);
+    }
+  }
+
+  /** Returns whether new work should be admitted: ready, not transferring, below the byte limit. */
+  public boolean canPropose() {
+    Leader leader = getLeader();
+    return leader != null
+        && leader.isReady()
+        && !leader.transfer.isInProgress()
+        && log.unappliedBytes() < state.options.maxUnappliedBytes();
+  }
+
+  /**
+   * Appends a command. It has committed when an entry with the same index and term is applied.
+   *
+   * @throws IllegalStateException unless {@link #isLeader}
+   */
+  public Entry propose(byte[] payload) {
+    if (!isLeader()) {
+      throw new IllegalStateException("node " + state.nodeId + " does not lead term " + term());
+    }
+    Entry entry = new Entry(log.lastIndex() + 1, term(), Entry.COMMAND, payload);
+    log.appendEntry(entry);
+    state.requestFlush();
+    return entry;
+  }
+
+  /**
+   * Returns the round that a linearizable read beginning now waits for; see {@link
+   * RaftHost#onReadConfirmed}. It works in any role. A round never fails: without a leader it
+   * waits.
+   */
+  public long requestRead() {
+    state.requestFlush();
+    return state.reads.requestRound();
+  }
+
+  /**
+   * Reports that the host has durably stored and applied the committed log through {@code index}.
+   *
+   * @param configuration the configuration at {@code index}
+   * @return true if the log had no entry with this index and term, so that its tail was discarded.
+   *     If false, the WAL must keep its entries after {@code index}: they may be acknowledged
+   */
+  public boolean installCommittedPrefix(long index, long term, Configuration configuration) {
+    if (notifier.isStopped() || index <= log.appliedIndex() || stopIfHistoryReplaced(term)) {
+      return false;
+    }
+    roles.observeTerm(term);
+    boolean discardedTail = log.installPrefix(index, term, configuration);
+    notifier.notifyHost();
+    return discardedTail;
+  }
+
+  /** Ends the repair that {@link RaftHost#onRepairRequired} began, whether or not it succeeded. */
+  public void finishRepair() {
+    if (!notifier.isStopped()) {
+      roles.finishRepair();
+      notifier.notifyHost();
+    }
+  }
+
+  /** Starts to recover under a new incarnation, with the present log. */
+  public void enterRecovery() {
+    state.renewIncarnation();
+    roles.startIncarnation(true);
+    notifier.notifyHost();
+  }
+
+  /** Starts a pre-vote without waiting for the election timeout, unless a leader is known. */
+  public void campaign() {
+    if (!notifier.isStopped() && !roles.election.isCampaigning()) {
+      roles.startCampaign();
+      notifier.notifyHost();
+    }
+  }
+
+  /**
+   * Starts to hand leadership to {@code nodeId}, or to the best follower if that is {@link
+   * Configuration#NO_NODE}. The attempt ends after an election timeout.
+   *
+   * @return false if this replica does not lead or the target is not a voter that has caught up
+   */
+  public boolean transferLeadership(int nodeId) {
+    Leader leader = getLeader();
+    return leader != null && leader.transfer.startTransfer(nodeId);
+  }
+
+  public MembershipResult addLearner(int nodeId) {
+    Leader leader = getLeader();
+    return leader == null ? MembershipResult.NOT_LEADER : leader.membership.addLearner(nodeId);
+  }
+
+  public MembershipResult promoteLearner(int nodeId) {
+    Leader leader = getLeader();
+    return leader == null ? MembershipResult.NOT_LEADER : leader.membership.promoteLearner(nodeId);
+  }
+
+  public MembershipResult removeMember(int nodeId) {
+    Leader leader = getLeader();
+    return leader == null ? MembershipResult.NOT_LEADER : leader.membership.removeMember(nodeId);
+  }
+
+  /**
+   * The operator's override for a lost majority, to be run on one replica only. That replica
+   * becomes the only voter and starts a new {@link HistoryEpochs history epoch}. Saved writes that
+   * it lacks are lost. The other members become learners, and discard their data if they return.
+   *
+   * @return false, with no effect, during a repair
+   */
+  public boolean forceLeadership() {
+    if (notifier.isStopped() || roles.isRepairing()) {
+      return false;
+    }
+    roles.forceLeadership();
+    notifier.notifyHost();
+    return true;
+  }
+
+  public Role role() {
+    if (isLeader()) {
+      return Role.LEADER;
+    }
+    if (!isCurrent()) {
+      return Role.RECOVERING;
+    }
+    if (roles.election.isCampaigning()) {
+      return Role.CANDIDATE;
+    }
+    return configuration().isVoter(state.nodeId) ? Role.FOLLOWER : Role.LEARNER;
+  }
+
+  /**
+   * Returns the term. If a majority of a leader's voters is {@link #isCurrent current} and in its
+   * term after a read began, no newer leader existed when the read began.
+   */
+  public long term() {
+    return state.term();
+  }
+
+  /** Returns the leader's id, or {@link Configuration#NO_NODE}. */
+  public int leaderId() {
+    return roles.getLeaderId();
+  }
+
+  public boolean isLeader() {
+    return getLeader() != null;
+  }
+
+  /** Returns whether this replica leads and has applied all entries of earlier terms. */
+  public boolean isLeaderReady() {
+    Leader leader = getLeader();
+    return leader != null && leader.isReady();
+  }
+
+  /** Returns false while the replica is recovering or stopped: it then serves no read or stream. */
+  public boolean isCurrent() {
+    return state.isCurrent() && !notifier.isStopped();
+  }
+
+  public boolean isRepairing() {
+    return roles.isRepairing();
+  }
+
+  public long commitIndex() {
+    return log.commitIndex();
+  }
+
+  public long appliedIndex() {
+    return log.appliedIndex();
+  }
+
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  /** Returns the latest configuration in the log, which may be uncommitted. */
+  public Configuration configuration() {
+    return state.configuration();
+  }
+
+  public Configuration committedConfiguration() {
+    return log.committedConfiguration();
+  }
+
+  /**
+   * Returns a duration such that all entries committed earlier than that ago are applied, or {@link
+   * Long#MAX_VALUE} if none is known. It holds in every role, also on a deposed leader.
+   */
+  public long lagNs() {
+    return state.lag.getLagNs(state.uptimeNs());
+  }
+
+  /** Returns the number of entries that are known to be committed and are not applied. */
+  public long lagEntries() {
+    return state.lag.getLagEntries(log.appliedIndex());
+  }
+
+  /** Returns the progress of the other members, or an empty list unless this replica leads. */
+  public List<FollowerStatus> getFollowerStatuses() {
+    Leader leader = getLeader();
+    return leader == null
+        ? List.of()
+        : Arrays.stream(leader.followers.members()).map(member -> member.toStatus(state)).toList();
+  }
+
+  /** Returns the voters that must answer before this replica can recover. */
+  public List<Integer> getAwaitedVoters() {
+    return roles.recovery.getAwaitedVoters();
+  }
+
+  private @Nullable Leader getLeader() {
+    return notifier.isStopped() ? null : roles.leader();
+  }
+
+  private boolean stopIfHistoryReplaced(long observedTerm) {
+    boolean replaced =
+        HistoryEpochs.getEpoch(observedTerm) > HistoryEpochs.getEpoch(term())
+            && (log.lastIndex() > 0 || roles.isRepairing());
+    if (replaced) {
+      stop();
+      state.host.onHistoryReplaced();
+    }
+    return replaced;
+  }
+}

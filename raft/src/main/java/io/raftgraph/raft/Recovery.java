@@ -1,0 +1,156 @@
+package io.raftgraph.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Makes a replica current again after its disk may have lost votes or acknowledged entries.
+ *
+ * <p>The term query replaces the lost votes: each went to a candidate, so the highest term among
+ * all other voters bounds them. The log of a leader of at least that term, through its last index
+ * at first contact, replaces the lost entries.
+ */
+final class Recovery {
+  private final ReplicaState state;
+  private final Map<Integer, Message.TermReply> replies = new TreeMap<>();
+  private boolean termQueryFinished;
+
+  /** The present leader's last index at first contact, or 0. */
+  private long targetIndex;
+
+  /** An index that a majority confirmed under the present leader after this start, or 0. */
+  private long confirmedIndex;
+
+  Recovery(ReplicaState state) {
+    this.state = state;
+  }
+
+  /** Returns whether this replica may vote; if it is recovering, only toward unanimity. */
+  boolean canVote() {
+    return state.isCurrent() || termQueryFinished;
+  }
+
+  void startRecovery() {
+    replies.clear();
+    termQueryFinished = false;
+    onLeaderLost();
+    state.persistRecovering(true);
+    sendQueries(Configuration.NO_NODE);
+  }
+
+  /** Asks all voters, again, and the leader, which a stale configuration may not name. */
+  void sendQueries(int leaderId) {
+    if (canVote()) {
+      return;
+    }
+    Set<Integer> targets = getRequiredVoters();
+    targets.add(leaderId);
+    targets.remove(Configuration.NO_NODE);
+    targets.remove(state.nodeId);
+    targets.forEach(this::sendQuery);
+    checkTermQuery();
+  }
+
+  void sendQuery(int nodeId) {
+    if (!canVote()) {
+      state.sendMessage(nodeId, new Message.TermQuery());
+    }
+  }
+
+  /** Handles a reply whose term the replica has already adopted, if it is higher. */
+  void onTermReply(int senderId, Message.TermReply reply) {
+    if (!canVote()) {
+      replies.put(senderId, reply);
+      checkTermQuery();
+    }
+  }
+
+  /** Returns the voters whose reply the term query lacks. */
+  List<Integer> getAwaitedVoters() {
+    return canVote()
+        ? List.of()
+        : getRequiredVoters().stream()
+            .filter(id -> id != state.nodeId && !replies.containsKey(id))
+            .toList();
+  }
+
+  void onLeaderLost() {
+    targetIndex = 0;
+    confirmedIndex = 0;
+  }
+
+  void onAppend(Message.Append append) {
+    if (targetIndex == 0) {
+      targetIndex = append.lastIndex();
+    }
+    if (confirmedIndex == 0 && append.echoedTimeNs() != 0) {
+      confirmedIndex = append.echoedIndex();
+    }
+  }
+
+  /** Returns whether holding the leader's log through {@code matchIndex} completes the recovery. */
+  boolean isCompleteAt(long matchIndex) {
+    return targetIndex != 0
+        && matchIndex >= targetIndex
+        && (termQueryFinished || isConfirmedLearner(matchIndex));
+  }
+
+  void finishRecovery() {
+    spendVote();
+    state.persistRecovering(false);
+  }
+
+  /**
+   * A learner needs no term query, which would wait for the dead voter that it is to replace. But a
+   * deposed leader could show a voter as the learner that it once was, so the leader must have been
+   * confirmed by a majority.
+   */
+  private boolean isConfirmedLearner(long matchIndex) {
+    return confirmedIndex != 0
+        && matchIndex >= confirmedIndex
+        && !state.configuration().isVoter(state.nodeId)
+        && !state.log.committedConfiguration().isVoter(state.nodeId);
+  }
+
+  private void checkTermQuery() {
+    if (!getRequiredVoters().isEmpty() && getAwaitedVoters().isEmpty()) {
+      termQueryFinished = true;
+      spendVote();
+    }
+  }
+
+  /** A replica campaigns only in a new term, so a vote for itself in this one counts nowhere. */
+  private void spendVote() {
+    if (state.votedFor() == Configuration.NO_NODE) {
+      state.persistVote(state.term(), state.nodeId);
+    }
+  }
+
+  /** Returns the voters of the newest committed configuration and of any proposed successor. */
+  private Set<Integer> getRequiredVoters() {
+    Configuration committed = state.log.committedConfiguration();
+    for (Message.TermReply reply : replies.values()) {
+      if (reply.committed().index() > committed.index() || committed.voters().isEmpty()) {
+        committed = reply.committed();
+      }
+    }
+    Set<Integer> voters = new TreeSet<>(committed.voters());
+    List<Configuration> proposed = new ArrayList<>(List.of(state.configuration()));
+    for (int voterId : committed.voters()) {
+      Message.TermReply reply = replies.get(voterId);
+      if (reply != null) {
+        proposed.add(reply.latest());
+      }
+    }
+    for (Configuration configuration : proposed) {
+      if (configuration.index() > committed.index()) {
+        voters.addAll(configuration.voters());
+      }
+    }
+    return voters;
+  }
+}

@@ -1,0 +1,120 @@
+package io.raftgraph.raft;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** The state that all roles share: identity, term, vote, log and the peers' incarnations. */
+final class ReplicaState {
+  final int nodeId;
+  final RaftOptions options;
+  final RaftHost host;
+  final RandomGenerator random;
+  final RaftLog log;
+  final ReadRounds reads = new ReadRounds();
+  final LagTracker lag = new LagTracker();
+
+  private final Map<Integer, Long> peerIncarnations = new HashMap<>();
+  private final long startTimeNs;
+  private long incarnation;
+  private HardState hardState;
+  private long hardStatePosition;
+  private long durablePosition;
+  private boolean flushRequested;
+
+  ReplicaState(
+      int nodeId, RaftOptions options, RaftHost host, RandomGenerator random, StoredState stored) {
+    this.nodeId = nodeId;
+    this.options = options;
+    this.host = host;
+    this.random = random;
+    log = new RaftLog(host, stored);
+    startTimeNs = host.nowNs();
+    hardState = stored.hardState();
+    if (hardState.term() < log.lastTerm()) {
+      // Copied segments can be durable before the term that they carry.
+      hardState = new HardState(log.lastTerm(), Configuration.NO_NODE, hardState.recovering());
+    }
+    renewIncarnation();
+  }
+
+  long term() {
+    return hardState.term();
+  }
+
+  int votedFor() {
+    return hardState.votedFor();
+  }
+
+  boolean isCurrent() {
+    return !hardState.recovering();
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  Configuration configuration() {
+    return log.latestConfiguration();
+  }
+
+  /** Returns the time since construction. It is positive, so that 0 can stand for no time. */
+  long uptimeNs() {
+    return host.nowNs() - startTimeNs + 1;
+  }
+
+  void persistVote(long term, int votedFor) {
+    persistHardState(new HardState(term, votedFor, hardState.recovering()));
+  }
+
+  void persistRecovering(boolean recovering) {
+    persistHardState(new HardState(term(), votedFor(), recovering));
+  }
+
+  boolean isHardStateDurable() {
+    return hardStatePosition <= durablePosition;
+  }
+
+  void onDurable(long walPosition) {
+    durablePosition = Math.max(durablePosition, walPosition);
+    log.onDurable(durablePosition);
+  }
+
+  void renewIncarnation() {
+    incarnation = random.nextLong() | 1;
+  }
+
+  /** Records the incarnation of a message's sender, and returns whether it changed. */
+  boolean recordIncarnation(Envelope envelope) {
+    if (getPeerIncarnation(envelope.senderId()) == envelope.senderIncarnation()) {
+      return false;
+    }
+    peerIncarnations.put(envelope.senderId(), envelope.senderIncarnation());
+    return true;
+  }
+
+  void sendMessage(int peerId, Message message) {
+    host.sendMessage(
+        peerId, new Envelope(nodeId, incarnation, getPeerIncarnation(peerId), term(), message));
+  }
+
+  void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      host.requestFlush();
+    }
+  }
+
+  void clearFlushRequest() {
+    flushRequested = false;
+  }
+
+  private long getPeerIncarnation(int peerId) {
+    return peerIncarnations.getOrDefault(peerId, 0L);
+  }
+
+  private void persistHardState(HardState newState) {
+    hardState = newState;
+    hardStatePosition = host.persistHardState(newState);
+  }
+}

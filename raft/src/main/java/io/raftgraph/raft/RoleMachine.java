@@ -1,0 +1,282 @@
+package io.raftgraph.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Owns the transitions between roles, and routes each event to the part that handles it. */
+final class RoleMachine {
+  final Election election;
+  final Recovery recovery;
+
+  private final ReplicaState state;
+
+  /** At most one of {@code leader} and {@code follower} is set, and only for the present term. */
+  private @Nullable Leader leader;
+
+  private @Nullable FollowerReplication follower;
+
+  /** When the leader was last heard from, or 0 if it is unknown or presumed dead. */
+  private long leaderContactTimeNs;
+
+  private long heartbeatNumber;
+  private boolean repairing;
+  private long repairStartIndex;
+
+  RoleMachine(ReplicaState state) {
+    this.state = state;
+    recovery = new Recovery(state);
+    election = new Election(state, recovery);
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  boolean isRepairing() {
+    return repairing;
+  }
+
+  int getLeaderId() {
+    if (leader != null) {
+      return state.nodeId;
+    }
+    return follower == null || leaderContactTimeNs == 0
+        ? Configuration.NO_NODE
+        : follower.leaderId();
+  }
+
+  long getReplicatedIndex() {
+    if (leader != null) {
+      return leader.followers.getReplicatedIndex();
+    }
+    return follower == null ? 0 : follower.replicatedIndex();
+  }
+
+  /** Announces a new incarnation, and starts its recovery if {@code recovering}. */
+  void startIncarnation(boolean recovering) {
+    clearRole();
+    for (int nodeId : Membership.copyWithout(state.configuration().members(), state.nodeId)) {
+      state.sendMessage(nodeId, new Message.Hello());
+    }
+    if (recovering) {
+      recovery.startRecovery();
+    }
+    if (state.configuration().voters().size() == 1) {
+      startCampaign();
+    }
+  }
+
+  /** Repeats what was addressed to the previous incarnation of {@code nodeId}. */
+  void onIncarnationChanged(int nodeId) {
+    if (leader != null) {
+      leader.followers.resetMember(nodeId);
+    }
+    election.sendRequest(nodeId);
+    recovery.sendQuery(nodeId);
+  }
+
+  void receive(Envelope envelope) {
+    observeTerm(envelope.term());
+    int senderId = envelope.senderId();
+    switch (envelope.message()) {
+      case Message.Append append -> onAppend(envelope, append);
+      case Message.AppendReply _, Message.ReadIndexRequest _ -> {
+        if (leader != null && envelope.term() == state.term()) {
+          leader.receive(senderId, envelope.message());
+        }
+      }
+      case Message.ReadIndexReply reply -> {
+        FollowerReplication replication = followSender(envelope);
+        if (replication != null) {
+          replication.onReadIndexReply(reply);
+        }
+      }
+      case Message.RepairRequest request -> onRepairRequest(envelope, request);
+      case Message.VoteRequest request -> onVoteRequest(envelope, request);
+      case Message.VoteReply reply -> election.onVoteReply(senderId, reply);
+      case Message.TimeoutNow _ -> {
+        if (envelope.term() == state.term() && canCampaign()) {
+          clearRole();
+          election.startVote();
+        }
+      }
+      case Message.TermQuery _ ->
+          state.sendMessage(
+              senderId,
+              new Message.TermReply(state.log.committedConfiguration(), state.configuration()));
+      case Message.TermReply reply -> recovery.onTermReply(senderId, reply);
+      case Message.Hello _ -> {}
+    }
+    completeTransitions();
+  }
+
+  void onDurable() {
+    election.sendGrantIfDurable();
+    if (leader != null) {
+      leader.replication.advanceCommitIndex();
+    } else if (follower != null) {
+      follower.onDurable();
+    }
+    completeTransitions();
+  }
+
+  void tick() {
+    if (leader != null && !leader.checkHealth()) {
+      clearRole();
+    } else if (leader == null && election.isTimedOut()) {
+      leaderContactTimeNs = 0;
+      startCampaign();
+    }
+    // Periods are aligned with the clock, so that the heartbeats of a node's groups share packets.
+    long number = Math.floorDiv(state.host.nowNs(), state.options.heartbeatIntervalNs());
+    if (number != heartbeatNumber) {
+      heartbeatNumber = number;
+      if (leader != null) {
+        leader.replication.requestHeartbeat();
+      } else if (follower != null) {
+        follower.retransmitReadRequest();
+      }
+      election.sendRequests();
+      recovery.sendQueries(getLeaderId());
+    }
+  }
+
+  void flush() {
+    if (leader != null) {
+      leader.replication.flush();
+    } else if (follower != null) {
+      follower.flush();
+    }
+  }
+
+  void onPeerDisconnected(int nodeId) {
+    if (leader != null) {
+      leader.onPeerDisconnected(nodeId);
+    } else if (nodeId == getLeaderId()) {
+      leaderContactTimeNs = 0;
+      startCampaign();
+    }
+  }
+
+  void startCampaign() {
+    if (!hasLiveLeader() && canCampaign()) {
+      leaderContactTimeNs = 0;
+      election.startPreVote();
+      completeTransitions();
+    }
+  }
+
+  void forceLeadership() {
+    clearRole();
+    HistoryEpochs.startNextEpoch(state);
+    election.startVote();
+  }
+
+  void finishRepair() {
+    // After a repair that installed nothing, the next heartbeat paces the retry.
+    if (repairing && follower != null && state.log.appliedIndex() > repairStartIndex) {
+      follower.onRepairFinished();
+    }
+    repairing = false;
+  }
+
+  void observeTerm(long term) {
+    if (term > state.term()) {
+      clearRole();
+      state.persistVote(term, Configuration.NO_NODE);
+    }
+  }
+
+  private void onAppend(Envelope envelope, Message.Append append) {
+    FollowerReplication replication = followSender(envelope);
+    if (replication != null) {
+      recovery.onAppend(append);
+      replication.onAppend(append, repairing);
+    }
+  }
+
+  private void onRepairRequest(Envelope envelope, Message.RepairRequest request) {
+    FollowerReplication replication = followSender(envelope);
+    if (replication != null && replication.acceptRepairRequest(request) && !repairing) {
+      repairing = true;
+      repairStartIndex = state.log.appliedIndex();
+      state.host.onRepairRequired(
+          envelope.senderId(), request.commitIndex(), request.configuration());
+    }
+  }
+
+  private void onVoteRequest(Envelope envelope, Message.VoteRequest request) {
+    if (!request.preVote()) {
+      election.onVoteRequest(envelope, request);
+      return;
+    }
+    if (envelope.senderId() == getLeaderId() && envelope.term() == state.term()) {
+      // The leader has restarted or stepped down.
+      leaderContactTimeNs = 0;
+    }
+    election.onPreVoteRequest(envelope, request, hasLiveLeader());
+    if (envelope.term() == state.term()
+        && election.compareLogs(request) < 0
+        && !election.hasCampaigned()) {
+      startCampaign();
+    }
+  }
+
+  /** Accepts the sender as the leader, or returns null after telling it that its term is stale. */
+  private @Nullable FollowerReplication followSender(Envelope envelope) {
+    if (envelope.term() < state.term()) {
+      state.sendMessage(envelope.senderId(), new Message.Hello());
+      return null;
+    }
+    if (leader != null || (follower != null && follower.leaderId() != envelope.senderId())) {
+      throw new IllegalStateException(
+          "node " + envelope.senderId() + " is a second leader of term " + state.term());
+    }
+    if (follower == null) {
+      follower = new FollowerReplication(state, envelope.senderId());
+      state.requestFlush();
+    }
+    leaderContactTimeNs = state.uptimeNs();
+    election.onLeaderKnown();
+    return follower;
+  }
+
+  private void completeTransitions() {
+    if (election.isPreVoteWon()) {
+      clearRole();
+      election.startVote();
+    } else if (election.isWon()) {
+      election.onLeaderKnown();
+      if (!state.isCurrent()) {
+        // The voters that elected this replica have checked that its log is complete.
+        recovery.finishRecovery();
+      }
+      leader = new Leader(state);
+    } else if (follower != null
+        && !state.isCurrent()
+        && recovery.isCompleteAt(follower.getDurableMatchIndex())) {
+      recovery.finishRecovery();
+      follower.requireReply();
+    }
+  }
+
+  private void clearRole() {
+    if (leader != null) {
+      election.resetTimer();
+    }
+    leader = null;
+    follower = null;
+    leaderContactTimeNs = 0;
+    election.cancelCampaign();
+    recovery.onLeaderLost();
+  }
+
+  private boolean hasLiveLeader() {
+    return leader != null
+        || (leaderContactTimeNs != 0
+            && state.uptimeNs() - leaderContactTimeNs < state.options.electionTimeoutNs());
+  }
+
+  private boolean canCampaign() {
+    return state.configuration().isVoter(state.nodeId) && recovery.canVote() && !repairing;
+  }
+}
