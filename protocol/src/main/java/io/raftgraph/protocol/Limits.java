@@ -12,6 +12,9 @@ public final class Limits {
   /** The encoded properties of one element: 1 MiB, plus 64 KiB for names and framing. */
   public static final int MAX_PROPERTIES_BYTES = (1 << 20) + (64 << 10);
 
+  /** One encoded {@code delete_edges} mutation, which bounds its list of labels. */
+  public static final int MAX_DELETE_EDGES_BYTES = 8 << 10;
+
   public static final int MAX_MUTATION_COUNT = 10_000;
 
   /** An encoded request: 4 MiB, plus 256 KiB for framing. */

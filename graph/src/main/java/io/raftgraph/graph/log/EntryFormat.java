@@ -1,0 +1,24 @@
+package io.raftgraph.graph.log;
+
+/**
+ * The layout of an entry payload. Integers are little-endian.
+ *
+ * <pre>
+ * payload = version:u8 loggedTimeMs:i64 firstSequence:i64 changeCount:i32 record*
+ * record  = bodyLength:u24 kind:u8 body
+ * body of a change = labelOffset:u16 labelLength:u8 Change
+ * </pre>
+ *
+ * The kind of a change is its {@code Change.Operation} number; the others are {@link HiddenRecord}
+ * codes. {@code labelOffset} points into the encoded {@code Change}, so a label is stored once.
+ */
+final class EntryFormat {
+  static final int VERSION = 1;
+  static final int CHANGE_COUNT_OFFSET = 1 + 2 * Long.BYTES;
+  static final int KIND_SHIFT = 24;
+  static final int MAX_BODY_BYTES = (1 << KIND_SHIFT) - 1;
+  static final int LABEL_POINTER_BYTES = 3;
+  static final int FIRST_HIDDEN_KIND = 16;
+
+  private EntryFormat() {}
+}

@@ -1,0 +1,32 @@
+package io.raftgraph.graph.log;
+
+import io.raftgraph.protocol.wire.MalformedDataException;
+
+/** The kinds of record that change replicated state but are not part of the change stream. */
+public enum HiddenRecord {
+  /** The results of a request, for deduplication. */
+  OUTCOME(16),
+  /** Discards the outcomes logged up to a time. */
+  OUTCOME_EXPIRY(17),
+  /** What a peer shard is known to have applied; trims the outbox for that shard. */
+  MIRROR_PROGRESS(18),
+  /** Sets or removes a system value. */
+  SYSTEM_VALUE(19);
+
+  private static final HiddenRecord[] KINDS = values();
+
+  final int code;
+
+  HiddenRecord(int code) {
+    this.code = code;
+  }
+
+  static HiddenRecord fromCode(int code) {
+    for (HiddenRecord kind : KINDS) {
+      if (kind.code == code) {
+        return kind;
+      }
+    }
+    throw new MalformedDataException("log record kind " + code + " is unknown to this release");
+  }
+}

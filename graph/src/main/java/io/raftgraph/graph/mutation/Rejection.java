@@ -1,0 +1,74 @@
+package io.raftgraph.graph.mutation;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import java.util.Arrays;
+
+/** A reason, found in the shard's state, for which a valid mutation cannot be applied. */
+public enum Rejection {
+  CONDITION_FAILED(
+      1,
+      ErrorCode.CONDITION_FAILED,
+      "expected_version differs from the element's version; read the element again"),
+  INCREMENT_NOT_NUMERIC(
+      2, ErrorCode.INVALID_ARGUMENT, "increments names a property whose value is not a number"),
+  INCREMENT_OVERFLOW(
+      3,
+      ErrorCode.INVALID_ARGUMENT,
+      "increments would exceed the range of a 64-bit integer or a double"),
+  PROPERTIES_TOO_LARGE(
+      4,
+      ErrorCode.LIMIT_EXCEEDED,
+      "the merged properties would exceed "
+          + Limits.MAX_PROPERTIES_BYTES
+          + " bytes; remove some, or use replace"),
+  CHANGES_TOO_LARGE(
+      5,
+      ErrorCode.LIMIT_EXCEEDED,
+      "the request's changes in one shard, with before and after images, would exceed "
+          + Limits.MAX_CHANGE_BYTES_PER_SHARD
+          + " bytes; split the request"),
+  /** The only transient rejection, so it is not logged as the request's outcome. */
+  DELETION_IN_PROGRESS(
+      6, ErrorCode.UNAVAILABLE, "a delete_vertex of this vertex is in progress; retry later");
+
+  /** Ends the evaluation of a request. */
+  public static final class RejectedException extends RuntimeException {
+    private final Rejection rejection;
+
+    public RejectedException(Rejection rejection) {
+      super(rejection.name(), null, false, false);
+      this.rejection = rejection;
+    }
+
+    public Rejection getRejection() {
+      return rejection;
+    }
+  }
+
+  /** Part of the log format. */
+  final int code;
+
+  private final ErrorCode errorCode;
+  private final String description;
+
+  Rejection(int code, ErrorCode errorCode, String description) {
+    this.code = code;
+    this.errorCode = errorCode;
+    this.description = description;
+  }
+
+  static Rejection fromCode(int code) {
+    return Arrays.stream(values())
+        .filter(rejection -> rejection.code == code)
+        .findFirst()
+        .orElseThrow(() -> new MalformedDataException("rejection code " + code + " is unknown"));
+  }
+
+  public ErrorDetail createError(int mutationIndex) {
+    return Errors.createDetail(errorCode, "mutations[" + mutationIndex + "]: " + description);
+  }
+}
