@@ -14,13 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Sends single gRPC calls, and converts their failures. */
-final class UnaryCalls {
+public final class UnaryCalls {
   private UnaryCalls() {}
 
   /**
    * Makes one attempt. The future completes on the channel's thread, or fails with a gRPC status.
    */
-  static <Q, R> CompletableFuture<R> sendCall(
+  public static <Q, R> CompletableFuture<R> sendCall(
       Channel channel, MethodDescriptor<Q, R> method, Q request, long timeoutMs) {
     CompletableFuture<R> result = new CompletableFuture<>();
     CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS);
@@ -45,7 +45,8 @@ final class UnaryCalls {
   }
 
   /** Returns the node's error, or one with {@code transportCode} if the node sent none. */
-  static ErrorDetail convertFailure(Throwable failure, String address, ErrorCode transportCode) {
+  public static ErrorDetail convertFailure(
+      Throwable failure, String address, ErrorCode transportCode) {
     ErrorDetail detail = GrpcErrors.findDetail(failure);
     if (detail != null) {
       return detail;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a stream token. Applications treat tokens as opaque strings.
  *
- * <p>The encoding is URL-safe Base64 of: format version, total length, the fields, and CRC32C.
+ * <p>The encoding is URL-safe Base64 of: format version, length, fields, and CRC32C.
  *
  * @param historyId identifies the cluster's history; a restore from backup replaces it
  * @param index a log entry such that no earlier entry holds a change after {@code sequence}
@@ -30,7 +30,7 @@ public record ResumeToken(
     @Nullable ByteString snapshotCursor) {
   private static final int FORMAT_VERSION = 1;
   private static final int MIN_BYTES = 19;
-  private static final int MAX_CHARACTERS = 340;
+  private static final int MAX_CHARACTERS = 6000;
 
   public ResumeToken(long historyId, int shard, long index, long term, long sequence) {
     this(historyId, shard, index, term, sequence, null);
@@ -52,9 +52,10 @@ public record ResumeToken(
   }
 
   public String encode() {
-    WireWriter writer = new WireWriter(64).writeByte(FORMAT_VERSION).writeByte(0);
+    WireWriter writer = new WireWriter(64).writeByte(FORMAT_VERSION);
+    int start = writer.beginDelimited();
     writeTo(writer);
-    writer.array()[1] = (byte) (writer.size() + Integer.BYTES);
+    writer.endDelimited(start);
     writer.writeInt(computeChecksum(writer.array(), writer.size()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
   }
@@ -80,11 +81,15 @@ public record ResumeToken(
     if (bytes.length > 0 && bytes[0] != FORMAT_VERSION) {
       throw createInvalidError("has the unsupported format version " + (bytes[0] & 0xFF));
     }
-    if (bytes.length < MIN_BYTES || bytes.length < (bytes[1] & 0xFF)) {
+    if (bytes.length < MIN_BYTES) {
       throw createInvalidError("is truncated");
     }
     try {
-      ResumeToken decoded = readFrom(new WireReader(bytes, 2, bytes.length - 2));
+      WireReader reader = new WireReader(bytes, 1, bytes.length - 1);
+      if (reader.readVarint32() > reader.remaining() - Integer.BYTES) {
+        throw createInvalidError("is truncated");
+      }
+      ResumeToken decoded = readFrom(reader);
       // Encoding again verifies the checksum, and also the unused bits of the last character.
       if (decoded.encode().equals(token)) {
         return decoded;

@@ -1,0 +1,118 @@
+package io.raftgraph.client.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.WireFormat;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the encoded batches of one shard to a handler, verifies their sequences, and tracks the
+ * position that the handler has reached. Used by one thread at a time.
+ */
+final class BatchDispatcher {
+  private static final int SEQUENCE_TAG = Change.SEQUENCE_FIELD_NUMBER << 3;
+
+  private final int shard;
+  private final boolean filtered;
+  private final ChangeHandler handler;
+  private final WireReader changeReader = new WireReader();
+
+  /** The token of the last batch that was handled completely; null before the first. */
+  private @Nullable String batchToken;
+
+  /** The last sequence that was handled or filtered out. At least that of {@code batchToken}. */
+  private long sequence;
+
+  private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
+
+  BatchDispatcher(int shard, boolean filtered, ChangeHandler handler, @Nullable String token) {
+    this.shard = shard;
+    this.filtered = filtered;
+    this.handler = handler;
+    this.batchToken = token;
+    this.sequence = token == null ? 0 : ResumeToken.decode(token).sequence();
+  }
+
+  @Nullable String getBatchToken() {
+    return batchToken;
+  }
+
+  /** Returns the token after the last handled change, which a failure can leave inside a batch. */
+  @Nullable String createExactToken() {
+    return batchToken == null ? null : ResumeToken.decode(batchToken).advanceTo(sequence).encode();
+  }
+
+  void clearPosition() {
+    batchToken = null;
+  }
+
+  StreamBatch.Type getLastType() {
+    return lastType;
+  }
+
+  /** Handles one encoded {@link StreamBatch}. */
+  void dispatchBatch(byte[] batch) throws Exception {
+    lastType = StreamBatch.Type.CHANGES;
+    String token = "";
+    long lastSequence = 0;
+    WireReader reader = new WireReader(batch);
+    while (reader.hasRemaining()) {
+      int tag = reader.readVarint32();
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case StreamBatch.CHANGES_FIELD_NUMBER -> dispatchChange(reader);
+        case StreamBatch.ROWS_FIELD_NUMBER ->
+            handler.onSnapshotRow(shard, reader.readMessage(SnapshotRow.parser()));
+        case StreamBatch.TYPE_FIELD_NUMBER ->
+            lastType =
+                requireNonNull(
+                    StreamBatch.Type.forNumber(reader.readVarint32()), "unknown batch type");
+        case StreamBatch.TOKEN_FIELD_NUMBER -> token = reader.readString();
+        case StreamBatch.LAST_SEQUENCE_FIELD_NUMBER -> lastSequence = reader.readVarint();
+        default -> reader.skipField(tag);
+      }
+    }
+    switch (lastType) {
+      case ERROR -> {
+        return;
+      }
+      case SNAPSHOT_BEGIN -> handler.onSnapshotBegin(shard);
+      case SNAPSHOT_END -> handler.onSnapshotEnd(shard);
+      default -> {}
+    }
+    if (batchToken != null) {
+      verifySequence(lastSequence, sequence);
+    }
+    batchToken = token;
+    sequence = lastSequence;
+    handler.onToken(shard, token);
+  }
+
+  private void dispatchChange(WireReader reader) throws Exception {
+    int length = reader.readVarint32();
+    int offset = reader.skip(length);
+    changeReader.wrap(reader.array(), offset, length);
+    for (int tag = changeReader.readVarint32();
+        tag != SEQUENCE_TAG;
+        tag = changeReader.readVarint32()) {
+      changeReader.skipField(tag);
+    }
+    long changeSequence = changeReader.readVarint();
+    String precedingToken = requireNonNull(batchToken, "a stream must begin with a token");
+    verifySequence(changeSequence, sequence + 1);
+    handler.onChange(
+        new ChangeEvent(shard, changeSequence, precedingToken, reader.array(), offset, length));
+    sequence = changeSequence;
+  }
+
+  private void verifySequence(long actual, long expected) {
+    if (filtered ? actual < expected : actual != expected) {
+      throw new IllegalStateException(
+          "the stream of shard " + shard + " is at sequence " + actual + "; expected " + expected);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.protocol.v1.SnapshotRow;
+
+/**
+ * Receives a consumer's events. The calls for one shard are sequential and in commit order. An
+ * exception stops the consumer; the event that caused it is not acknowledged.
+ */
+@FunctionalInterface
+public interface ChangeHandler {
+  void onChange(ChangeEvent event) throws Exception;
+
+  /**
+   * Reports that every event of {@code shard} up to {@code token} has been handled. Called after
+   * each batch and each heartbeat.
+   */
+  default void onToken(int shard, String token) throws Exception {}
+
+  default void onSnapshotBegin(int shard) throws Exception {}
+
+  /** Must be overridden by a handler that starts or recovers from a snapshot. */
+  default void onSnapshotRow(int shard, SnapshotRow row) throws Exception {
+    throw new UnsupportedOperationException(
+        "a handler that reads a snapshot must override onSnapshotRow");
+  }
+
+  default void onSnapshotEnd(int shard) throws Exception {}
+
+  /** Reports that the consumer group gave {@code shard} to this member, before its first event. */
+  default void onAssigned(int shard) throws Exception {}
+
+  /**
+   * Reports that this member no longer owns {@code shard}, after its last event. The next owner
+   * starts only after this call returns, unless this member's session has timed out.
+   */
+  default void onRevoked(int shard) throws Exception {}
+}

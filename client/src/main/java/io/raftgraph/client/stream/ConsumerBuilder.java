@@ -1,0 +1,102 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Configures a {@link ChangeConsumer}. */
+public final class ConsumerBuilder {
+  private final RaftGraphClient client;
+  private final SubscribeRequest.Builder request = SubscribeRequest.newBuilder();
+  private @Nullable Set<Integer> shards;
+  private @Nullable StartPosition start;
+  private Map<Integer, String> tokens = Map.of();
+  private @Nullable ResetHandler resetHandler;
+  private @Nullable Executor handlerExecutor;
+
+  ConsumerBuilder(RaftGraphClient client) {
+    this.client = client;
+  }
+
+  /** Consumes only {@code shards}. The default is all shards. */
+  public ConsumerBuilder shards(Collection<Integer> shards) {
+    this.shards = new TreeSet<>(shards);
+    return this;
+  }
+
+  /** Sets where a shard without a token, or a new group, starts. There is no default. */
+  public ConsumerBuilder from(StartPosition start) {
+    this.start = start;
+    return this;
+  }
+
+  /** Resumes each shard in {@code tokensByShard} after its token. */
+  public ConsumerBuilder tokens(Map<Integer, String> tokensByShard) {
+    this.tokens = Map.copyOf(tokensByShard);
+    return this;
+  }
+
+  /** Shares the shards with the other members of {@code group}, whose tokens the cluster stores. */
+  public ConsumerBuilder group(String group) {
+    if (group.isEmpty()) {
+      throw new IllegalArgumentException("group must not be empty");
+    }
+    request.setGroup(group);
+    return this;
+  }
+
+  /** Receives only changes with one of {@code operations}. */
+  public ConsumerBuilder operations(Change.Operation... operations) {
+    request.clearOperations().addAllOperations(List.of(operations));
+    return this;
+  }
+
+  /** Receives only changes of vertices and edges with one of {@code labels}. */
+  public ConsumerBuilder labels(String... labels) {
+    request.clearLabels().addAllLabels(List.of(labels));
+    return this;
+  }
+
+  /** If {@code follow} is false, the consumer ends after the changes that are saved already. */
+  public ConsumerBuilder follow(boolean follow) {
+    request.setFollow(follow);
+    return this;
+  }
+
+  /** Recovers from {@code TOKEN_EXPIRED} with a snapshot. Without this the consumer stops. */
+  public ConsumerBuilder resetHandler(ResetHandler resetHandler) {
+    this.resetHandler = resetHandler;
+    return this;
+  }
+
+  /**
+   * Runs the handler on {@code executor} instead of the consumer's own thread. With several
+   * threads, different shards are handled concurrently. {@code Runnable::run} uses the client's I/O
+   * thread, which is fastest, but the handler must then never block.
+   */
+  public ConsumerBuilder handlerExecutor(Executor executor) {
+    this.handlerExecutor = executor;
+    return this;
+  }
+
+  /** Starts a consumer and returns without waiting for it. */
+  public ChangeConsumer start(ChangeHandler handler) {
+    if (request.getGroup().isEmpty()) {
+      if (start == null && tokens.isEmpty()) {
+        throw new IllegalArgumentException("one of from, tokens and group is required");
+      }
+    } else if (shards != null || !tokens.isEmpty()) {
+      throw new IllegalArgumentException("group cannot be combined with shards or tokens");
+    }
+    ConsumerOptions options =
+        new ConsumerOptions(request.build(), shards, start, tokens, handler, resetHandler);
+    return ChangeConsumer.start(client, options, handlerExecutor);
+  }
+}

@@ -1,0 +1,100 @@
+package io.raftgraph.client.stream;
+
+import io.grpc.Channel;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.UnaryCalls;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * What the parts of one consumer share. Their state is confined to the client's I/O thread.
+ *
+ * @param onFailure stops the consumer with a final error
+ */
+record ConsumerContext(
+    RaftGraphClient client,
+    ConsumerOptions options,
+    Executor handlerExecutor,
+    Consumer<Throwable> onFailure) {
+  private static final long FIRST_BACKOFF_MS = 40;
+  private static final long MAX_BACKOFF_MS = 1000;
+  private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
+
+  /** Application code, which may block or throw. */
+  interface HandlerTask {
+    void run() throws Exception;
+  }
+
+  ScheduledExecutorService getIoExecutor() {
+    return client.getExecutor();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Each task checks whether it is still needed.
+  void schedule(long delayMs, Runnable task) {
+    getIoExecutor().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs {@code task} after an exponential backoff with full jitter. */
+  void scheduleRetry(int failureCount, Runnable task) {
+    long boundMs = Math.min(MAX_BACKOFF_MS, FIRST_BACKOFF_MS << Math.min(failureCount, 10));
+    schedule(ThreadLocalRandom.current().nextLong(boundMs), task);
+  }
+
+  /**
+   * Runs {@code task} on the handler executor, then {@code continuation} on the I/O thread. If
+   * {@code task} throws, the consumer fails before {@code continuation} runs.
+   */
+  void runHandler(HandlerTask task, Runnable continuation) {
+    try {
+      handlerExecutor.execute(
+          () -> {
+            IN_HANDLER.set(true);
+            try {
+              task.run();
+            } catch (Exception | Error e) {
+              getIoExecutor().execute(() -> onFailure.accept(e));
+            }
+            IN_HANDLER.set(false);
+            getIoExecutor().execute(continuation);
+          });
+    } catch (RejectedExecutionException e) {
+      onFailure.accept(e);
+      continuation.run();
+    }
+  }
+
+  static boolean isInHandler() {
+    return IN_HANDLER.get();
+  }
+
+  /** Returns the channel to {@code nodeId}. Stops the consumer if the client is closed. */
+  Channel getChannel(int nodeId) {
+    Channel channel = client.getChannel(nodeId);
+    if (channel instanceof ManagedChannel managedChannel) {
+      if (managedChannel.isShutdown()) {
+        getIoExecutor()
+            .execute(
+                () ->
+                    onFailure.accept(new IllegalStateException("the consumer's client is closed")));
+      } else if (managedChannel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        // The consumer has its own backoff; that of gRPC grows to two minutes.
+        managedChannel.resetConnectBackoff();
+      }
+    }
+    return channel;
+  }
+
+  /** Converts the failure of a gRPC call. A transport failure becomes {@code UNAVAILABLE}. */
+  static RaftGraphException convertFailure(Throwable failure, Channel channel) {
+    return new RaftGraphException(
+        UnaryCalls.convertFailure(failure, channel.authority(), ErrorCode.UNAVAILABLE));
+  }
+}

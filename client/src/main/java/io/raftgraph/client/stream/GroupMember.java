@@ -1,0 +1,161 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.ShardAssignment;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a consumer's membership alive and follows the shards that the group assigns to it. While
+ * the coordinator is unreachable the member keeps its shards; a shard fences it if that is wrong.
+ */
+final class GroupMember implements ShardSet {
+  /** The interval of membership calls until the consumer has started, or if it is to end. */
+  private static final long SHORT_INTERVAL_MS = 100;
+
+  private final ConsumerContext context;
+  private final GroupCalls calls;
+  private final String memberId =
+      "pid" + ProcessHandle.current().pid() + "-" + UUID.randomUUID().toString().substring(24);
+  private final Map<Integer, OwnedShard> ownedShards = new TreeMap<>();
+  private Runnable onStarted = () -> {};
+  private Runnable onEnded = () -> {};
+  private CompletableFuture<@Nullable Void> lastJoin = new CompletableFuture<>();
+  private long appliedGeneration;
+  private int failureCount;
+  private boolean hasStarted;
+  private boolean isStopping;
+  private boolean isLeaving;
+
+  GroupMember(ConsumerContext context) {
+    this.context = context;
+    this.calls = new GroupCalls(context);
+  }
+
+  @Override
+  public void start(Runnable onStarted, Runnable onEnded) {
+    this.onStarted = onStarted;
+    this.onEnded = onEnded;
+    sendJoin();
+  }
+
+  @Override
+  public void onTick(long nowNs) {
+    ownedShards.values().forEach(owned -> owned.onTick(nowNs));
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    isStopping = true;
+    ownedShards.values().forEach(OwnedShard::release);
+    ShardSet.runAfterAll(
+        ownedShards.values(),
+        OwnedShard::getReleased,
+        () -> {
+          isLeaving = true;
+          // A join that arrived after the leave would hold shards until its session timed out.
+          var unused = lastJoin.thenRun(() -> sendLeave(onStopped));
+        });
+  }
+
+  private void sendJoin() {
+    if (isLeaving) {
+      return;
+    }
+    JoinGroupRequest.Builder request =
+        JoinGroupRequest.newBuilder()
+            .setGroup(context.options().template().getGroup())
+            .setMemberId(memberId)
+            .setAppliedGeneration(appliedGeneration);
+    StartPosition start = context.options().start();
+    if (start != null) {
+      start.applyTo(request);
+    }
+    lastJoin = new CompletableFuture<>();
+    calls.call(
+        ConsumerGroupsGrpc.getJoinGroupMethod(),
+        request.build(),
+        this::handleJoinResponse,
+        this::handleJoinFailure);
+  }
+
+  private void handleJoinFailure(RaftGraphException error) {
+    lastJoin.complete(null);
+    if (Errors.isTransient(error.getCode())) {
+      context.scheduleRetry(failureCount++, this::sendJoin);
+    } else {
+      context.onFailure().accept(error);
+    }
+  }
+
+  private void handleJoinResponse(JoinGroupResponse response) {
+    lastJoin.complete(null);
+    failureCount = 0;
+    if (!isStopping && applyAssignments(response.getAssignmentsList())) {
+      appliedGeneration = response.getGeneration();
+      if (!response.getRebalancing()) {
+        reportProgress();
+      }
+    }
+    boolean isSteady = hasStarted && context.options().isFollowing();
+    context.schedule(
+        isSteady ? response.getHeartbeatIntervalMs() : SHORT_INTERVAL_MS, this::sendJoin);
+  }
+
+  /** Returns whether the member now holds exactly {@code assignments}. */
+  private boolean applyAssignments(List<ShardAssignment> assignments) {
+    Set<ShardAssignment> assigned = Set.copyOf(assignments);
+    ownedShards
+        .values()
+        .removeIf(
+            owned -> owned.getReleased().isDone() && !assigned.contains(owned.getAssignment()));
+    List<OwnedShard> revokedShards =
+        ownedShards.values().stream()
+            .filter(owned -> !assigned.contains(owned.getAssignment()))
+            .toList();
+    revokedShards.forEach(OwnedShard::release);
+    for (ShardAssignment assignment : assignments) {
+      if (!isStopping && !ownedShards.containsKey(assignment.getShard())) {
+        OwnedShard owned = new OwnedShard(context, calls, assignment);
+        ownedShards.put(assignment.getShard(), owned);
+        owned.start();
+      }
+    }
+    return revokedShards.isEmpty();
+  }
+
+  private void reportProgress() {
+    if (ownedShards.values().stream().allMatch(OwnedShard::hasStarted)) {
+      hasStarted = true;
+      onStarted.run();
+    }
+    if (!context.options().isFollowing()
+        && ownedShards.values().stream().allMatch(OwnedShard::hasEnded)) {
+      onEnded.run();
+    }
+  }
+
+  /** If the call fails, the session's timeout has the same effect. */
+  private void sendLeave(Runnable onDone) {
+    LeaveGroupRequest request =
+        LeaveGroupRequest.newBuilder()
+            .setGroup(context.options().template().getGroup())
+            .setMemberId(memberId)
+            .build();
+    calls.call(
+        ConsumerGroupsGrpc.getLeaveGroupMethod(),
+        request,
+        response -> onDone.run(),
+        error -> onDone.run());
+  }
+}

@@ -1,0 +1,153 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.AcknowledgeRequest;
+import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ShardAssignment;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One ownership of a shard by a group member, from {@code onAssigned} to the last acknowledgement.
+ */
+final class OwnedShard {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedShard.class);
+  private static final int FINAL_ACKNOWLEDGE_ATTEMPT_COUNT = 3;
+
+  private final ConsumerContext context;
+  private final GroupCalls calls;
+  private final ShardAssignment assignment;
+  private final ShardSubscription subscription;
+  private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
+  private @Nullable ResumeToken acknowledged;
+  private boolean isAssigning = true;
+  private boolean isAcknowledging;
+  private boolean isReleasing;
+
+  OwnedShard(ConsumerContext context, GroupCalls calls, ShardAssignment assignment) {
+    this.context = context;
+    this.calls = calls;
+    this.assignment = assignment;
+    this.subscription =
+        new ShardSubscription(context, assignment.getShard(), assignment.getEpoch(), null, null);
+  }
+
+  ShardAssignment getAssignment() {
+    return assignment;
+  }
+
+  boolean hasStarted() {
+    return subscription.getStarted().isDone();
+  }
+
+  boolean hasEnded() {
+    return subscription.getEnded().isDone() && !subscription.isFenced();
+  }
+
+  CompletableFuture<@Nullable Void> getReleased() {
+    return released;
+  }
+
+  void start() {
+    context.runHandler(
+        () -> context.options().handler().onAssigned(assignment.getShard()),
+        () -> {
+          isAssigning = false;
+          if (isReleasing) {
+            revoke();
+          } else {
+            subscription.connect();
+          }
+        });
+  }
+
+  void onTick(long nowNs) {
+    subscription.checkSilence(nowNs);
+    if (subscription.isFenced()) {
+      release();
+    } else if (!isAcknowledging && !isReleasing) {
+      isAcknowledging = true;
+      acknowledge(1, () -> isAcknowledging = false);
+    }
+  }
+
+  /** Stops the stream, calls {@code onRevoked}, and acknowledges what the handler has finished. */
+  void release() {
+    if (!isReleasing) {
+      isReleasing = true;
+      if (!isAssigning) {
+        revoke();
+      }
+    }
+  }
+
+  private void revoke() {
+    subscription.stop();
+    var unused =
+        subscription
+            .getEnded()
+            .thenRun(
+                () ->
+                    context.runHandler(
+                        () -> context.options().handler().onRevoked(assignment.getShard()),
+                        () ->
+                            acknowledge(
+                                FINAL_ACKNOWLEDGE_ATTEMPT_COUNT, () -> released.complete(null))));
+  }
+
+  private void acknowledge(int attemptCount, Runnable onDone) {
+    String token = subscription.getHandledToken();
+    if (token == null || subscription.isFenced() || isAcknowledged(ResumeToken.decode(token))) {
+      onDone.run();
+      return;
+    }
+    AcknowledgeRequest request =
+        AcknowledgeRequest.newBuilder()
+            .setGroup(context.options().template().getGroup())
+            .setShard(assignment.getShard())
+            .setEpoch(assignment.getEpoch())
+            .setToken(token)
+            .build();
+    calls.call(
+        ConsumerGroupsGrpc.getAcknowledgeMethod(),
+        request,
+        response -> {
+          acknowledged = ResumeToken.decode(token);
+          onDone.run();
+        },
+        error -> {
+          if (Errors.isTransient(error.getCode()) && attemptCount > 1) {
+            acknowledge(attemptCount - 1, onDone);
+          } else {
+            handleAcknowledgeFailure(error);
+            onDone.run();
+          }
+        });
+  }
+
+  private void handleAcknowledgeFailure(RaftGraphException error) {
+    if (error.getCode() == ErrorCode.FENCED) {
+      subscription.fence();
+    } else if (!Errors.isTransient(error.getCode())) {
+      context.onFailure().accept(error);
+    } else if (isReleasing) {
+      LOG.warn(
+          "The last token of shard {} was not saved, so changes will repeat: {}",
+          assignment.getShard(),
+          error.getMessage());
+    }
+  }
+
+  /** A token expires only when a change after its sequence does, so an equal one needs no write. */
+  private boolean isAcknowledged(ResumeToken token) {
+    return acknowledged != null
+        && acknowledged.sequence() == token.sequence()
+        && Objects.equals(acknowledged.snapshotCursor(), token.snapshotCursor());
+  }
+}

@@ -1,0 +1,46 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import java.time.Instant;
+
+/** Where a consumer starts on a shard for which it has no token. */
+public final class StartPosition {
+  private final SubscribeRequest request;
+
+  private StartPosition(SubscribeRequest.Builder request) {
+    this.request = request.build();
+  }
+
+  /** Starts at the oldest retained change. */
+  public static StartPosition earliest() {
+    return new StartPosition(SubscribeRequest.newBuilder().setFrom(From.EARLIEST));
+  }
+
+  /** Starts after every change that is saved already. */
+  public static StartPosition latest() {
+    return new StartPosition(SubscribeRequest.newBuilder().setFrom(From.LATEST));
+  }
+
+  /** Starts with every row of a snapshot, and continues with the changes after that snapshot. */
+  public static StartPosition snapshot() {
+    return new StartPosition(SubscribeRequest.newBuilder().setFrom(From.SNAPSHOT));
+  }
+
+  /** Starts at the first change that was committed at or after {@code time}. */
+  public static StartPosition atTime(Instant time) {
+    return new StartPosition(SubscribeRequest.newBuilder().setFromTimeMs(time.toEpochMilli()));
+  }
+
+  void applyTo(SubscribeRequest.Builder target) {
+    target.mergeFrom(request);
+  }
+
+  void applyTo(JoinGroupRequest.Builder target) {
+    target.setFrom(request.getFrom());
+    if (request.hasFromTimeMs()) {
+      target.setFromTimeMs(request.getFromTimeMs());
+    }
+  }
+}
