@@ -106,6 +106,10 @@ public final class Slice implements Comparable<Slice> {
 
   /** Returns the XXH3-64 hash of the bytes. The snapshot format depends on it. */
   public long hash64() {
+    return hash64(array, offset, length);
+  }
+
+  static long hash64(byte[] array, int offset, int length) {
     return HASHER.hashBytesToLong(array, offset, length);
   }
 

@@ -1,0 +1,188 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+import org.agrona.UnsafeApi;
+
+/**
+ * One off-heap layer of changes. Each changed list has a set of added records and a set of
+ * tombstones. A tombstone cancels exactly one record of an older layer; removing a record of this
+ * layer leaves none, so repeated updates of an edge accumulate nothing.
+ *
+ * <p>One thread mutates a delta. Once it is frozen, any thread may read it.
+ */
+final class Delta {
+  /** The version of a vertex node that only anchors lists, and leaves the row to older layers. */
+  static final long UNCHANGED = -1;
+
+  private static final int VERTEX_VERSION = 0;
+  private static final int VERTEX_PROPERTIES = 8;
+  private static final int VERTEX_FIRST_LIST = 16;
+  private static final int VERTEX_ID = 24;
+
+  // A list node starts with its set of added records.
+  private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
+  private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
+  private static final int LIST_ID = LIST_NEXT + 8;
+
+  final RecordSets records;
+  final RecordSets tombstones;
+  final ReferenceCount references = new ReferenceCount(this::free);
+
+  /** The net change of the number of edge halves, by direction. */
+  final long[] edgeCountChanges = new long[2];
+
+  long vertexCountChange;
+
+  private final OffHeapArena arena = new OffHeapArena();
+  private final OffHeapHashTable vertices = new OffHeapHashTable();
+  private final OffHeapHashTable lists = new OffHeapHashTable();
+  private final OffHeapHashTable identities = new OffHeapHashTable();
+
+  Delta(SymbolTable labels) {
+    records = new RecordSets(arena, labels, identities);
+    tombstones = new RecordSets(arena, labels, null);
+  }
+
+  /** Returns the version in a vertex node: positive, 0 if deleted, or {@link #UNCHANGED}. */
+  static long getVersion(long vertexNode) {
+    return vertexNode == NULL ? UNCHANGED : UnsafeApi.getLong(vertexNode + VERTEX_VERSION);
+  }
+
+  static WireWriter readVertexId(long vertexNode, WireWriter buffer) {
+    return OffHeapArena.readString(vertexNode + VERTEX_ID, buffer);
+  }
+
+  static WireWriter readProperties(long vertexNode, WireWriter buffer) {
+    long address = UnsafeApi.getLong(vertexNode + VERTEX_PROPERTIES);
+    return address == NULL ? buffer.clear() : OffHeapArena.readString(address, buffer);
+  }
+
+  static long getFirstList(long vertexNode) {
+    return vertexNode == NULL ? NULL : UnsafeApi.getLong(vertexNode + VERTEX_FIRST_LIST);
+  }
+
+  static long getNextList(long listNode) {
+    return UnsafeApi.getLong(listNode + LIST_NEXT);
+  }
+
+  /** Returns a copy of the list key of {@code listNode}, using {@code buffer} as scratch space. */
+  static Slice copyListKey(long listNode, WireWriter buffer) {
+    byte[] listId = OffHeapArena.readString(listNode + LIST_ID, buffer).array();
+    return Slice.of(Arrays.copyOfRange(listId, Varints.skipDelimited(listId, 0), buffer.size()));
+  }
+
+  static long getTombstoneSet(long listNode) {
+    return listNode == NULL ? NULL : UnsafeApi.getLong(listNode + LIST_TOMBSTONES);
+  }
+
+  static int getDegreeChange(long listNode) {
+    return RecordSets.getRecordCount(listNode)
+        - RecordSets.getRecordCount(getTombstoneSet(listNode));
+  }
+
+  static int getVertexHash(long vertexSlot) {
+    return (int) (OffHeapHashTable.getKey(vertexSlot) >>> Integer.SIZE);
+  }
+
+  long findVertex(Slice id, int hash) {
+    return findNode(vertices, toVertexKey(hash), VERTEX_ID, id);
+  }
+
+  /** Returns the table slot of the first vertex whose hash is at least {@code hash}, or NULL. */
+  long findVertexSlot(int hash) {
+    return vertices.findCeiling(toVertexKey(hash));
+  }
+
+  long findList(ListId list) {
+    return findNode(lists, OffHeapHashTable.toKey(list.listHash), LIST_ID, list.encoded);
+  }
+
+  void setVertex(Slice id, long version, Slice storedProperties) {
+    long node = findOrCreateVertex(id, VertexIds.hash(id));
+    long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
+    if (oldProperties != NULL) {
+      arena.recycleBuffer(oldProperties, Integer.BYTES + UnsafeApi.getInt(oldProperties));
+    }
+    long properties = NULL;
+    if (!storedProperties.isEmpty()) {
+      properties = arena.allocateBuffer(OffHeapArena.getStringSize(storedProperties));
+      OffHeapArena.writeString(properties, storedProperties);
+    }
+    UnsafeApi.putLong(node + VERTEX_PROPERTIES, properties);
+    UnsafeApi.putLong(node + VERTEX_VERSION, version);
+  }
+
+  void insertEdge(ListId list, EdgeRecord record) {
+    records.insert(findOrCreateList(list), record);
+    edgeCountChanges[ListId.getDirection(list.listKey).ordinal()]++;
+  }
+
+  void removeEdge(ListId list, EdgeRecord position) {
+    long node = findOrCreateList(list);
+    if (!records.remove(node, position)) {
+      if (getTombstoneSet(node) == NULL) {
+        UnsafeApi.putLong(node + LIST_TOMBSTONES, arena.allocateNode(RecordSets.SET_BYTES));
+      }
+      tombstones.insert(getTombstoneSet(node), position);
+    }
+    edgeCountChanges[ListId.getDirection(list.listKey).ordinal()]--;
+  }
+
+  long getAllocatedBytes() {
+    return arena.getAllocatedBytes()
+        + vertices.getAllocatedBytes()
+        + lists.getAllocatedBytes()
+        + identities.getAllocatedBytes();
+  }
+
+  private long findOrCreateVertex(Slice id, int hash) {
+    long node = findVertex(id, hash);
+    if (node == NULL) {
+      node = createNode(vertices, toVertexKey(hash), VERTEX_ID, id);
+      UnsafeApi.putLong(node + VERTEX_VERSION, UNCHANGED);
+    }
+    return node;
+  }
+
+  private long findOrCreateList(ListId list) {
+    long node = findList(list);
+    if (node == NULL) {
+      long vertexNode = findOrCreateVertex(list.vertex, list.vertexHash);
+      node = createNode(lists, OffHeapHashTable.toKey(list.listHash), LIST_ID, list.encoded);
+      UnsafeApi.putLong(node + LIST_NEXT, getFirstList(vertexNode));
+      UnsafeApi.putLong(vertexNode + VERTEX_FIRST_LIST, node);
+    }
+    return node;
+  }
+
+  private long createNode(OffHeapHashTable table, long key, int idOffset, Slice id) {
+    long node = arena.allocateNode(idOffset + OffHeapArena.getStringSize(id));
+    OffHeapArena.writeString(node + idOffset, id);
+    table.insert(key, node);
+    return node;
+  }
+
+  private static long findNode(OffHeapHashTable table, long key, int idOffset, Slice id) {
+    for (long slot = table.findFirst(key); slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
+      long node = OffHeapHashTable.getValue(slot);
+      if (OffHeapArena.equalsString(node + idOffset, id)) {
+        return node;
+      }
+    }
+    return NULL;
+  }
+
+  private static long toVertexKey(int hash) {
+    return ((long) hash << Integer.SIZE) | 1;
+  }
+
+  private void free() {
+    arena.free();
+    vertices.free();
+    lists.free();
+    identities.free();
+  }
+}

@@ -1,0 +1,191 @@
+package io.raftgraph.graph.store;
+
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable cursor over one edge list. Edges come by descending timestamp, then by ascending
+ * neighbor label, neighbor key and edge key, each compared by its UTF-8 bytes.
+ *
+ * <p>If the view changes between two calls of {@link #next}, the cursor continues after its current
+ * position in the new state. Returned slices are valid until the cursor moves. Not thread-safe.
+ */
+public final class EdgeCursor {
+  private final MergedListReader reader = new MergedListReader();
+  private final ListId listId = new ListId();
+  private final EdgeRecordEncoder positionEncoder = new EdgeRecordEncoder();
+  private final PropertyCodec propertyCodec = new PropertyCodec();
+  private final WireWriter neighborBuffer = new WireWriter();
+  private final WireWriter propertiesBuffer = new WireWriter();
+  private final WireWriter propertyBuffer = new WireWriter(32);
+  private final Slice neighbor = new Slice();
+  private final Slice neighborLabel = new Slice();
+  private final Slice neighborKey = new Slice();
+  private final Slice key = new Slice();
+  private final Slice properties = new Slice();
+  private final Slice scratch = new Slice();
+  private GraphView view = Snapshot.EMPTY;
+  private long modificationCount;
+  private long fromMs;
+  private long degree;
+  private @Nullable EdgeRecord startPosition;
+  private EdgeRecord record = new EdgeRecord();
+  private boolean started;
+  private boolean finished = true;
+
+  public EdgeCursor open(GraphView source, Slice vertex, EdgeDirection direction, Slice label) {
+    return open(source, vertex, direction, label, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Opens the window {@code fromMs <= t < toMs}. {@code Long.MAX_VALUE} means no upper bound. */
+  public EdgeCursor open(
+      GraphView source,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      long fromMs,
+      long toMs) {
+    startPosition = toMs == Long.MAX_VALUE ? null : positionEncoder.encodeTimestamp(toMs - 1);
+    openList(source, vertex, direction, label, fromMs);
+    finished = toMs == Long.MIN_VALUE;
+    return this;
+  }
+
+  /**
+   * Opens the edges that follow the position ({@code timestampMs}, {@code afterNeighbor}, {@code
+   * afterKey}), which need not exist, and that are not older than {@code fromMs}.
+   */
+  public EdgeCursor openAfter(
+      GraphView source,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      long fromMs,
+      long timestampMs,
+      Slice afterNeighbor,
+      Slice afterKey) {
+    startPosition = positionEncoder.encodePosition(source, timestampMs, afterNeighbor, afterKey);
+    openList(source, vertex, direction, label, fromMs);
+    return this;
+  }
+
+  /** Moves to one edge half, if it exists. {@link #next} then returns false. */
+  public boolean find(
+      GraphView source,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice edgeNeighbor,
+      Slice edgeKey) {
+    EdgeRecord position = positionEncoder.encodePosition(source, 0, edgeNeighbor, edgeKey);
+    openList(source, vertex, direction, label, Long.MIN_VALUE);
+    finished = true;
+    EdgeRecord found = reader.findIdentity(position);
+    if (found != null) {
+      record = found;
+    }
+    return found != null;
+  }
+
+  public boolean next() {
+    if (finished) {
+      return false;
+    }
+    if (!started || modificationCount != view.modificationCount) {
+      seek();
+    }
+    EdgeRecord next = degree == 0 ? null : reader.next();
+    if (next == null || next.timestampMs < fromMs) {
+      finished = true;
+      return false;
+    }
+    record = next;
+    return true;
+  }
+
+  /** Returns the number of edges in the whole list, regardless of the window. */
+  public long degree() {
+    return degree;
+  }
+
+  public long timestampMs() {
+    return record.timestampMs;
+  }
+
+  public long version() {
+    return Varints.readLong(record.array, record.versionOffset());
+  }
+
+  /** Returns the encoded id of the vertex at the other end. */
+  public Slice neighbor() {
+    VertexIds.write(neighborLabel(), neighborKey(), neighborBuffer.clear());
+    return neighbor.wrap(neighborBuffer);
+  }
+
+  public Slice neighborLabel() {
+    return view.labels.resolveSymbol(record.array, record.identityOffset, neighborLabel);
+  }
+
+  public Slice neighborKey() {
+    return Varints.wrapDelimited(record.array, record.neighborKeyOffset(), neighborKey);
+  }
+
+  public Slice key() {
+    return Varints.wrapDelimited(record.array, record.keyOffset(), key);
+  }
+
+  /** Returns the encoded {@code PropertyMap}. */
+  public Slice properties() {
+    writeProperties(propertiesBuffer.clear(), PropertyMap.PROPERTIES_FIELD_NUMBER);
+    return properties.wrap(propertiesBuffer);
+  }
+
+  /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
+  public void writeProperties(WireWriter output, int fieldNumber) {
+    propertyCodec.expand(getStoredProperties(), null, view.propertyPrefixes, fieldNumber, output);
+  }
+
+  /** Points {@code result} at one property, until the next call, without decoding the others. */
+  public boolean findProperty(Slice name, PropertyReader result) {
+    propertyCodec.expand(
+        getStoredProperties(),
+        name,
+        view.propertyPrefixes,
+        PropertyMap.PROPERTIES_FIELD_NUMBER,
+        propertyBuffer.clear());
+    return result.wrap(scratch.wrap(propertyBuffer)).next();
+  }
+
+  private Slice getStoredProperties() {
+    int offset = Varints.skip(record.array, record.versionOffset());
+    return scratch.wrap(record.array, offset, record.end - offset);
+  }
+
+  private void openList(
+      GraphView source, Slice vertex, EdgeDirection direction, Slice label, long fromMs) {
+    this.fromMs = fromMs;
+    view = source;
+    started = false;
+    finished = false;
+    locateList(vertex, direction, label);
+  }
+
+  private void locateList(Slice vertex, EdgeDirection direction, Slice label) {
+    degree = reader.locate(view, listId.set(vertex, direction, view.labels.findId(label), label));
+    modificationCount = view.modificationCount;
+  }
+
+  private void seek() {
+    if (modificationCount != view.modificationCount) {
+      if (started) {
+        startPosition = record.copySortKey();
+      }
+      // The label is encoded again because it may have entered the dictionary meanwhile.
+      Slice label = ListId.getLabel(listId.listKey, view.labels, scratch).copy();
+      locateList(listId.vertex.copy(), ListId.getDirection(listId.listKey), label);
+    }
+    reader.seek(startPosition);
+    started = true;
+  }
+}

@@ -1,0 +1,12 @@
+package io.raftgraph.graph.store;
+
+/** Observes the edge halves that a {@link GraphStore} is about to change. */
+@FunctionalInterface
+public interface EdgeListener {
+  /**
+   * Runs before each insertion and each removal, so twice for an update. It may read the store
+   * through its own cursors. The slices are valid only during the call.
+   */
+  void beforeEdgeChange(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key);
+}

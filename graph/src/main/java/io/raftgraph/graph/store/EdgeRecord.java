@@ -1,0 +1,132 @@
+package io.raftgraph.graph.store;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * A flyweight over one stored edge half, which has the same bytes in a delta and in a snapshot:
+ *
+ * <pre>
+ * record   = length, zigzag timestamp, identity, version, stored properties
+ * identity = neighbor label symbol, delimited neighbor key, delimited edge key
+ * </pre>
+ *
+ * A <em>position</em> is a record that ends after its identity. It serves as a search key and as a
+ * tombstone. A position without an identity precedes all records with its timestamp.
+ */
+final class EdgeRecord {
+  byte[] array = new byte[0];
+  int start;
+  int identityOffset;
+  int end;
+  long timestampMs;
+
+  /** Views the record at {@code offset}. */
+  EdgeRecord wrap(byte[] array, int offset) {
+    this.array = array;
+    moveTo(offset);
+    return this;
+  }
+
+  /** Views the record at {@code offset} of the current array. */
+  void moveTo(int offset) {
+    byte[] bytes = array;
+    start = offset;
+    int position = Varints.skip(bytes, offset);
+    end = position + Varints.readInt(bytes, offset);
+    long zigzag = 0;
+    int next = -1;
+    for (int shift = 0; next < 0; shift += 7) {
+      next = bytes[position++];
+      zigzag |= (long) (next & 0x7F) << shift;
+    }
+    timestampMs = CodedInputStream.decodeZigZag64(zigzag);
+    identityOffset = position;
+  }
+
+  /** Starts a record, and returns the argument for {@link WireWriter#endDelimited}. */
+  static int beginRecord(long timestampMs, WireWriter output) {
+    int bodyOffset = output.beginDelimited();
+    output.writeVarint(CodedOutputStream.encodeZigZag64(timestampMs));
+    return bodyOffset;
+  }
+
+  int length() {
+    return end - start;
+  }
+
+  int neighborKeyOffset() {
+    return SymbolTable.skipSymbol(array, identityOffset);
+  }
+
+  int keyOffset() {
+    return Varints.skipDelimited(array, neighborKeyOffset());
+  }
+
+  int versionOffset() {
+    return Varints.skipDelimited(array, keyOffset());
+  }
+
+  long hashIdentity() {
+    return Slice.hash64(array, identityOffset, versionOffset() - identityOffset);
+  }
+
+  /** No identity is a prefix of another, so this record's identity need not be parsed. */
+  boolean hasIdentityOf(EdgeRecord position) {
+    int identityEnd = identityOffset + position.end - position.identityOffset;
+    return identityEnd <= end
+        && Arrays.equals(
+            array,
+            identityOffset,
+            identityEnd,
+            position.array,
+            position.identityOffset,
+            position.end);
+  }
+
+  /** Returns a copy that holds only what {@link #compare} reads. */
+  EdgeRecord copySortKey() {
+    EdgeRecord copy = new EdgeRecord();
+    copy.array = Arrays.copyOfRange(array, identityOffset, versionOffset());
+    copy.end = copy.array.length;
+    copy.timestampMs = timestampMs;
+    return copy;
+  }
+
+  /** Orders by descending timestamp, then neighbor label, neighbor key and edge key. */
+  int compare(EdgeRecord other, SymbolTable labels) {
+    return timestampMs != other.timestampMs
+        ? Long.compare(other.timestampMs, timestampMs)
+        : compareIdentity(other, labels);
+  }
+
+  private int compareIdentity(EdgeRecord other, SymbolTable labels) {
+    if (identityOffset == end || other.identityOffset == other.end) {
+      return Boolean.compare(identityOffset != end, other.identityOffset != other.end);
+    }
+    if (SymbolTable.isInline(array, identityOffset)
+        || Varints.readInt(array, identityOffset)
+            != Varints.readInt(other.array, other.identityOffset)) {
+      Slice label = labels.resolveSymbol(array, identityOffset, new Slice());
+      int order =
+          label.compareTo(labels.resolveSymbol(other.array, other.identityOffset, new Slice()));
+      if (order != 0) {
+        return order;
+      }
+    }
+    int order = compareDelimited(neighborKeyOffset(), other.array, other.neighborKeyOffset());
+    return order != 0 ? order : compareDelimited(keyOffset(), other.array, other.keyOffset());
+  }
+
+  private int compareDelimited(int offset, byte[] otherArray, int otherOffset) {
+    return Arrays.compareUnsigned(
+        array,
+        Varints.skip(array, offset),
+        Varints.skipDelimited(array, offset),
+        otherArray,
+        Varints.skip(otherArray, otherOffset),
+        Varints.skipDelimited(otherArray, otherOffset));
+  }
+}

@@ -1,0 +1,216 @@
+package io.raftgraph.graph.store;
+
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The mutable graph of one replica. One thread at a time owns it, and may hand it to another.
+ *
+ * <p>Vertex rows and edge halves are independent: the caller keeps them consistent. Equal sequences
+ * of mutations give byte-identical snapshots, wherever earlier checkpoints were taken.
+ */
+public final class GraphStore extends GraphView implements AutoCloseable {
+  private final ListId listId = new ListId();
+  private final EdgeRecordEncoder recordEncoder = new EdgeRecordEncoder();
+  private final PropertyCodec propertyCodec = new PropertyCodec();
+  private final WireWriter propertyBuffer = new WireWriter();
+  private final Slice storedProperties = new Slice();
+  private final VertexCursor vertexCursor = new VertexCursor();
+  private final EdgeCursor edgeCursor = new EdgeCursor();
+  private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
+  private Snapshot snapshot;
+  private long frozenGeneration;
+  private long installedGeneration;
+
+  public GraphStore() {
+    this(Snapshot.EMPTY);
+  }
+
+  /** Starts from {@code snapshot}, and takes a reference of its own to it. */
+  public GraphStore(Snapshot snapshot) {
+    super(new Delta[1], snapshot.labels.copy(), snapshot.propertyPrefixes.copy());
+    this.snapshot = snapshot.retain();
+    deltas[0] = new Delta(labels);
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns the version of {@code vertex}, or 0 if it does not exist. */
+  public long getVertexVersion(Slice vertex) {
+    return vertexCursor.find(this, vertex) ? vertexCursor.version() : 0;
+  }
+
+  public long getDegree(Slice vertex, EdgeDirection direction, Slice label) {
+    edgeCursor.open(this, vertex, direction, label);
+    return edgeCursor.degree();
+  }
+
+  public void putVertex(Slice vertex, long version, Slice properties) {
+    if (version <= 0) {
+      throw new IllegalArgumentException("version must be positive, but is " + version);
+    }
+    propertyCodec.compress(properties, propertyPrefixes, propertyBuffer.clear());
+    setVertex(vertex, version);
+  }
+
+  /** Deletes the row of {@code vertex}, if it exists, and leaves its edges. */
+  public void deleteVertex(Slice vertex) {
+    propertyBuffer.clear();
+    setVertex(vertex, 0);
+  }
+
+  /** Adds an edge half that the caller knows to be absent. Reads no older layer. */
+  public void insertEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
+    beginEdgeChange(vertex, direction, label, neighbor, key);
+    deltas[0].insertEdge(
+        listId, recordEncoder.encodeRecord(this, timestampMs, neighbor, key, version, properties));
+  }
+
+  /**
+   * Removes an edge half that the caller knows to have {@code timestampMs}. Reads no older layer.
+   */
+  public void removeEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs) {
+    beginEdgeChange(vertex, direction, label, neighbor, key);
+    deltas[0].removeEdge(listId, recordEncoder.encodePosition(this, timestampMs, neighbor, key));
+  }
+
+  /** Adds or replaces an edge half. */
+  public void putEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
+    deleteEdge(vertex, direction, label, neighbor, key);
+    insertEdge(vertex, direction, label, neighbor, key, timestampMs, version, properties);
+  }
+
+  /** Removes an edge half, and returns whether it existed. */
+  public boolean deleteEdge(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    boolean exists = edgeCursor.find(this, vertex, direction, label, neighbor, key);
+    if (exists) {
+      removeEdge(vertex, direction, label, neighbor, key, edgeCursor.timestampMs());
+    }
+    return exists;
+  }
+
+  public void addEdgeListener(EdgeListener listener) {
+    edgeListeners.add(listener);
+  }
+
+  public void removeEdgeListener(EdgeListener listener) {
+    edgeListeners.remove(listener);
+  }
+
+  /**
+   * Returns the current state as an immutable view, and starts a new delta. The frozen delta
+   * remains a layer that every read visits until a snapshot that covers it is installed.
+   */
+  public FrozenGraph freeze() {
+    beginChange();
+    int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
+    Delta[] frozenDeltas = Arrays.copyOfRange(deltas, firstFrozen, deltas.length);
+    FrozenGraph frozen = new FrozenGraph(this, frozenDeltas, ++frozenGeneration);
+    labels = labels.copy();
+    propertyPrefixes = propertyPrefixes.copy();
+    deltas = new Delta[frozenDeltas.length + 1];
+    deltas[0] = new Delta(labels);
+    System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
+    return frozen;
+  }
+
+  /**
+   * Replaces the layers of {@code frozen} by {@code merged}, the snapshot written from it, and
+   * takes a reference of its own to that. Does nothing if a later state is already installed.
+   */
+  public void install(FrozenGraph frozen, Snapshot merged) {
+    beginChange();
+    if (frozen.generation <= installedGeneration) {
+      return;
+    }
+    installedGeneration = frozen.generation;
+    List<Delta> mergedDeltas = List.of(frozen.deltas);
+    List<Delta> remainingDeltas = new ArrayList<>();
+    for (Delta delta : deltas) {
+      if (mergedDeltas.contains(delta)) {
+        delta.references.release();
+      } else {
+        remainingDeltas.add(delta);
+      }
+    }
+    deltas = remainingDeltas.toArray(Delta[]::new);
+    snapshot.release();
+    snapshot = merged.retain();
+  }
+
+  /** Returns the native memory of the changes since the last {@link #freeze}. */
+  public long getDeltaBytes() {
+    return deltas[0].getAllocatedBytes();
+  }
+
+  /** Returns the native memory of all deltas, frozen ones included, plus the snapshot's size. */
+  public long getMemoryBytes() {
+    long byteCount = getSnapshotBytes();
+    for (Delta delta : deltas) {
+      byteCount += delta.getAllocatedBytes();
+    }
+    return byteCount;
+  }
+
+  public long getSnapshotBytes() {
+    return snapshot.getSizeBytes();
+  }
+
+  @Override
+  public void close() {
+    releaseLayers();
+  }
+
+  /** Stores {@code version} with the content of {@link #propertyBuffer}. */
+  private void setVertex(Slice vertex, long version) {
+    long oldVersion = getVertexVersion(vertex);
+    beginChange();
+    deltas[0].setVertex(vertex, version, storedProperties.wrap(propertyBuffer));
+    deltas[0].vertexCountChange += Long.signum(version) - Long.signum(oldVersion);
+  }
+
+  private void beginEdgeChange(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    if (!edgeListeners.isEmpty()) {
+      for (EdgeListener listener : edgeListeners) {
+        listener.beforeEdgeChange(vertex, direction, label, neighbor, key);
+      }
+    }
+    beginChange();
+    listId.set(vertex, direction, labels.intern(label), label);
+  }
+
+  private void beginChange() {
+    checkOpen();
+    modificationCount++;
+  }
+}

@@ -1,0 +1,61 @@
+package io.raftgraph.graph.store;
+
+/** A graph that cursors can read: a snapshot beneath zero or more deltas. */
+public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot {
+  /** Newest first. */
+  Delta[] deltas;
+
+  SymbolTable labels;
+  SymbolTable propertyPrefixes;
+
+  /** Changes whenever a cursor's addresses and offsets may have become invalid. */
+  long modificationCount;
+
+  private boolean closed;
+
+  GraphView(Delta[] deltas, SymbolTable labels, SymbolTable propertyPrefixes) {
+    this.deltas = deltas;
+    this.labels = labels;
+    this.propertyPrefixes = propertyPrefixes;
+  }
+
+  /** Returns the snapshot beneath the deltas, without retaining it. */
+  public abstract Snapshot getSnapshot();
+
+  public final long getVertexCount() {
+    long count = getSnapshot().footer.vertexCount();
+    for (Delta delta : deltas) {
+      count += delta.vertexCountChange;
+    }
+    return count;
+  }
+
+  /** Returns the number of edge halves with {@code direction}. */
+  public final long getEdgeCount(EdgeDirection direction) {
+    SnapshotFooter footer = getSnapshot().footer;
+    long count = direction == EdgeDirection.OUT ? footer.outEdgeCount() : footer.inEdgeCount();
+    for (Delta delta : deltas) {
+      count += delta.edgeCountChanges[direction.ordinal()];
+    }
+    return count;
+  }
+
+  final void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+    }
+  }
+
+  /** Drops this view's references to its layers. Later calls do nothing. */
+  final void releaseLayers() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    modificationCount++;
+    for (Delta delta : deltas) {
+      delta.references.release();
+    }
+    getSnapshot().release();
+  }
+}

@@ -1,0 +1,95 @@
+package io.raftgraph.graph.store;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+
+/** Writes one changed edge list and its {@link ListIndex}, in steps of bounded size. */
+final class ListMerger {
+  int recordCount;
+  long recordBytes;
+
+  private final SnapshotOutput output;
+  private final MergedListReader reader = new MergedListReader();
+  private final LongArrayList blockOffsets = new LongArrayList();
+  private long[] identityHashes = new long[0];
+  private int[] slots = new int[0];
+  private int degree;
+
+  ListMerger(SnapshotOutput output) {
+    this.output = output;
+  }
+
+  void open(GraphView source, ListId list) {
+    degree = Math.toIntExact(reader.locate(source, list));
+    reader.seek(null);
+    recordCount = 0;
+    recordBytes = 0;
+    blockOffsets.clear();
+    if (identityHashes.length < degree) {
+      identityHashes = new long[degree];
+    }
+  }
+
+  /**
+   * Writes until the output reaches {@code positionLimit}; returns whether the list is complete.
+   */
+  boolean writeUntil(long positionLimit) throws IOException {
+    boolean isIndexed = ListIndex.isPresent(degree);
+    while (output.getPosition() < positionLimit) {
+      EdgeRecord record = reader.next();
+      if ((record == null) != (recordCount == degree)) {
+        throw new IllegalStateException(
+            "a list does not have its stored degree "
+                + degree
+                + ": removeEdge named an absent edge");
+      }
+      if (record == null) {
+        if (isIndexed) {
+          writeIndex();
+        }
+        return true;
+      }
+      if (isIndexed) {
+        identityHashes[recordCount] = record.hashIdentity();
+        if (recordCount % ListIndex.BLOCK_RECORDS == 0) {
+          blockOffsets.addLong(recordBytes);
+        }
+      }
+      output.buffer.writeRaw(record.array, record.start, record.length());
+      output.flushIfFull();
+      recordCount++;
+      recordBytes += record.length();
+    }
+    return false;
+  }
+
+  private void writeIndex() throws IOException {
+    for (int block = 0; block < blockOffsets.size(); block++) {
+      output.buffer.writeLong(blockOffsets.getLong(block));
+      output.flushIfFull();
+    }
+    int slotCount = ListIndex.getSlotCount(recordCount);
+    fillSlots(slotCount);
+    for (int slot = 0; slot < slotCount; slot++) {
+      output.buffer.writeInt(slots[slot]);
+      output.flushIfFull();
+    }
+  }
+
+  private void fillSlots(int slotCount) {
+    if (slots.length < slotCount) {
+      slots = new int[slotCount];
+    }
+    Arrays.fill(slots, 0, slotCount, 0);
+    int blockMask = ListIndex.getBlockMask(recordCount);
+    for (int index = 0; index < recordCount; index++) {
+      int slot = ListIndex.getHomeSlot(identityHashes[index], slotCount);
+      while (slots[slot] != 0) {
+        slot = slot + 1 == slotCount ? 0 : slot + 1;
+      }
+      slots[slot] =
+          ((int) identityHashes[index] & ~blockMask) | (index / ListIndex.BLOCK_RECORDS + 1);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import org.agrona.UnsafeApi;
+
+/**
+ * Operations on a block of a delta: sorted records packed against the end of a buffer, so that
+ * adding the newest record moves nothing. A block is named by the address of its descriptor.
+ */
+final class RecordBlocks {
+  static final int DESCRIPTOR_BYTES = 24;
+  private static final int BUFFER = 0;
+  private static final int CAPACITY = 8;
+  private static final int SIZE = 12;
+  private static final int NEXT = 16;
+
+  private RecordBlocks() {}
+
+  static int getSize(long block) {
+    return UnsafeApi.getInt(block + SIZE);
+  }
+
+  static long getNext(long block) {
+    return UnsafeApi.getLong(block + NEXT);
+  }
+
+  static void setNext(long block, long next) {
+    UnsafeApi.putLong(block + NEXT, next);
+  }
+
+  /** Returns the address of the first record. */
+  static long getContent(long block) {
+    return UnsafeApi.getLong(block + BUFFER) + UnsafeApi.getInt(block + CAPACITY) - getSize(block);
+  }
+
+  /** Inserts a range of {@code source} before the content byte at {@code offset}. */
+  static void insertBytes(
+      OffHeapArena arena, long block, int offset, byte[] source, int sourceOffset, int length) {
+    int size = getSize(block);
+    if (size + length > UnsafeApi.getInt(block + CAPACITY)) {
+      int capacity = OffHeapArena.getBufferCapacity(size + length);
+      long buffer = arena.allocateBuffer(capacity);
+      UnsafeApi.copyMemory(getContent(block), buffer + capacity - size, size);
+      recycleBuffer(arena, block);
+      UnsafeApi.putLong(block + BUFFER, buffer);
+      UnsafeApi.putInt(block + CAPACITY, capacity);
+    }
+    long content = getContent(block);
+    UnsafeApi.copyMemory(content, content - length, offset);
+    OffHeapArena.copyFromHeap(source, sourceOffset, length, content - length + offset);
+    UnsafeApi.putInt(block + SIZE, size + length);
+  }
+
+  static void removeBytes(long block, int offset, int length) {
+    long content = getContent(block);
+    UnsafeApi.copyMemory(content, content + length, offset);
+    UnsafeApi.putInt(block + SIZE, getSize(block) - length);
+  }
+
+  static void recycleBuffer(OffHeapArena arena, long block) {
+    long buffer = UnsafeApi.getLong(block + BUFFER);
+    if (buffer != NULL) {
+      arena.recycleBuffer(buffer, UnsafeApi.getInt(block + CAPACITY));
+    }
+  }
+}

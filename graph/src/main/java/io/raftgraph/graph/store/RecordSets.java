@@ -1,0 +1,198 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted record sets of one delta, each named by its address. A set is a chain of {@link
+ * RecordBlocks} and embeds the descriptor of the first. A set that outgrows one block gains a tree
+ * over its further blocks and, optionally, entries in an index from identity to timestamp.
+ *
+ * <p>Lookups use only the caller's reader, so a frozen delta is safe for concurrent readers.
+ */
+final class RecordSets {
+  static final int SET_BYTES = RecordBlocks.DESCRIPTOR_BYTES + 16;
+  private static final int MAX_BLOCK_BYTES = 2048;
+
+  /** An upper bound of the timestamps of the records and of the tree's keys. */
+  private static final int MAX_TIMESTAMP = RecordBlocks.DESCRIPTOR_BYTES;
+
+  private static final int RECORD_COUNT = MAX_TIMESTAMP + 8;
+
+  /** One more than the index in {@link #trees}, or 0. */
+  private static final int TREE_NUMBER = RECORD_COUNT + 4;
+
+  private final OffHeapArena arena;
+  private final SymbolTable labels;
+  private final @Nullable OffHeapHashTable identityIndex;
+
+  /** Each tree maps the lower bound of a block to its descriptor. */
+  private final List<TreeMap<EdgeRecord, Long>> trees = new ArrayList<>();
+
+  private final DeltaRecordReader mutationReader = new DeltaRecordReader();
+
+  RecordSets(OffHeapArena arena, SymbolTable labels, @Nullable OffHeapHashTable identityIndex) {
+    this.arena = arena;
+    this.labels = labels;
+    this.identityIndex = identityIndex;
+  }
+
+  static int getRecordCount(long set) {
+    return set == NULL ? 0 : UnsafeApi.getInt(set + RECORD_COUNT);
+  }
+
+  /** Returns the block whose range contains {@code position}, or the first one if it is null. */
+  long findBlock(long set, @Nullable EdgeRecord position) {
+    if (position == null || !hasTree(set)) {
+      return set;
+    }
+    Map.Entry<EdgeRecord, Long> entry = getTree(set).floorEntry(position);
+    return entry == null ? set : entry.getValue();
+  }
+
+  /** Moves {@code reader} to the record at {@code position}, if there is one. */
+  boolean findPosition(long set, EdgeRecord position, DeltaRecordReader reader) {
+    return !precedesAll(set, position) && findInBlock(findBlock(set, position), position, reader);
+  }
+
+  /**
+   * Moves {@code reader} to the record with the identity of {@code position}, if there is one.
+   * Overwrites the timestamp of {@code position}.
+   */
+  boolean findIdentity(long set, EdgeRecord position, DeltaRecordReader reader) {
+    if (!hasTree(set) || identityIndex == null) {
+      return reader.open(set).scanForIdentity(position, Integer.MAX_VALUE);
+    }
+    long slot = identityIndex.findFirst(getIdentityKey(set, position));
+    for (; slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
+      position.timestampMs = OffHeapHashTable.getValue(slot);
+      if (findPosition(set, position, reader)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void insert(long set, EdgeRecord record) {
+    boolean isFirst = precedesAll(set, record);
+    while (true) {
+      long block = isFirst ? set : findBlock(set, record);
+      int offset = isFirst ? 0 : findOffset(block, record, mutationReader);
+      int size = RecordBlocks.getSize(block);
+      if (size == 0 || size + record.length() <= MAX_BLOCK_BYTES) {
+        RecordBlocks.insertBytes(arena, block, offset, record.array, record.start, record.length());
+        break;
+      }
+      splitBlock(set, block, offset, record);
+    }
+    if (isFirst) {
+      UnsafeApi.putLong(set + MAX_TIMESTAMP, record.timestampMs);
+    }
+    UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) + 1);
+    indexIdentity(set, record);
+  }
+
+  /** Removes the record at {@code position}, and returns whether there was one. */
+  boolean remove(long set, EdgeRecord position) {
+    if (precedesAll(set, position)) {
+      return false;
+    }
+    long block = findBlock(set, position);
+    if (!findInBlock(block, position, mutationReader)) {
+      return false;
+    }
+    RecordBlocks.removeBytes(block, mutationReader.record.start, mutationReader.record.length());
+    UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) - 1);
+    if (identityIndex != null && hasTree(set)) {
+      identityIndex.remove(getIdentityKey(set, position), position.timestampMs);
+    }
+    if (block != set && RecordBlocks.getSize(block) == 0) {
+      getTree(set).remove(getTree(set).floorKey(position));
+      RecordBlocks.setNext(findBlock(set, position), RecordBlocks.getNext(block));
+      RecordBlocks.recycleBuffer(arena, block);
+    }
+    return true;
+  }
+
+  private static boolean precedesAll(long set, EdgeRecord position) {
+    return getRecordCount(set) == 0
+        || position.timestampMs > UnsafeApi.getLong(set + MAX_TIMESTAMP);
+  }
+
+  private boolean findInBlock(long block, EdgeRecord position, DeltaRecordReader reader) {
+    return findOffset(block, position, reader) < RecordBlocks.getSize(block)
+        && reader.record.compare(position, labels) == 0;
+  }
+
+  /** Returns the offset of the first record at or after {@code position}, or the block's size. */
+  private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
+    int size = RecordBlocks.getSize(block);
+    reader.open(block);
+    while (reader.record.end < size && reader.next()) {
+      if (reader.record.compare(position, labels) >= 0) {
+        return reader.record.start;
+      }
+    }
+    return size;
+  }
+
+  /** Moves a suffix of {@code block} to a new block, to make room at {@code insertOffset}. */
+  private void splitBlock(long set, long block, int insertOffset, EdgeRecord inserted) {
+    if (!hasTree(set)) {
+      createTree(set);
+    }
+    int size = RecordBlocks.getSize(block);
+    EdgeRecord boundary = mutationReader.open(block).record;
+    mutationReader.next();
+    // Splitting at the insertion point keeps blocks full when records arrive in sorted order.
+    boolean appends =
+        insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size);
+    long newBlock = arena.allocateNode(RecordBlocks.DESCRIPTOR_BYTES);
+    if (!appends) {
+      while (insertOffset > 0 && boundary.start < size / 2 && boundary.end < size) {
+        mutationReader.next();
+      }
+      int movedBytes = size - boundary.start;
+      RecordBlocks.insertBytes(arena, newBlock, 0, boundary.array, boundary.start, movedBytes);
+      RecordBlocks.removeBytes(block, boundary.start, movedBytes);
+    }
+    RecordBlocks.setNext(newBlock, RecordBlocks.getNext(block));
+    RecordBlocks.setNext(block, newBlock);
+    getTree(set).put((appends ? inserted : boundary).copySortKey(), newBlock);
+  }
+
+  private void createTree(long set) {
+    trees.add(new TreeMap<>((left, right) -> left.compare(right, labels)));
+    UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
+    mutationReader.open(set);
+    while (mutationReader.next()) {
+      indexIdentity(set, mutationReader.record);
+    }
+  }
+
+  private void indexIdentity(long set, EdgeRecord record) {
+    if (identityIndex != null && hasTree(set)) {
+      identityIndex.insert(getIdentityKey(set, record), record.timestampMs);
+    }
+  }
+
+  private static long getIdentityKey(long set, EdgeRecord record) {
+    long treeHash = UnsafeApi.getInt(set + TREE_NUMBER) * 0x9E3779B97F4A7C15L;
+    return OffHeapHashTable.toKey(record.hashIdentity() + treeHash);
+  }
+
+  private static boolean hasTree(long set) {
+    return UnsafeApi.getInt(set + TREE_NUMBER) != 0;
+  }
+
+  private NavigableMap<EdgeRecord, Long> getTree(long set) {
+    return trees.get(UnsafeApi.getInt(set + TREE_NUMBER) - 1);
+  }
+}

@@ -1,0 +1,105 @@
+package io.raftgraph.graph.store;
+
+import io.raftgraph.protocol.wire.MalformedDataException;
+
+/** Reads and searches one list of a snapshot. */
+final class SnapshotRecordReader extends RecordReader {
+  /** Holds about 21 payment edges: a page of 20, and the one that shows that there are more. */
+  private static final int FIRST_BATCH_BYTES = 1408;
+
+  private static final int MAX_BATCH_BYTES = 16 << 10;
+  private static final int SEARCH_BATCH_BYTES = 96;
+
+  private Snapshot snapshot = Snapshot.EMPTY;
+  private long listOffset;
+  private long recordsEnd;
+  private int recordCount;
+  private long batchOffset;
+  private int nextBatchBytes;
+
+  /** Opens the current list of {@code header}. */
+  void open(Snapshot source, VertexHeader header) {
+    snapshot = source;
+    listOffset = header.listOffset;
+    recordsEnd = listOffset + header.recordBytes;
+    recordCount = header.recordCount;
+    SnapshotFooter.checkRange(source.content, listOffset, header.recordBytes);
+    moveTo(listOffset, FIRST_BATCH_BYTES);
+  }
+
+  /** Moves before the block whose range contains {@code position}. */
+  void seekBlock(EdgeRecord position, SymbolTable labels) {
+    if (!ListIndex.isPresent(recordCount)) {
+      return;
+    }
+    int low = 0;
+    int high = ListIndex.getBlockCount(recordCount) - 1;
+    // Most windows end in the present, so the search tries the newest block first.
+    for (int block = 1; low < high; block = (low + high + 1) >>> 1) {
+      moveTo(getBlockOffset(block), SEARCH_BATCH_BYTES);
+      if (next() && record.compare(position, labels) <= 0) {
+        low = block;
+      } else {
+        high = block - 1;
+      }
+    }
+    moveTo(getBlockOffset(low), FIRST_BATCH_BYTES);
+  }
+
+  /** Moves to the record with the identity of {@code position}, if there is one. */
+  boolean findIdentity(EdgeRecord position) {
+    if (!ListIndex.isPresent(recordCount)) {
+      return scanForIdentity(position, recordCount);
+    }
+    long hash = position.hashIdentity();
+    long tableOffset = recordsEnd + (long) ListIndex.getBlockCount(recordCount) * Long.BYTES;
+    int slotCount = ListIndex.getSlotCount(recordCount);
+    int blockMask = ListIndex.getBlockMask(recordCount);
+    int slot = ListIndex.getHomeSlot(hash, slotCount);
+    for (int probeCount = 0; probeCount < slotCount; probeCount++) {
+      int entry = snapshot.content.get(Snapshot.INT, tableOffset + (long) slot * Integer.BYTES);
+      if (entry == 0) {
+        return false;
+      }
+      if (((entry ^ (int) hash) & ~blockMask) == 0) {
+        moveTo(getBlockOffset((entry & blockMask) - 1), FIRST_BATCH_BYTES);
+        if (scanForIdentity(position, ListIndex.BLOCK_RECORDS)) {
+          return true;
+        }
+      }
+      slot = slot + 1 == slotCount ? 0 : slot + 1;
+    }
+    throw new MalformedDataException("the index at offset " + tableOffset + " has no empty slot");
+  }
+
+  @Override
+  int loadBatch(int consumedBytes) {
+    batchOffset += consumedBytes;
+    long remainingBytes = recordsEnd - batchOffset;
+    if (remainingBytes <= 0) {
+      return 0;
+    }
+    int batchBytes = (int) Math.min(remainingBytes, nextBatchBytes);
+    nextBatchBytes = Math.min(2 * nextBatchBytes, MAX_BATCH_BYTES);
+    snapshot.copyToHeap(batchOffset, prepareBuffer(batchBytes), 0, batchBytes);
+    int firstRecordBytes = Varints.skipDelimited(record.array, 0);
+    if (firstRecordBytes < 0 || firstRecordBytes > remainingBytes) {
+      throw new MalformedDataException("the record at offset " + batchOffset + " exceeds its list");
+    }
+    if (firstRecordBytes > batchBytes) {
+      batchBytes = firstRecordBytes;
+      snapshot.copyToHeap(batchOffset, prepareBuffer(batchBytes), 0, batchBytes);
+    }
+    return batchBytes;
+  }
+
+  private long getBlockOffset(int block) {
+    return listOffset + snapshot.content.get(Snapshot.LONG, recordsEnd + (long) block * Long.BYTES);
+  }
+
+  private void moveTo(long offset, int batchBytes) {
+    batchOffset = offset;
+    nextBatchBytes = batchBytes;
+    discardBatch();
+  }
+}

@@ -1,0 +1,175 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable cursor that looks up or scans vertices. The scan order depends only on the ids, so a
+ * scan can resume on any replica. Accessors always show the current state of the view. Returned
+ * slices are valid until the cursor moves. Not thread-safe.
+ */
+public final class VertexCursor {
+  private final VertexScanner scanner = new VertexScanner();
+  private final VertexHeader header = new VertexHeader();
+  private final PropertyCodec propertyCodec = new PropertyCodec();
+  private final WireWriter idBuffer = new WireWriter(32);
+  private final WireWriter storedBuffer = new WireWriter();
+  private final WireWriter propertiesBuffer = new WireWriter();
+  private final Slice id = new Slice();
+  private final Slice label = new Slice();
+  private final Slice storedProperties = new Slice();
+  private final Slice properties = new Slice();
+  private GraphView view = Snapshot.EMPTY;
+  private long modificationCount;
+  private int hash = VertexScanner.BEFORE_FIRST;
+  private long version;
+
+  /** The delta node that holds the row, or NULL if {@link #header} does. */
+  private long rowNode;
+
+  /** Moves to {@code vertex}, and returns whether its row exists. It may have edges even if not. */
+  public boolean find(GraphView source, Slice vertex) {
+    moveTo(source, vertex, VertexIds.hash(vertex));
+    loadRow();
+    return version != 0;
+  }
+
+  /** Starts a scan after {@code afterId}, which need not exist, or at the start if it is null. */
+  public VertexCursor openScan(GraphView source, @Nullable Slice afterId) {
+    if (afterId == null) {
+      moveTo(source, id, VertexScanner.BEFORE_FIRST);
+    } else {
+      moveTo(source, afterId, VertexIds.hash(afterId));
+    }
+    return this;
+  }
+
+  /**
+   * Moves to the next id that any layer mentions. Its row may not {@link #exists exist}; skipping
+   * is left to the caller, so that each call does bounded work.
+   */
+  public boolean next() {
+    view.checkOpen();
+    if (!scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id)) {
+      return false;
+    }
+    moveTo(view, scanner.id, scanner.hash);
+    return true;
+  }
+
+  public Slice id() {
+    return id;
+  }
+
+  public Slice label() {
+    return VertexIds.getLabel(id, label);
+  }
+
+  public boolean exists() {
+    return version() != 0;
+  }
+
+  /** Returns the version of the row, or 0 if it does not exist. */
+  public long version() {
+    if (modificationCount != view.modificationCount) {
+      loadRow();
+    }
+    return version;
+  }
+
+  /** Returns the encoded {@code PropertyMap}, which is empty if the row does not exist. */
+  public Slice properties() {
+    writeProperties(propertiesBuffer.clear(), PropertyMap.PROPERTIES_FIELD_NUMBER);
+    return properties.wrap(propertiesBuffer);
+  }
+
+  /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
+  public void writeProperties(WireWriter output, int fieldNumber) {
+    propertyCodec.expand(readStoredProperties(), null, view.propertyPrefixes, fieldNumber, output);
+  }
+
+  /** Returns the non-empty edge lists, sorted by direction and then by the label's bytes. */
+  public List<EdgeList> edgeLists() {
+    SortedMap<Slice, Long> degrees = getDegreeChanges();
+    if (header.find(view.getSnapshot(), id, hash)) {
+      header.rewindLists();
+      while (header.nextList()) {
+        degrees.merge(header.listKey.copy(), (long) header.recordCount, Long::sum);
+      }
+    }
+    List<EdgeList> lists = new ArrayList<>(degrees.size());
+    degrees.forEach(
+        (listKey, degree) -> {
+          if (degree > 0) {
+            Slice listLabel = ListId.getLabel(listKey, view.labels, new Slice());
+            lists.add(new EdgeList(ListId.getDirection(listKey), listLabel, degree));
+          }
+        });
+    lists.sort(EdgeList.ORDER);
+    return lists;
+  }
+
+  /** Returns, by list key, the net change of degree of each list that a delta mentions. */
+  SortedMap<Slice, Long> getDegreeChanges() {
+    checkPositioned();
+    SortedMap<Slice, Long> changes = new TreeMap<>();
+    for (Delta delta : view.deltas) {
+      long list = Delta.getFirstList(delta.findVertex(id, hash));
+      for (; list != NULL; list = Delta.getNextList(list)) {
+        changes.merge(
+            Delta.copyListKey(list, storedBuffer), (long) Delta.getDegreeChange(list), Long::sum);
+      }
+    }
+    return changes;
+  }
+
+  Slice readStoredProperties() {
+    storedBuffer.clear();
+    if (exists() && rowNode != NULL) {
+      Delta.readProperties(rowNode, storedBuffer);
+    } else if (exists()) {
+      Snapshot snapshot = view.getSnapshot();
+      int length = (int) (header.endOffset - header.propertiesOffset);
+      SnapshotFooter.checkRange(snapshot.content, header.propertiesOffset, length);
+      storedBuffer.reserve(length);
+      snapshot.copyToHeap(header.propertiesOffset, storedBuffer.array(), 0, length);
+    }
+    return storedProperties.wrap(storedBuffer);
+  }
+
+  private void moveTo(GraphView source, Slice vertex, int vertexHash) {
+    view = source;
+    hash = vertexHash;
+    vertex.writeTo(idBuffer.clear());
+    id.wrap(idBuffer);
+    modificationCount = -1;
+  }
+
+  private void loadRow() {
+    checkPositioned();
+    modificationCount = view.modificationCount;
+    for (Delta delta : view.deltas) {
+      rowNode = delta.findVertex(id, hash);
+      version = Delta.getVersion(rowNode);
+      if (version != Delta.UNCHANGED) {
+        return;
+      }
+    }
+    rowNode = NULL;
+    version = header.find(view.getSnapshot(), id, hash) ? header.version : 0;
+  }
+
+  private void checkPositioned() {
+    view.checkOpen();
+    if (hash == VertexScanner.BEFORE_FIRST) {
+      throw new IllegalStateException("the cursor is before the first vertex");
+    }
+  }
+}

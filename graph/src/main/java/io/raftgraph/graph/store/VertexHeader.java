@@ -1,0 +1,107 @@
+package io.raftgraph.graph.store;
+
+import io.raftgraph.protocol.wire.WireReader;
+
+/**
+ * A reusable reader of one vertex of a snapshot:
+ *
+ * <pre>
+ * vertex = list*, delimited header, stored properties
+ * header = delimited id, version, size of the properties, size of all lists, entry*
+ * entry  = delimited list key, record count, size of the records
+ * </pre>
+ *
+ * The lists precede the header so that a merge can stream them. Entries are sorted by list key.
+ * Version 0 marks an id that has edges and no row.
+ */
+final class VertexHeader {
+  private static final int FIRST_READ_BYTES = 96;
+
+  final Slice id = new Slice();
+  long version;
+
+  /** The offsets in the snapshot of the first list, the properties and the next vertex. */
+  long startOffset;
+
+  long propertiesOffset;
+  long endOffset;
+
+  /** The entry that {@link #nextList} read last. */
+  final Slice listKey = new Slice();
+
+  long listOffset;
+  int recordCount;
+  long recordBytes;
+
+  private final WireReader input = new WireReader();
+  private byte[] buffer = new byte[FIRST_READ_BYTES];
+  private int entriesOffset;
+  private int entriesBytes;
+
+  /** Reads the header of the vertex {@code vertexId}, if {@code snapshot} has one. */
+  boolean find(Snapshot snapshot, Slice vertexId, int hash) {
+    VertexTable table = snapshot.table;
+    for (int slot = table.probe(hash); table.getHash(slot) == hash; slot++) {
+      if (load(snapshot, slot).id.equals(vertexId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  VertexHeader load(Snapshot snapshot, int slot) {
+    long offset = snapshot.table.getHeaderOffset(slot);
+    snapshot.copyToHeap(
+        offset, buffer, 0, (int) Math.min(FIRST_READ_BYTES, snapshot.getSizeBytes() - offset));
+    int headerBytes = Varints.skipDelimited(buffer, 0);
+    if (headerBytes > FIRST_READ_BYTES) {
+      SnapshotFooter.checkRange(snapshot.content, offset, headerBytes);
+      if (headerBytes > buffer.length) {
+        buffer = new byte[headerBytes];
+      }
+      snapshot.copyToHeap(offset, buffer, 0, headerBytes);
+    }
+    input.wrap(buffer, 0, headerBytes).readVarint();
+    id.readDelimited(input);
+    version = input.readVarint();
+    propertiesOffset = offset + headerBytes;
+    endOffset = propertiesOffset + input.readVarint32();
+    startOffset = offset - input.readVarint();
+    entriesOffset = input.position();
+    entriesBytes = input.remaining();
+    return this;
+  }
+
+  void rewindLists() {
+    input.wrap(buffer, entriesOffset, entriesBytes);
+    listOffset = startOffset;
+    recordCount = 0;
+    recordBytes = 0;
+  }
+
+  boolean nextList() {
+    if (!input.hasRemaining()) {
+      return false;
+    }
+    listOffset += getListBytes();
+    listKey.readDelimited(input);
+    recordCount = input.readVarint32();
+    recordBytes = input.readVarint();
+    return true;
+  }
+
+  boolean findList(Slice key) {
+    rewindLists();
+    while (nextList()) {
+      if (listKey.equals(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the size of the current list, with its index. */
+  long getListBytes() {
+    return recordBytes + ListIndex.getSizeBytes(recordCount);
+  }
+}

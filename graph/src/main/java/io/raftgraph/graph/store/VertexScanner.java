@@ -1,0 +1,77 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import io.raftgraph.protocol.wire.WireWriter;
+
+/** Finds the vertex that follows a given one in scan order: by hash, then by the id's bytes. */
+final class VertexScanner {
+  /** Precedes the hash of every vertex. */
+  static final int BEFORE_FIRST = -1;
+
+  /** The result of the last successful search. */
+  final Slice id = new Slice();
+
+  int hash;
+
+  private final WireWriter idBuffer = new WireWriter(32);
+  private final WireWriter candidateBuffer = new WireWriter(32);
+  private final Slice candidate = new Slice();
+  private final Slice previousId = new Slice();
+  private final VertexHeader header = new VertexHeader();
+  private int previousHash;
+  private boolean found;
+
+  /** Searches {@code deltas} and {@code snapshot}. {@code afterId} must not alias {@link #id}. */
+  boolean findSuccessor(Delta[] deltas, Snapshot snapshot, int afterHash, Slice afterId) {
+    previousHash = afterHash;
+    previousId.wrap(afterId);
+    found = false;
+    for (Delta delta : deltas) {
+      searchDelta(delta);
+    }
+    searchSnapshot(snapshot);
+    return found;
+  }
+
+  private void searchDelta(Delta delta) {
+    long slot = delta.findVertexSlot(Math.max(previousHash, 0));
+    offerDeltaVertices(slot);
+    if (slot != NULL
+        && Delta.getVertexHash(slot) == previousHash
+        && previousHash < Integer.MAX_VALUE) {
+      offerDeltaVertices(delta.findVertexSlot(previousHash + 1));
+    }
+  }
+
+  /** Offers all vertices that have the hash of {@code firstSlot}. */
+  private void offerDeltaVertices(long firstSlot) {
+    for (long slot = firstSlot; slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
+      Delta.readVertexId(OffHeapHashTable.getValue(slot), candidateBuffer);
+      offerCandidate(Delta.getVertexHash(slot), candidate.wrap(candidateBuffer));
+    }
+  }
+
+  private void searchSnapshot(Snapshot snapshot) {
+    VertexTable table = snapshot.table;
+    int slot = table.skipEmptySlots(table.probe(Math.max(previousHash, 0)));
+    while (slot < table.slotCount && (!found || table.getHash(slot) <= hash)) {
+      offerCandidate(table.getHash(slot), header.load(snapshot, slot).id);
+      slot = table.skipEmptySlots(slot + 1);
+    }
+  }
+
+  private void offerCandidate(int candidateHash, Slice candidateId) {
+    if (precedes(previousHash, previousId, candidateHash, candidateId)
+        && (!found || precedes(candidateHash, candidateId, hash, id))) {
+      found = true;
+      hash = candidateHash;
+      candidateId.writeTo(idBuffer.clear());
+      id.wrap(idBuffer);
+    }
+  }
+
+  private static boolean precedes(int leftHash, Slice leftId, int rightHash, Slice rightId) {
+    return leftHash != rightHash ? leftHash < rightHash : leftId.compareTo(rightId) < 0;
+  }
+}

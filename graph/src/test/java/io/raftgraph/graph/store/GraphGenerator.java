@@ -1,0 +1,108 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.StoreFixtures.createVertexId;
+import static io.raftgraph.graph.store.StoreFixtures.encodeMessage;
+
+import io.raftgraph.graph.store.GraphModel.Identity;
+import io.raftgraph.graph.store.GraphModel.ListName;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** Draws graph elements: a few long lists, many short ones, and the extremes of each field. */
+final class GraphGenerator {
+  /** Includes labels that are too long for the dictionary. */
+  private static final List<String> LABELS =
+      List.of("b", "a", "ab", "é", "", "L".repeat(200), "K".repeat(129));
+
+  private static final List<String> PROPERTY_NAMES =
+      List.of("", "amount", "channel", "n".repeat(150), "risk");
+  private static final List<VertexId> COLLIDING_VERTICES = findHashCollisions();
+
+  private final Random random;
+  private final int timestampMode;
+  private long clockMs = 1_700_000_000_000L;
+
+  GraphGenerator(Random random, int timestampMode) {
+    this.random = random;
+    this.timestampMode = timestampMode;
+  }
+
+  <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  VertexId nextVertex() {
+    return random.nextInt(8) == 0
+        ? pickElement(COLLIDING_VERTICES)
+        : createVertexId(pickElement(LABELS), nextKey(60));
+  }
+
+  ListName nextList() {
+    EdgeDirection direction = pickElement(List.of(EdgeDirection.values()));
+    return random.nextInt(3) == 0
+        ? new ListName(nextVertex(), direction, pickElement(LABELS))
+        : new ListName(COLLIDING_VERTICES.getFirst(), direction, "paid");
+  }
+
+  Identity nextIdentity() {
+    return new Identity(nextVertex(), nextKey(4));
+  }
+
+  long nextTimestamp() {
+    if (random.nextInt(200) == 0 && timestampMode > 1) {
+      return pickElement(List.of(Long.MIN_VALUE, -1L, Long.MAX_VALUE - 1));
+    }
+    return switch (timestampMode) {
+      case 0 -> ++clockMs - (random.nextInt(20) == 0 ? random.nextInt(500) : 0);
+      case 1 -> --clockMs;
+      case 2 -> 0;
+      default -> random.nextInt(300);
+    };
+  }
+
+  PropertyMap nextProperties() {
+    PropertyMap.Builder properties = PropertyMap.newBuilder();
+    for (String name : PROPERTY_NAMES) {
+      Property.Builder property = Property.newBuilder().setName(name);
+      switch (random.nextInt(name.length() > 100 ? 100 : 12)) {
+        case 0 -> property.setIntegerValue(random.nextLong() >> random.nextInt(64));
+        case 1 -> property.setDoubleValue(random.nextGaussian());
+        case 2 -> property.setBooleanValue(random.nextBoolean());
+        case 3 ->
+            property.setStringValue(
+                "v".repeat(random.nextInt(random.nextInt(40) == 0 ? 20_000 : 9)));
+        case 4 -> property.getListValueBuilder().addValuesBuilder().setIntegerValue(7);
+        default -> {
+          continue;
+        }
+      }
+      properties.addProperties(property);
+    }
+    return properties.build();
+  }
+
+  private String nextKey(int distinctCount) {
+    int number = random.nextInt(distinctCount);
+    return number == 0 ? "" : Integer.toString(number).repeat(number == 7 ? 300 : 1);
+  }
+
+  /** Returns pairs of vertices whose scan hashes are equal. */
+  private static List<VertexId> findHashCollisions() {
+    Map<Integer, VertexId> verticesByHash = new HashMap<>();
+    List<VertexId> collisions = new ArrayList<>();
+    for (int number = 0; collisions.size() < 6; number++) {
+      VertexId vertex = createVertexId("a", "c" + number);
+      VertexId previous = verticesByHash.put(VertexIds.hash(encodeMessage(vertex)), vertex);
+      if (previous != null) {
+        collisions.addAll(List.of(previous, vertex));
+      }
+    }
+    return collisions;
+  }
+}

@@ -1,0 +1,138 @@
+package io.raftgraph.graph.store;
+
+import static io.raftgraph.graph.store.EdgeDirection.IN;
+import static io.raftgraph.graph.store.EdgeDirection.OUT;
+import static io.raftgraph.graph.store.StoreFixtures.encodeAccount;
+import static io.raftgraph.graph.store.StoreFixtures.encodeProperty;
+import static io.raftgraph.graph.store.StoreFixtures.takeCheckpoint;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GraphStoreTest {
+  private static final Slice SOURCE = encodeAccount("source");
+  private static final Slice TARGET = encodeAccount("target");
+  private static final Slice LABEL = Slice.of("transfer");
+  private static final Slice EMPTY = new Slice();
+
+  private final GraphStore store = new GraphStore();
+  private final EdgeCursor edges = new EdgeCursor();
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void namesBeyondTheDictionaryLimitAreStored() {
+    int nameCount = SymbolTable.MAX_ENTRY_COUNT + 100;
+    for (int index = 0; index < nameCount; index++) {
+      store.putEdge(
+          encodeAccount(index),
+          OUT,
+          Slice.of("label" + index),
+          TARGET,
+          EMPTY,
+          0,
+          1,
+          encodeProperty("name" + index, "value"));
+    }
+    takeCheckpoint(store);
+    for (int index = 0; index < nameCount; index++) {
+      assertThat(
+              edges.find(
+                  store, encodeAccount(index), OUT, Slice.of("label" + index), TARGET, EMPTY))
+          .isTrue();
+      assertThat(edges.properties()).isEqualTo(encodeProperty("name" + index, "value"));
+    }
+  }
+
+  @Test
+  void repeatedUpdatesDoNotGrowTheDelta() {
+    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 0, 1, EMPTY);
+    takeCheckpoint(store);
+    for (int version = 2; version < 20_000; version++) {
+      store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, version, version, EMPTY);
+      store.putVertex(SOURCE, version, encodeProperty("risk", "r" + version));
+    }
+    assertThat(store.getDegree(SOURCE, OUT, LABEL)).isEqualTo(1);
+    assertThat(store.getDeltaBytes()).isLessThan(8 << 10);
+  }
+
+  @Test
+  void everyEdgeOfASupernodeWithEqualTimestampsIsFound() {
+    int edgeCount = 60_000;
+    for (int index = 0; index < edgeCount; index++) {
+      store.insertEdge(TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY, 0, index + 1, EMPTY);
+      if (index == edgeCount / 2) {
+        takeCheckpoint(store);
+      }
+    }
+    for (int index = 0; index < edgeCount; index++) {
+      assertThat(edges.find(store, TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY)).isTrue();
+      assertThat(edges.version()).isEqualTo(index + 1);
+      assertThat(edges.find(store, TARGET, IN, LABEL, encodeAccount(index * 7919 + 1), EMPTY))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void cursorSeesAListWhoseLabelIsFirstUsedAfterItOpened() {
+    edges.open(store, SOURCE, OUT, LABEL);
+    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, Long.MAX_VALUE, 1, EMPTY);
+    assertThat(edges.next()).isTrue();
+    assertThat(edges.neighbor()).isEqualTo(TARGET);
+  }
+
+  @Test
+  void deletedKeysAndValuesAreAbsentFromTheNextSnapshot() {
+    Slice vertex = encodeAccount("secret");
+    store.putVertex(vertex, 1, encodeProperty("card", "secret"));
+    store.putEdge(SOURCE, OUT, LABEL, vertex, EMPTY, 5, 2, encodeProperty("note", "secret"));
+    assertThat(new String(takeCheckpoint(store), UTF_8)).contains("secret");
+    store.deleteVertex(vertex);
+    store.deleteEdge(SOURCE, OUT, LABEL, vertex, EMPTY);
+    assertThat(new String(takeCheckpoint(store), UTF_8)).doesNotContain("secret");
+  }
+
+  @Test
+  void frozenGraphOutlivesItsStore() {
+    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
+    try (FrozenGraph frozen = store.freeze()) {
+      edges.open(store, SOURCE, OUT, LABEL);
+      store.close();
+      assertThatThrownBy(edges::next).hasMessage("GraphStore is closed");
+      assertThat(
+              CompletableFuture.supplyAsync(() -> GraphDigest.compute(frozen))
+                  .join()
+                  .outEdgeCount())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void digestsOfTwoHalvesAreEqualOnlyIfTheHalvesAgree() {
+    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    store.putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    long outEdgeHash = GraphDigest.compute(store).outEdgeHash();
+    assertThat(GraphDigest.compute(store).inEdgeHash()).isEqualTo(outEdgeHash);
+    store.putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "USD"));
+    assertThat(GraphDigest.compute(store).inEdgeHash()).isNotEqualTo(outEdgeHash);
+  }
+
+  @Test
+  void edgeListenerReadsTheStateBeforeEachChange() {
+    List<Long> degrees = new ArrayList<>();
+    store.addEdgeListener(
+        (vertex, direction, label, _, _) -> degrees.add(store.getDegree(vertex, direction, label)));
+    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
+    store.deleteEdge(SOURCE, OUT, LABEL, TARGET, EMPTY);
+    assertThat(degrees).containsExactly(0L, 1L);
+  }
+}
