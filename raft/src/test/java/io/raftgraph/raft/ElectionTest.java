@@ -1,0 +1,114 @@
+package io.raftgraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ElectionTest {
+  @Test
+  void singleVoterCommitsAndReadsAlone() {
+    TestCluster cluster = TestCluster.startWithLeader(1);
+    cluster.replicas.get(1).startRead();
+    Entry entry = cluster.proposeEntries(1, 1);
+
+    assertThat(cluster.committedEntries).endsWith(entry);
+    assertThat(cluster.replicas.get(1).confirmedReadCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closedConnectionElectsSuccessorInOneTermWithoutTimeout(boolean noticedTogether) {
+    for (int seed = 0; seed < 20; seed++) {
+      TestCluster cluster = new TestCluster(3, RaftOptions.DEFAULTS, seed);
+      cluster.getNode(1).campaign();
+      cluster.runUntilIdle();
+      cluster.isolateReplica(2 + seed % 3);
+      cluster.proposeEntries(1, 1);
+      cluster.healNetwork();
+      cluster.crashReplica(1);
+
+      cluster.getNode(2).onPeerDisconnected(1);
+      if (!noticedTogether) {
+        cluster.runUntilIdle();
+      }
+      cluster.getNode(3).onPeerDisconnected(1);
+      cluster.runUntilIdle();
+
+      assertThat(cluster.getLeaderIds()).hasSize(1);
+      assertThat(cluster.getNode(2).term()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void silentlyIsolatedLeaderStepsDownAndIsReplaced() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.isolateReplica(1);
+    cluster.runFor(1200);
+
+    assertThat(cluster.getLeaderIds()).hasSize(1).doesNotContain(1);
+  }
+
+  @Test
+  void rejoiningFollowerDoesNotDeposeLeader() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.isolateReplica(3);
+    cluster.runFor(5000);
+    cluster.healNetwork();
+    cluster.runFor(1000);
+
+    assertThat(cluster.getNode(3).leaderId()).isOne();
+    assertThat(cluster.getNode(1).term()).isOne();
+  }
+
+  @Test
+  void voteCountsOnlyWhenDurable() {
+    for (int stalledId = 1; stalledId <= 2; stalledId++) {
+      TestCluster cluster = new TestCluster(3, RaftOptions.DEFAULTS, 1);
+      cluster.crashReplica(3);
+      cluster.replicas.get(stalledId).diskStalled = true;
+      cluster.getNode(1).campaign();
+      cluster.runUntilIdle();
+      assertThat(cluster.getLeaderIds()).isEmpty();
+
+      cluster.replicas.get(stalledId).diskStalled = false;
+      cluster.runUntilIdle();
+      assertThat(cluster.getLeaderIds()).containsExactly(1);
+    }
+  }
+
+  @Test
+  void leaderWithStalledDiskGivesUpLeadership() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.replicas.get(1).diskStalled = true;
+    cluster.proposeEntries(1, 1);
+    cluster.runFor(1100);
+
+    assertThat(cluster.getLeaderIds()).hasSize(1).doesNotContain(1);
+  }
+
+  @Test
+  void transferPausesProposalsAndKeepsPendingEntries() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    Entry entry = cluster.getNode(1).propose(new byte[1]);
+
+    assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
+    assertThat(cluster.getNode(1).canPropose()).isFalse();
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getLeaderIds()).containsExactly(3);
+    assertThat(cluster.committedEntries).contains(entry);
+  }
+
+  @Test
+  void transferToCrashedTargetExpires() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.crashReplica(3);
+    assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
+    cluster.runFor(1000);
+
+    assertThat(cluster.getNode(1).canPropose()).isTrue();
+    assertThat(cluster.getNode(1).transferLeadership(3)).isFalse();
+  }
+}

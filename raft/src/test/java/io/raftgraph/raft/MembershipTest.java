@@ -1,0 +1,61 @@
+package io.raftgraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final TestCluster cluster =
+      TestCluster.startWithLeader(3, TestCluster.createSmallOptions(0));
+  private final RaftNode leader = cluster.getNode(1);
+
+  @Test
+  void learnerWithoutConfigurationReplacesDeadVoter() {
+    cluster.proposeEntries(1, 20);
+    cluster.crashReplica(3);
+    repeatUntilDone(() -> leader.addLearner(4));
+    assertThat(leader.promoteLearner(4)).isEqualTo(MembershipResult.NOT_READY);
+
+    cluster.startWithEmptyDisk(4);
+    repeatUntilDone(() -> leader.promoteLearner(4));
+    repeatUntilDone(() -> leader.removeMember(3));
+
+    assertThat(cluster.getNode(4).configuration().members()).containsExactly(1, 2, 4);
+    assertThat(cluster.getNode(4).role()).isEqualTo(Role.FOLLOWER);
+    assertThat(leader.getFollowerStatuses()).hasSize(2).allMatch(FollowerStatus::caughtUp);
+  }
+
+  @Test
+  void isolatedLeaderCannotRemoveMembersToCommitAlone() {
+    cluster.isolateReplica(1);
+    long commitIndex = leader.commitIndex();
+    for (int nodeId = 2; nodeId <= 3; nodeId++) {
+      assertThat(leader.removeMember(nodeId)).isEqualTo(MembershipResult.IN_PROGRESS);
+      cluster.proposeEntries(1, 1);
+    }
+    cluster.runFor(5000);
+
+    assertThat(leader.commitIndex()).isEqualTo(commitIndex);
+    assertThat(leader.isLeader()).isFalse();
+  }
+
+  @Test
+  void leaderTransfersLeadershipBeforeItsRemoval() {
+    assertThat(leader.removeMember(1)).isEqualTo(MembershipResult.NOT_LEADER);
+    cluster.runUntilIdle();
+    RaftNode successor = cluster.getNode(cluster.getLeaderIds().getFirst());
+    repeatUntilDone(() -> successor.removeMember(1));
+    cluster.runFor(5000);
+
+    assertThat(successor.configuration().voters()).containsExactly(2, 3);
+    assertThat(successor.term()).isEqualTo(2);
+  }
+
+  private void repeatUntilDone(Supplier<MembershipResult> request) {
+    for (int attempt = 0; attempt < 10 && request.get() != MembershipResult.DONE; attempt++) {
+      cluster.runFor(100);
+    }
+    assertThat(request.get()).isEqualTo(MembershipResult.DONE);
+  }
+}

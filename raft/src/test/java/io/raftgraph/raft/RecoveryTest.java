@@ -1,0 +1,100 @@
+package io.raftgraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+  private final TestCluster cluster = TestCluster.startWithLeader(3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holderThatLostWriteAndLaggingReplicaElectNobody(boolean wiped) {
+    TestDisk backup = cluster.disks.get(2).copy();
+    cluster.isolateReplica(3);
+    Entry saved = cluster.proposeEntries(1, 1);
+    cluster.crashReplica(1);
+    if (wiped) {
+      cluster.startWithEmptyDisk(2);
+    } else {
+      cluster.startWithoutWitness(2, backup);
+    }
+    cluster.healNetwork();
+    cluster.runFor(10_000);
+    assertThat(cluster.getLeaderIds()).isEmpty();
+    assertThat(cluster.getNode(2).role()).isEqualTo(Role.RECOVERING);
+    assertThat(cluster.getNode(2).getAwaitedVoters()).containsExactly(1);
+
+    cluster.restartReplica(1);
+    cluster.runFor(3000);
+    assertThat(cluster.getNode(2).isCurrent()).isTrue();
+    assertThat(cluster.disks.get(2).appliedEntries).contains(saved);
+  }
+
+  @Test
+  void wipedVoterDoesNotHelpDeposedLeaderCommitOrRead() {
+    TestReplica deposed = cluster.replicas.remove(1);
+    cluster.runFor(1500);
+    cluster.replicas.put(1, deposed);
+    cluster.isolateReplica(3);
+    cluster.startWithEmptyDisk(2);
+    deposed.startRead();
+    Entry entry = cluster.proposeEntries(1, 1);
+
+    assertThat(cluster.getNode(2).lastIndex()).isEqualTo(entry.index());
+    assertThat(deposed.node.commitIndex()).isLessThan(entry.index());
+    assertThat(deposed.confirmedReadCount).isZero();
+  }
+
+  @Test
+  void groupRestartsAfterPowerLossOnlyWithAllVoters() {
+    cluster.isolateReplica(3);
+    Entry saved = cluster.proposeEntries(1, 1);
+    cluster.healNetwork();
+    cluster.crashReplica(1);
+    cluster.startWithEmptyDisk(2);
+    cluster.startWithoutWitness(3, cluster.disks.get(3));
+    cluster.runFor(5000);
+    assertThat(cluster.getLeaderIds()).isEmpty();
+
+    cluster.startWithoutWitness(1, cluster.disks.get(1));
+    cluster.runFor(1500);
+    assertThat(cluster.getLeaderIds()).containsExactly(1);
+    assertThat(cluster.disks.get(3).appliedEntries).contains(saved);
+  }
+
+  @Test
+  void leaderThatEntersRecoveryStepsDownAndRecovers() {
+    cluster.getNode(1).enterRecovery();
+    assertThat(cluster.getNode(1).role()).isEqualTo(Role.RECOVERING);
+
+    cluster.runFor(2000);
+    assertThat(cluster.getNode(1).isCurrent()).isTrue();
+  }
+
+  @Test
+  void overrideRestoresServiceAndDiscardsOldHistory() {
+    cluster.isolateReplica(3);
+    cluster.proposeEntries(1, 5);
+    cluster.crashReplica(1);
+    cluster.crashReplica(2);
+    cluster.healNetwork();
+    cluster.committedEntries.retainAll(cluster.disks.get(3).appliedEntries);
+
+    assertThat(cluster.getNode(3).forceLeadership()).isTrue();
+    cluster.runUntilIdle();
+    Entry entry = cluster.proposeEntries(3, 1);
+    assertThat(HistoryEpochs.getEpoch(entry.term())).isOne();
+    assertThat(cluster.committedEntries).endsWith(entry);
+
+    cluster.restartReplica(1);
+    cluster.runUntilIdle();
+    assertThat(cluster.replicas.get(1).historyReplaced).isTrue();
+    cluster.startWithEmptyDisk(1);
+    cluster.runFor(500);
+    assertThat(cluster.getNode(1).role()).isEqualTo(Role.LEARNER);
+    assertThat(cluster.disks.get(1).appliedEntries).endsWith(entry);
+  }
+}
