@@ -26,6 +26,14 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
+        <configuration>
+          <!-- Each fork runs a cluster of three or more processes. There is at least one fork. -->
+          <forkCount>0.2C</forkCount>
+          <systemPropertyVariables>
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
+            <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>

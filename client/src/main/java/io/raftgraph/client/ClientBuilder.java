@@ -2,11 +2,15 @@ package io.raftgraph.client;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
+import io.grpc.MethodDescriptor;
 import io.grpc.TlsChannelCredentials;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +82,28 @@ public final class ClientBuilder {
   public ClientBuilder setMaxInFlightBytes(long maxInFlightBytes) {
     this.maxInFlightBytes = maxInFlightBytes;
     return this;
+  }
+
+  /**
+   * Makes one attempt of a unary call to the node at {@code address}, on a connection of its own.
+   * Unlike {@link #connect}, this reaches a node that is not yet in a cluster.
+   *
+   * @throws RaftGraphException the error of the node, or {@code UNAVAILABLE} if it does not answer
+   */
+  public <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request) {
+    try (ClientThreads callThreads = new ClientThreads(1)) {
+      ChannelPool channels = new ChannelPool(callThreads.getNextLoop(), credentials, token);
+      try {
+        return UnaryCalls.sendCall(
+                channels.getChannel(address), method, request, timeout.toMillis())
+            .join();
+      } catch (CompletionException failure) {
+        throw new RaftGraphException(
+            UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE));
+      } finally {
+        channels.close();
+      }
+    }
   }
 
   /**

@@ -1,0 +1,25 @@
+package io.raftgraph.cli;
+
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.client.RaftGraphClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a client needs to connect to a cluster with TLS and authentication. */
+public record ClientCredentials(@Nullable Path caCertificate, @Nullable String token) {
+  public static final ClientCredentials NONE = new ClientCredentials(null, null);
+
+  public ClientBuilder createClientBuilder(List<String> addresses) {
+    ClientBuilder builder = RaftGraphClient.newBuilder(addresses);
+    if (token != null) {
+      builder.setToken(token);
+    }
+    try {
+      return caCertificate == null ? builder : builder.setTrustedCertificates(caCertificate);
+    } catch (IOException e) {
+      throw new CommandException("cannot read the CA certificate: " + e.getMessage());
+    }
+  }
+}

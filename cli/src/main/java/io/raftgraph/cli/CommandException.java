@@ -1,0 +1,8 @@
+package io.raftgraph.cli;
+
+/** An expected failure of a command. It is printed without a stack trace, and exits with code 1. */
+public final class CommandException extends RuntimeException {
+  public CommandException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,158 @@
+package io.raftgraph.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raftgraph.cli.admin.AdminCommand;
+import io.raftgraph.cli.admin.SettingsCommand;
+import io.raftgraph.cli.admin.StatusCommand;
+import io.raftgraph.cli.cluster.ClusterCommand;
+import io.raftgraph.cli.request.CallCommand;
+import io.raftgraph.cli.request.GetCommand;
+import io.raftgraph.cli.request.TraverseCommand;
+import io.raftgraph.cli.request.WriteCommand;
+import io.raftgraph.client.Elements;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.config.ConfigurationException;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.json.ProtoJson;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code raftgraph} command. Exit codes: 0 success, 1 failure, 2 usage. */
+@Command(
+    name = "raftgraph",
+    description = "A sharded graph database whose Raft logs are its change streams.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** The subcommands, in the order of the help text. */
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          ClusterCommand.class,
+          StatusCommand.class,
+          WriteCommand.class,
+          GetCommand.class,
+          TraverseCommand.class,
+          CallCommand.class,
+          AdminCommand.class,
+          SettingsCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(execute(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int execute(PrintWriter output, PrintWriter errorOutput, String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    int exitCode =
+        commandLine
+            .setOut(output)
+            .setErr(errorOutput)
+            // An argument that starts with '@' is data, such as a key.
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .registerConverter(Duration.class, createConverter(Setting::parseDuration))
+            .registerConverter(HostPort.class, createConverter(HostPort::parse))
+            .registerConverter(VertexId.class, createConverter(Main::parseVertexId))
+            .setParameterExceptionHandler(Main::reportUsageError)
+            .setExecutionExceptionHandler(Main::reportFailure)
+            .execute(arguments);
+    output.flush();
+    errorOutput.flush();
+    return exitCode;
+  }
+
+  /** Returns only the named subcommand if there is one, because picocli inspects each at start. */
+  private static List<Class<?>> selectCommands(String[] arguments) {
+    for (Class<?> command : COMMANDS) {
+      if (arguments.length > 0
+          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(command);
+      }
+    }
+    return COMMANDS;
+  }
+
+  private static PrintWriter openWriter(FileDescriptor descriptor) {
+    return new PrintWriter(new FileOutputStream(descriptor), true, UTF_8);
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static VertexId parseVertexId(String text) {
+    String[] parts = text.split(":", 2);
+    if (parts.length != 2) {
+      throw new IllegalArgumentException("expected LABEL:KEY");
+    }
+    return Elements.createVertexId(parts[0], parts[1]);
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    command.getErr().println("error: " + error.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      CommandLine.UnmatchedArgumentException.printSuggestions(error, command.getErr());
+      command
+          .getErr()
+          .println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+    } else {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(
+      Exception failure, CommandLine command, CommandLine.ParseResult parseResult) {
+    PrintWriter errorOutput = command.getErr();
+    switch (failure) {
+      case RaftGraphException error -> {
+        errorOutput.println("error: " + error.getMessage());
+        var format = command.getCommandSpec().findOption("--format");
+        if (format != null && format.getValue() == OutputOptions.Format.JSON) {
+          command.getOut().println(ProtoJson.toErrorText(error.getDetail()));
+        }
+      }
+      case CommandException _, ConfigurationException _ ->
+          errorOutput.println("error: " + failure.getMessage());
+      case NoSuchFileException error ->
+          errorOutput.println("error: no such file: " + error.getFile());
+      case IOException _, UncheckedIOException _ -> errorOutput.println("error: " + failure);
+      default -> failure.printStackTrace(errorOutput);
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"raftgraph " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

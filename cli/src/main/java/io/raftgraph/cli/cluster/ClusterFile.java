@@ -1,0 +1,55 @@
+package io.raftgraph.cli.cluster;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.raftgraph.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The content of {@code cluster.json}. */
+record ClusterFile(
+    int version, List<LocalNode> nodes, int basePort, boolean detached, List<String> jvmOptions) {
+  static final String NAME = "cluster.json";
+  static final int VERSION = 1;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  static ClusterFile read(Path directory) {
+    Path file = directory.resolve(NAME);
+    try {
+      ClusterFile content = MAPPER.readValue(file.toFile(), ClusterFile.class);
+      if (content.version != VERSION) {
+        throw new IOException("its version is " + content.version + ", expected " + VERSION);
+      }
+      return content;
+    } catch (IOException e) {
+      throw new CommandException("cannot read the cluster in " + directory + ": " + e.getMessage());
+    }
+  }
+
+  /** Replaces the file atomically, because other programs read it at any time. */
+  void write(Path directory) throws IOException {
+    Path temporaryFile = directory.resolve(NAME + ".new");
+    MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
+    Files.move(temporaryFile, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  String toJson() {
+    return MAPPER.valueToTree(this).toString();
+  }
+
+  /** Returns a copy in which {@code node} is added, or replaces the node with its id. */
+  ClusterFile withNode(LocalNode node) {
+    List<LocalNode> newNodes =
+        Stream.concat(nodes.stream().filter(other -> other.id() != node.id()), Stream.of(node))
+            .sorted(Comparator.comparingInt(LocalNode::id))
+            .toList();
+    return new ClusterFile(version, newNodes, basePort, detached, jvmOptions);
+  }
+}

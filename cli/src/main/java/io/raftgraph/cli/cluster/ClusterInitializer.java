@@ -1,0 +1,83 @@
+package io.raftgraph.cli.cluster;
+
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.DescribeNodeRequest;
+import io.raftgraph.protocol.v1.DescribeNodeResponse;
+import io.raftgraph.protocol.v1.InitRequest;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
+import io.raftgraph.protocol.v1.PrepareInitResponse;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** Turns running nodes with empty data directories into a new cluster. */
+public final class ClusterInitializer {
+  private ClusterInitializer() {}
+
+  /**
+   * Creates a cluster of the nodes at {@code addresses}. No node changes unless all of them are
+   * reachable and empty. A node that misses the final step joins through its seeds later.
+   */
+  public static ClusterMap createCluster(
+      ClientBuilder client, List<String> addresses, int shardCount, int replicaCount) {
+    List<DescribeNodeResponse> nodes =
+        callNodes(
+            addresses,
+            address ->
+                client.callNode(
+                    address,
+                    NodeServiceGrpc.getDescribeNodeMethod(),
+                    DescribeNodeRequest.getDefaultInstance()));
+    List<String> clusterNames =
+        nodes.stream().map(DescribeNodeResponse::getClusterName).distinct().toList();
+    if (clusterNames.size() > 1) {
+      throw new CommandException(
+          "the nodes must have the same cluster.name, but have " + clusterNames);
+    }
+    ClusterMap map =
+        Placement.createMap(
+            nodes.stream().map(DescribeNodeResponse::getNode).toList(),
+            shardCount,
+            replicaCount,
+            new SecureRandom());
+    List<PrepareInitResponse> preparations =
+        callNodes(
+            addresses,
+            address ->
+                client.callNode(
+                    address,
+                    NodeServiceGrpc.getPrepareInitMethod(),
+                    PrepareInitRequest.getDefaultInstance()));
+    callNodes(
+        addresses,
+        address -> {
+          long nonce = preparations.get(addresses.indexOf(address)).getNonce();
+          return client.callNode(
+              address,
+              NodeServiceGrpc.getInitMethod(),
+              InitRequest.newBuilder().setNonce(nonce).setClusterMap(map).build());
+        });
+    return map;
+  }
+
+  /** Runs {@code call} for all {@code addresses} concurrently. */
+  private static <T> List<T> callNodes(List<String> addresses, Function<String, T> call) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<T>> results =
+          addresses.stream()
+              .map(address -> CompletableFuture.supplyAsync(() -> call.apply(address), executor))
+              .toList();
+      return results.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

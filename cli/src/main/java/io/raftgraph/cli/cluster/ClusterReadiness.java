@@ -1,0 +1,76 @@
+package io.raftgraph.cli.cluster;
+
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.DescribeNodeRequest;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.ShardStatus;
+import io.raftgraph.protocol.v1.StatusRequest;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Tells whether nodes and shards serve requests. */
+public final class ClusterReadiness {
+  private ClusterReadiness() {}
+
+  /** Returns whether {@code shard} has a leader, and all its other replicas follow it. */
+  public static boolean isComplete(ShardStatus shard) {
+    return shard.getLeader() != 0
+        && shard.getReplicasList().stream()
+            .allMatch(
+                replica ->
+                    !replica.hasRepair()
+                        && (replica.getRole() == ReplicaStatus.Role.LEADER
+                            || replica.getRole() == ReplicaStatus.Role.FOLLOWER));
+  }
+
+  /** Returns whether the node at {@code address} reports every shard as complete. */
+  static boolean isClusterComplete(ClientBuilder client, String address) {
+    return tryCall(
+            () ->
+                client.callNode(
+                    address,
+                    ClusterServiceGrpc.getStatusMethod(),
+                    StatusRequest.getDefaultInstance()))
+        .filter(
+            status ->
+                isComplete(status.getMetadataGroup())
+                    && status.getShardsList().stream().allMatch(ClusterReadiness::isComplete))
+        .isPresent();
+  }
+
+  static boolean isListening(ClientBuilder client, String address) {
+    return tryCall(
+            () ->
+                client.callNode(
+                    address,
+                    NodeServiceGrpc.getDescribeNodeMethod(),
+                    DescribeNodeRequest.getDefaultInstance()))
+        .isPresent();
+  }
+
+  static boolean isEngineStarted(ClientBuilder client, String address) {
+    return tryCall(
+            () ->
+                client.callNode(
+                    address,
+                    ClusterServiceGrpc.getGetRoutingMethod(),
+                    RoutingRequest.getDefaultInstance()))
+        .isPresent();
+  }
+
+  private static <T> Optional<T> tryCall(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (RaftGraphException e) {
+      if (!Errors.isTransient(e.getCode())) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.raftgraph.cli.cluster;
+
+import io.raftgraph.cli.CredentialOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.engine.metadata.Placement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code raftgraph cluster start}. */
+@Command(
+    name = "start",
+    description = "Create a cluster in DIR, or restart the stopped nodes of the one that is there.")
+final class ClusterStartCommand implements Runnable {
+  private static final int MAX_NODE_COUNT = 64;
+  private static final int MAX_PORT = 65535;
+
+  @Mixin NodeSelection selection = new NodeSelection();
+
+  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
+  @Nullable Integer nodeCount;
+
+  @Option(names = "--shards", paramLabel = "N", description = "The number of shards. Default: 64.")
+  @Nullable Integer shardCount;
+
+  @Option(names = "--racks", paramLabel = "N", description = "The number of racks. Default: 3.")
+  @Nullable Integer rackCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas per shard. Default: 3, or --nodes if that is lower.")
+  @Nullable Integer replicaCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The first port; each node takes three. Default: 7400.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A node setting; see 'raftgraph settings'. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "A JVM option for the nodes, as in --jvm-option=-Xmx1g. Repeatable.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Mixin CredentialOptions credentials = new CredentialOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public void run() {
+    LocalCluster cluster =
+        LocalCluster.exists(selection.directory) || !selection.nodeIds.isEmpty()
+            ? restartCluster()
+            : createCluster();
+    if (output.isJson()) {
+      output.getWriter().println(cluster.toJson());
+      return;
+    }
+    for (int nodeId : selection.getNodeIds(cluster)) {
+      LocalNode node = cluster.getNode(nodeId);
+      output
+          .getWriter()
+          .printf(
+              "node %d  %s  pid %d  gRPC %s  HTTP %s%n",
+              node.id(), node.rack(), node.pid(), node.grpcAddress(), node.httpAddress());
+    }
+  }
+
+  private LocalCluster createCluster() {
+    ClusterOptions options =
+        new ClusterOptions()
+            .setDetached(true)
+            .addJvmOptions(jvmOptions)
+            .setCredentials(credentials.loadCredentials());
+    applyOption("--nodes", nodeCount, MAX_NODE_COUNT, options::setNodeCount);
+    applyOption("--shards", shardCount, Placement.MAX_SHARD_COUNT, options::setShardCount);
+    applyOption("--racks", rackCount, MAX_NODE_COUNT, options::setRackCount);
+    applyOption("--replicas", replicaCount, options.nodeCount, options::setReplicaCount);
+    applyOption(
+        "--base-port",
+        basePort,
+        MAX_PORT - NodeLayout.getPeerPort(0, options.nodeCount),
+        options::setBasePort);
+    settings.forEach(options::putSetting);
+    return LocalCluster.create(selection.directory, options);
+  }
+
+  private LocalCluster restartCluster() {
+    LocalCluster cluster = LocalCluster.open(selection.directory, credentials.loadCredentials());
+    if (nodeCount != null
+        || shardCount != null
+        || rackCount != null
+        || replicaCount != null
+        || basePort != null
+        || !jvmOptions.isEmpty()) {
+      output
+          .getErrorWriter()
+          .println(
+              "warning: the cluster exists, so it keeps its nodes, shards, racks, replicas, ports and JVM options");
+    }
+    List<Integer> nodeIds = selection.getNodeIds(cluster);
+    if (!settings.isEmpty()) {
+      for (int nodeId : nodeIds) {
+        cluster.updateSettings(nodeId, settings);
+        if (cluster.isRunning(nodeId)) {
+          output
+              .getErrorWriter()
+              .println(
+                  "warning: node " + nodeId + " is running; --set applies from its next start");
+        }
+      }
+    }
+    cluster.startNodes(nodeIds);
+    return cluster;
+  }
+
+  private void applyOption(String name, @Nullable Integer value, int maximum, IntConsumer setter) {
+    if (value == null) {
+      return;
+    }
+    if (value < 1 || value > maximum) {
+      throw output.createUsageError(name + " must be from 1 to " + maximum + ", but is " + value);
+    }
+    setter.accept(value);
+  }
+}

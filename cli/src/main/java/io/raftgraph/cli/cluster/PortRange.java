@@ -1,0 +1,72 @@
+package io.raftgraph.cli.cluster;
+
+import io.raftgraph.cli.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A range of free loopback ports for a temporary cluster.
+ *
+ * <p>The range lies below the kernel's ephemeral ports, so no outgoing connection takes a port
+ * while its node is down. A socket on the range's last port reserves it against other processes
+ * that use this class.
+ */
+public final class PortRange implements AutoCloseable {
+  public static final int PORT_COUNT = 127;
+
+  private static final int FIRST_PORT = 20_000;
+  private static final int RANGE_COUNT = 96;
+
+  private final ServerSocket reservation;
+
+  private PortRange(ServerSocket reservation) {
+    this.reservation = reservation;
+  }
+
+  public static PortRange reserve() {
+    int firstRange = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
+    IOException lastFailure = null;
+    for (int attempt = 0; attempt < RANGE_COUNT; attempt++) {
+      try {
+        return reserveFrom(FIRST_PORT + ((firstRange + attempt) % RANGE_COUNT) * (PORT_COUNT + 1));
+      } catch (IOException e) {
+        lastFailure = e;
+      }
+    }
+    throw new CommandException(
+        "no range of " + PORT_COUNT + " free ports was found: " + lastFailure);
+  }
+
+  public int getBasePort() {
+    return reservation.getLocalPort() - PORT_COUNT;
+  }
+
+  @Override
+  public void close() {
+    try {
+      reservation.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static PortRange reserveFrom(int basePort) throws IOException {
+    ServerSocket reservation = bindPort(basePort + PORT_COUNT);
+    try {
+      for (int offset = 0; offset < PORT_COUNT; offset++) {
+        bindPort(basePort + offset).close();
+      }
+      return new PortRange(reservation);
+    } catch (IOException e) {
+      reservation.close();
+      throw e;
+    }
+  }
+
+  static ServerSocket bindPort(int port) throws IOException {
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+}

@@ -1,0 +1,98 @@
+package io.raftgraph.cli.request;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph traverse}. */
+@Command(
+    name = "traverse",
+    description = "Follow edges from start vertices.",
+    footer = {
+      "",
+      "Example:",
+      "  raftgraph traverse account:a1 --step out:used:20 --step in:used:20 --exclude-start",
+      "",
+      "Windows, filters and aggregates of properties need --json or --file."
+    })
+public final class TraverseCommand implements Callable<Integer> {
+  private static final Pattern STEP =
+      Pattern.compile("(?i)(out|in|both)(?::([^:]*)(?::(\\d{1,9}))?)?");
+
+  @Parameters(paramLabel = "LABEL:KEY", description = "The start vertices.")
+  List<VertexId> start = new ArrayList<>();
+
+  @Option(
+      names = "--step",
+      paramLabel = "STEP",
+      description = "out|in|both[:LABEL,...[:LIMIT]]. LIMIT keeps the newest edges of each vertex.")
+  List<String> steps = new ArrayList<>();
+
+  @Option(
+      names = "--result",
+      paramLabel = "KIND",
+      description = "vertices (default), edges, paths, aggregates or common_vertices.")
+  TraverseRequest.@Nullable Result result;
+
+  @Option(names = "--exclude-start", description = "Leave the start vertices out of the result.")
+  boolean excludeStart;
+
+  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
+  @Mixin JsonRequestOptions json = new JsonRequestOptions();
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    TraverseRequest.Builder request =
+        json.readRequest(TraverseRequest.newBuilder().setExcludeStart(excludeStart))
+            .addAllStart(start);
+    steps.forEach(step -> request.addSteps(parseStep(step)));
+    if (request.getStartCount() == 0) {
+      throw output.createUsageError(
+          "give LABEL:KEY and --step, or a request with --json or --file");
+    }
+    if (result != null) {
+      request.setResult(result);
+    }
+    consistency.applyTo(request);
+    try (RaftGraphClient client = connection.connect()) {
+      output.printMessage(client.traverse(request.build()));
+    }
+    return 0;
+  }
+
+  private Step parseStep(String text) {
+    Matcher matcher = STEP.matcher(text);
+    if (!matcher.matches()) {
+      throw output.createUsageError(
+          "--step must be out|in|both[:LABEL,...[:LIMIT]], but is '" + text + "'");
+    }
+    Step.Builder step =
+        Step.newBuilder()
+            .setDirection(Direction.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
+    if (matcher.group(2) != null && !matcher.group(2).isEmpty()) {
+      step.addAllLabels(List.of(matcher.group(2).split(",")));
+    }
+    if (matcher.group(3) != null) {
+      step.setLimit(Integer.parseInt(matcher.group(3)));
+    }
+    return step.build();
+  }
+}

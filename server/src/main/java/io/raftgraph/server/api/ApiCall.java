@@ -1,0 +1,58 @@
+package io.raftgraph.server.api;
+
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.security.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** One unary request from its arrival to its answer. Subclasses deliver the answer. */
+public abstract class ApiCall implements RequestContext {
+  final ApiMethod method;
+  final Principal principal;
+  private final RequestDispatcher dispatcher;
+  long startNs;
+
+  /** The size that admission control holds for this call, or -1 if it was not admitted. */
+  int admittedBytes = -1;
+
+  private boolean isCompleted;
+
+  protected ApiCall(RequestDispatcher dispatcher, ApiMethod method, Principal principal) {
+    this.dispatcher = dispatcher;
+    this.method = method;
+    this.principal = principal;
+  }
+
+  /** Delivers an encoded response. The array is reused after the call. */
+  protected abstract void sendResponse(byte[] encodedResponse, int offset, int length);
+
+  protected abstract void sendError(ErrorDetail error);
+
+  @Override
+  public final String getPrincipal() {
+    return principal.getName();
+  }
+
+  @Override
+  public final void respond(byte[] encodedResponse, int offset, int length) {
+    if (complete(null)) {
+      sendResponse(encodedResponse, offset, length);
+    }
+  }
+
+  @Override
+  public final void fail(ErrorDetail error) {
+    if (complete(error)) {
+      sendError(error);
+    }
+  }
+
+  private boolean complete(@Nullable ErrorDetail error) {
+    if (isCompleted) {
+      return false;
+    }
+    isCompleted = true;
+    dispatcher.onCompleted(this, error);
+    return true;
+  }
+}

@@ -1,0 +1,159 @@
+package io.raftgraph.server.api;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.LoopThread;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The entrance of one loop: authorizes, admits and decodes each request, and passes it to the
+ * engine. Confined to that loop.
+ */
+public final class RequestDispatcher {
+  /** Leaves room for the timeout that a client appends to a request of the maximum size. */
+  private static final int MAX_ENCODED_BYTES = Limits.MAX_REQUEST_BYTES + 1024;
+
+  /** A decoded field takes up to 50 times its encoded size, so tiny fields are limited by count. */
+  private static final int MAX_FIELD_COUNT = 2_000_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+
+  /** The encoded requests of all loops take at most this fraction of the heap. */
+  private static final int HEAP_DIVISOR = 32;
+
+  public static final ErrorDetail OVERLOADED =
+      Errors.createDetail(
+          ErrorCode.OVERLOADED, "the node has too many requests in progress; retry with backoff");
+
+  private final LoopThread thread;
+  private final Endpoints nodeEndpoints;
+  private final AdmissionControl admission;
+  private final RequestMetrics.Recorder recorder;
+  private final WireReader reader = new WireReader();
+  private long nowNs;
+  private boolean isEngineClockCurrent;
+
+  /**
+   * Creates the dispatcher of {@code thread}.
+   *
+   * @param nodeEndpoints the thread-safe handlers of {@code NodeService}, which need no engine
+   */
+  public RequestDispatcher(
+      LoopThread thread, Settings settings, Endpoints nodeEndpoints, RequestMetrics metrics) {
+    this.thread = thread;
+    this.nodeEndpoints = nodeEndpoints;
+    long heapShare =
+        Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
+    this.admission =
+        new AdmissionControl(
+            settings.get(ServerSettings.MAX_ACTIVE_REQUESTS),
+            settings.get(ServerSettings.MAX_PENDING_REQUESTS),
+            Math.min(
+                settings.get(ServerSettings.MAX_PENDING_SIZE),
+                Math.max(heapShare, MAX_ENCODED_BYTES * 3L / 2)));
+    this.recorder = metrics.createRecorder(admission::getPendingCount);
+  }
+
+  /** Reads the clock. Must precede each group of requests that arrived together. */
+  public void beginRequests() {
+    nowNs = System.nanoTime();
+    isEngineClockCurrent = false;
+  }
+
+  /** Starts a {@code call} that arrived alone. */
+  public void dispatchSingle(ApiCall call, byte[] request) {
+    beginRequests();
+    dispatch(call, request, 0, request.length);
+  }
+
+  /**
+   * Starts {@code call}, which may complete before this returns. Keeps no reference to {@code
+   * bytes}.
+   */
+  public void dispatch(ApiCall call, byte[] bytes, int offset, int length) {
+    call.startNs = nowNs;
+    ErrorDetail refusal = call.principal.findRefusal(call.method.role());
+    if (refusal != null) {
+      call.fail(refusal);
+    } else if (length > MAX_ENCODED_BYTES) {
+      call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
+    } else if (!admission.tryAdmit(nowNs, length)) {
+      call.fail(OVERLOADED);
+    } else {
+      call.admittedBytes = length;
+      handleRequest(call, bytes, offset, length);
+    }
+  }
+
+  private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
+    try {
+      MessageLite request = decodeRequest(call.method, bytes, offset, length);
+      selectEndpoints(call.method).handle(request, call);
+    } catch (RaftGraphException e) {
+      call.fail(e.getDetail());
+    } catch (RuntimeException e) {
+      LOG.error("the handler of {} failed", call.method.name(), e);
+      call.fail(
+          call.method.role() == AccessRole.ROLE_READ
+              ? ErrorCode.UNAVAILABLE
+              : ErrorCode.OUTCOME_UNKNOWN,
+          "internal error; see the node's log");
+    }
+  }
+
+  private MessageLite decodeRequest(ApiMethod method, byte[] bytes, int offset, int length) {
+    try {
+      int fieldCount = method.requestSchema().countFields(reader.wrap(bytes, offset, length));
+      if (fieldCount > MAX_FIELD_COUNT) {
+        throw new RaftGraphException(createSizeError(fieldCount + " fields", MAX_FIELD_COUNT));
+      }
+      return method.requestPrototype().getParserForType().parseFrom(bytes, offset, length);
+    } catch (MalformedDataException | InvalidProtocolBufferException e) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "invalid request: " + e.getMessage());
+    }
+  }
+
+  private Endpoints selectEndpoints(ApiMethod method) {
+    if (NodeServiceGrpc.SERVICE_NAME.equals(method.grpcMethod().getServiceName())) {
+      return nodeEndpoints;
+    }
+    EngineLoop loop = thread.getEngineLoop();
+    if (!isEngineClockCurrent) {
+      isEngineClockCurrent = true;
+      loop.refreshClock();
+    }
+    return loop.getEndpoints();
+  }
+
+  void onCompleted(ApiCall call, @Nullable ErrorDetail error) {
+    if (call.admittedBytes >= 0) {
+      admission.release(call.startNs, call.admittedBytes);
+      recorder.recordLatency(call.method, System.nanoTime() - call.startNs);
+    }
+    if (error != null) {
+      recorder.recordError(call.method, error.getCode());
+    }
+  }
+
+  private static ErrorDetail createSizeError(String actualSize, int limit) {
+    return Errors.createDetail(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the request has " + actualSize + ", and the limit is " + limit + "; split it");
+  }
+}

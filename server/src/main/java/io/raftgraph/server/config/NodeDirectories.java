@@ -1,0 +1,166 @@
+package io.raftgraph.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.UUID;
+
+/** The locked data directory of a running node, and its witness directory. */
+public final class NodeDirectories implements Closeable {
+  private static final String LOCK_FILE = "node.lock";
+  private static final String IDENTITY_FILE = "node.properties";
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+  private final Path dataDirectory;
+  private final Path witnessDirectory;
+  private final FileChannel lockFile;
+
+  private NodeDirectories(Path dataDirectory, Path witnessDirectory, FileChannel lockFile) {
+    this.dataDirectory = dataDirectory;
+    this.witnessDirectory = witnessDirectory;
+    this.lockFile = lockFile;
+  }
+
+  /**
+   * Creates and locks the directories of {@code config}.
+   *
+   * @throws ConfigurationException if the data directory is in use, or belongs to another node
+   */
+  public static NodeDirectories open(ServerConfig config) {
+    Path dataDirectory = config.getDataDirectory();
+    try {
+      Files.createDirectories(dataDirectory);
+      FileChannel lockFile =
+          FileChannel.open(
+              dataDirectory.resolve(LOCK_FILE),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE);
+      try {
+        if (lockFile.tryLock() == null) {
+          throw new ConfigurationException(
+              "the data directory "
+                  + dataDirectory
+                  + " is locked by another process; stop that node or change 'node.data_directory'");
+        }
+        verifyIdentity(config);
+        return new NodeDirectories(dataDirectory, createWitnessDirectory(config), lockFile);
+      } catch (IOException | RuntimeException e) {
+        lockFile.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot open the node's directories: " + e, e);
+    }
+  }
+
+  /** Returns the witness directory of a node that does not set {@code node.witness_directory}. */
+  public static Path getDefaultWitnessDirectory(Path dataDirectory) {
+    UUID pathHash = UUID.nameUUIDFromBytes(dataDirectory.toString().getBytes(UTF_8));
+    return SHARED_MEMORY.resolve("raftgraph-" + System.getProperty("user.name") + "-" + pathHash);
+  }
+
+  /** Returns whether another process has a node open on {@code dataDirectory}. */
+  public static synchronized boolean isLocked(Path dataDirectory) {
+    try (FileChannel file =
+        FileChannel.open(dataDirectory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
+      return file.tryLock() == null;
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  public Path getWitnessDirectory() {
+    return witnessDirectory;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private static void verifyIdentity(ServerConfig config) throws IOException {
+    Path file = config.getDataDirectory().resolve(IDENTITY_FILE);
+    Properties expected = new Properties();
+    expected.setProperty("format.version", "1");
+    expected.setProperty(ServerSettings.CLUSTER_NAME.key(), config.getClusterName());
+    expected.setProperty(ServerSettings.NODE_ID.key(), Integer.toString(config.getNodeId()));
+    if (!Files.exists(file)) {
+      Path temporaryFile = file.resolveSibling(IDENTITY_FILE + ".new");
+      try (var output = new FileOutputStream(temporaryFile.toFile())) {
+        expected.store(output, "The owner of this directory. Do not edit.");
+        output.getFD().sync();
+      }
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    Properties actual = new Properties();
+    try (Reader reader = Files.newBufferedReader(file)) {
+      actual.load(reader);
+    }
+    for (String key : expected.stringPropertyNames()) {
+      if (!expected.getProperty(key).equals(actual.getProperty(key))) {
+        throw new ConfigurationException(
+            "the data directory %s was created with %s '%s', but this node has '%s'; correct the configuration or use an empty directory"
+                .formatted(
+                    config.getDataDirectory(),
+                    key,
+                    actual.getProperty(key),
+                    expected.getProperty(key)));
+      }
+    }
+  }
+
+  private static Path createWitnessDirectory(ServerConfig config) throws IOException {
+    Optional<Path> configured = config.findPath(ServerSettings.WITNESS_DIRECTORY);
+    if (configured.isPresent()) {
+      Path directory = Files.createDirectories(configured.get());
+      if (!isTmpfs(directory)) {
+        throw new ConfigurationException(
+            "setting 'node.witness_directory' is "
+                + directory
+                + ", which is not on tmpfs; a witness that survives a reboot could accept an outdated disk");
+      }
+      return directory;
+    }
+    if (!isTmpfs(SHARED_MEMORY)) {
+      // Without a witness from the previous start, the replicas recover from their peers.
+      return Files.createTempDirectory("raftgraph-witness");
+    }
+    Path directory = getDefaultWitnessDirectory(config.getDataDirectory());
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    // Every user can create directories in /dev/shm.
+    if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
+        .equals(Files.getOwner(Path.of("/proc/self")))) {
+      throw new ConfigurationException(
+          "the witness directory "
+              + directory
+              + " belongs to another user; set 'node.witness_directory'");
+    }
+    return directory;
+  }
+
+  private static boolean isTmpfs(Path directory) throws IOException {
+    return Files.isDirectory(directory) && Files.getFileStore(directory).type().equals("tmpfs");
+  }
+}

@@ -1,0 +1,155 @@
+package io.raftgraph.server.config;
+
+import io.raftgraph.engine.runtime.Setting;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The settings of the process around the engine. */
+public final class ServerSettings {
+  private static final int MAX_NODE_ID = 65535;
+
+  /** A message header holds a loop index in one byte. */
+  private static final int MAX_LOOP_COUNT = 128;
+
+  public static final Setting<String> CLUSTER_NAME =
+      new Setting<>(
+          "cluster.name",
+          "",
+          "Required. Equal on all nodes of a cluster, and recorded in the data directory.",
+          ServerSettings::parseName);
+  public static final Setting<List<HostPort>> SEEDS =
+      new Setting<>(
+          "cluster.seeds",
+          "",
+          "Peer addresses that a node with an empty data directory asks for the cluster map.",
+          text ->
+              text.isEmpty()
+                  ? List.of()
+                  : Stream.of(text.split(",")).map(HostPort::parse).toList());
+  public static final Setting<Integer> NODE_ID =
+      new Setting<>(
+          "node.id",
+          "",
+          "Required. Unique in the cluster, from 1 to " + MAX_NODE_ID + ".",
+          text -> parsePositiveInteger(text, MAX_NODE_ID));
+  public static final Setting<String> RACK =
+      new Setting<>(
+          "node.rack",
+          "rack-1",
+          "The node's failure domain. A shard's replicas are placed in different racks.",
+          ServerSettings::parseName);
+  public static final Setting<Integer> EVENT_LOOPS =
+      new Setting<>(
+          "node.event_loops",
+          "auto",
+          "The number of event loop threads. With auto, one per available core.",
+          text ->
+              text.equals("auto")
+                  ? Math.min(Runtime.getRuntime().availableProcessors(), MAX_LOOP_COUNT)
+                  : parsePositiveInteger(text, MAX_LOOP_COUNT));
+  public static final Setting<Path> DATA_DIRECTORY =
+      new Setting<>(
+          "node.data_directory", "", "Required. Holds the node's log and snapshots.", Path::of);
+  public static final Setting<Optional<Path>> WITNESS_DIRECTORY =
+      createOptional(
+          "node.witness_directory",
+          "A directory on tmpfs that proves the data directory current after a process restart. Default: under /dev/shm.",
+          Path::of);
+  public static final Setting<Duration> SHUTDOWN_TIMEOUT =
+      Setting.ofDuration(
+          "node.shutdown_timeout",
+          "10s",
+          "After SIGTERM: the time for handing over leadership and finishing requests.");
+
+  public static final ListenerSettings GRPC = ListenerSettings.create("grpc", 7400, "gRPC");
+  public static final ListenerSettings HTTP = ListenerSettings.create("http", 7401, "HTTP");
+  public static final ListenerSettings PEER =
+      ListenerSettings.create("peer", 7402, "traffic between nodes");
+
+  public static final Setting<Long> PEER_SEND_BUFFER_SIZE =
+      Setting.ofSize(
+          "peer.send_buffer_size",
+          "32MiB",
+          "Unsent bytes per peer connection above which messages are dropped.");
+  public static final Setting<Integer> MAX_ACTIVE_REQUESTS =
+      Setting.ofCount(
+          "admission.max_active_requests",
+          2048,
+          "Per event loop: unanswered requests that arrived in the last 200 ms.");
+  public static final Setting<Integer> MAX_PENDING_REQUESTS =
+      Setting.ofCount(
+          "admission.max_pending_requests", 16384, "Per event loop: all unanswered requests.");
+  public static final Setting<Long> MAX_PENDING_SIZE =
+      Setting.ofSize(
+          "admission.max_pending_size",
+          "16MiB",
+          "Per event loop: the encoded size of unanswered requests. A small heap lowers it.");
+
+  public static final Setting<Optional<Path>> TLS_CERTIFICATE =
+      createOptional(
+          "security.certificate",
+          "The node's PEM certificate chain. Enables TLS for clients and mutual TLS between nodes.",
+          Path::of);
+  public static final Setting<Optional<Path>> TLS_PRIVATE_KEY =
+      createOptional(
+          "security.private_key", "The PKCS #8 PEM key of security.certificate.", Path::of);
+  public static final Setting<Optional<Path>> TLS_CA_CERTIFICATE =
+      createOptional(
+          "security.ca_certificate",
+          "The PEM certificate of the authority that signs node certificates, and no others.",
+          Path::of);
+  public static final Setting<Optional<String>> ROOT_TOKEN_HASH =
+      createOptional(
+          "security.root_token_hash",
+          "The SHA-256 of the first admin token, in hexadecimal. Enables authentication.",
+          text -> text);
+
+  static final List<Setting<?>> REQUIRED = List.of(CLUSTER_NAME, NODE_ID, DATA_DIRECTORY);
+  static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER);
+
+  private ServerSettings() {}
+
+  /** Returns the settings of the server and of the engine. */
+  public static List<Setting<?>> listDefinitions() {
+    List<Setting<?>> definitions = new ArrayList<>(REQUIRED);
+    Collections.addAll(definitions, SEEDS, RACK, EVENT_LOOPS, WITNESS_DIRECTORY, SHUTDOWN_TIMEOUT);
+    for (ListenerSettings listener : LISTENERS) {
+      Collections.addAll(definitions, listener.listenAddress(), listener.advertisedAddress());
+    }
+    definitions.add(PEER_SEND_BUFFER_SIZE);
+    Collections.addAll(definitions, MAX_ACTIVE_REQUESTS, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE);
+    Collections.addAll(
+        definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
+
+    return definitions;
+  }
+
+  static <T> Setting<Optional<T>> createOptional(
+      String key, String description, Function<String, T> parser) {
+    return new Setting<>(
+        key,
+        "",
+        description,
+        text -> text.isEmpty() ? Optional.empty() : Optional.of(parser.apply(text)));
+  }
+
+  private static String parseName(String text) {
+    if (!text.matches("[\\w.-]{1,64}")) {
+      throw new IllegalArgumentException("expected 1 to 64 letters, digits, '.', '_' or '-'");
+    }
+    return text;
+  }
+
+  private static int parsePositiveInteger(String text, int maximum) {
+    if (!text.matches("[1-9]\\d{0,8}") || Integer.parseInt(text) > maximum) {
+      throw new IllegalArgumentException("expected an integer from 1 to " + maximum);
+    }
+    return Integer.parseInt(text);
+  }
+}

@@ -1,0 +1,76 @@
+package io.raftgraph.server.grpc;
+
+import com.google.protobuf.WireFormat;
+import io.raftgraph.protocol.v1.BatchCall;
+import io.raftgraph.protocol.v1.BatchRequest;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+
+/** A cursor over the calls of an encoded {@code BatchRequest}. */
+final class BatchCallReader {
+  private static final int CALL_TAG =
+      (BatchRequest.CALLS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int ID_TAG = (BatchCall.ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
+
+  private final WireReader batch = new WireReader();
+  private final WireReader call = new WireReader();
+
+  /** The offset of the current call's tag in the batch. */
+  int callOffset;
+
+  long id;
+
+  /** The field number of the call's request, or 0 unless the call has exactly one. */
+  int requestField;
+
+  int requestOffset;
+  int requestLength;
+
+  /** Positions the cursor before the call at {@code offset}. */
+  void seek(byte[] encodedBatch, int offset) {
+    batch.wrap(encodedBatch, offset, encodedBatch.length - offset);
+  }
+
+  /**
+   * Moves to the next call, or returns false at the end.
+   *
+   * @throws MalformedDataException if the batch is not a sequence of calls
+   */
+  boolean readNext() {
+    if (!batch.hasRemaining()) {
+      return false;
+    }
+    callOffset = batch.position();
+    if (batch.readVarint32() != CALL_TAG) {
+      throw new MalformedDataException("BatchRequest has an unknown field");
+    }
+    int length = batch.readVarint32();
+    call.wrap(batch.array(), batch.skip(length), length);
+    id = 0;
+    requestField = 0;
+    int otherFieldCount = 0;
+    while (call.hasRemaining()) {
+      int tag = call.readVarint32();
+      if (tag == ID_TAG) {
+        id = call.readVarint();
+      } else if (++otherFieldCount == 1
+          && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        requestField = WireFormat.getTagFieldNumber(tag);
+        requestLength = call.readVarint32();
+        requestOffset = call.skip(requestLength);
+      } else {
+        requestField = 0;
+        call.skipField(tag);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the first shard of the current call, or {@link BatchMethod#NO_SHARD}. */
+  int findShard(int shardCount) {
+    BatchMethod method = BatchMethod.find(requestField);
+    return method == null
+        ? BatchMethod.NO_SHARD
+        : method.findShard(call.wrap(batch.array(), requestOffset, requestLength), shardCount);
+  }
+}

@@ -1,0 +1,187 @@
+package io.raftgraph.server.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.BatchResponse;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.loop.LoopThread;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Serves one {@code GraphService.Batch} stream. Confined to the loop of its connection.
+ *
+ * <p>Each call runs on the loop that owns its first shard. That spreads the decoding of one
+ * connection over all cores, and costs no extra hand-off: the call has to reach that loop anyway.
+ *
+ * <p>The stream stops reading while the client does not read its results, or while other loops have
+ * not yet taken the calls that were passed to them.
+ */
+final class BatchListener extends ServerCall.Listener<byte[]> {
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+  private static final long QUEUE_POLL_MS = 1;
+
+  private final ApiContext api;
+  private final ServerCall<byte[], byte[]> stream;
+  private final LoopThread thread = LoopThread.getCurrent();
+  private final BatchWorker[] workers;
+  private final IntArrayList[] callOffsetsByLoop;
+  private final BatchCallReader reader = new BatchCallReader();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Runnable flushTask = this::flushResponse;
+  private WireWriter response = new WireWriter();
+  private int unansweredCount;
+  private boolean isMessageRequested;
+  private boolean isHalfClosed;
+
+  BatchListener(ApiContext api, ServerCall<byte[], byte[]> stream) {
+    this.api = api;
+    this.stream = stream;
+    this.workers = new BatchWorker[api.loops().size()];
+    this.callOffsetsByLoop = new IntArrayList[workers.length];
+    Arrays.setAll(workers, this::createWorker);
+    Arrays.setAll(callOffsetsByLoop, _ -> new IntArrayList());
+  }
+
+  /**
+   * Sends the first response and starts to read, or fails the stream if the engine has not started.
+   */
+  BatchListener open() {
+    try {
+      thread.getEngineLoop();
+    } catch (RaftGraphException e) {
+      GuardedCall.closeWithError(stream, e.getDetail());
+      return this;
+    }
+    stream.setOnReadyThreshold(MAX_UNSENT_BYTES);
+    stream.sendHeaders(new Metadata());
+    sendResponse();
+    requestMessage();
+    return this;
+  }
+
+  @Override
+  public void onMessage(byte[] batch) {
+    isMessageRequested = false;
+    try {
+      assignCalls(batch);
+    } catch (MalformedDataException e) {
+      stream.close(
+          Status.INVALID_ARGUMENT.withDescription("malformed BatchRequest: " + e.getMessage()),
+          new Metadata());
+      return;
+    }
+    // This loop is last, so that the others work in parallel with it.
+    for (int step = 1; step <= workers.length; step++) {
+      startCalls((thread.getIndex() + step) % workers.length, batch);
+    }
+    requestMessage();
+  }
+
+  @Override
+  public void onReady() {
+    requestMessage();
+  }
+
+  @Override
+  public void onHalfClose() {
+    isHalfClosed = true;
+    flushResponse();
+  }
+
+  private BatchWorker createWorker(int loopIndex) {
+    BatchWorker.ResultSink sink =
+        loopIndex == thread.getIndex()
+            ? this::addResults
+            : (results, count) -> thread.getIoLoop().execute(() -> addResults(results, count));
+    return new BatchWorker(
+        api.loops().get(loopIndex), api.dispatchers().get(loopIndex), stream, sink);
+  }
+
+  private void assignCalls(byte[] batch) {
+    EngineLoop loop = thread.getEngineLoop();
+    int shardCount = loop.getTopology().getShardCount();
+    reader.seek(batch, 0);
+    while (reader.readNext()) {
+      int shard = reader.findShard(shardCount);
+      EngineLoop target = shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
+      callOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);
+    }
+  }
+
+  private void startCalls(int loopIndex, byte[] batch) {
+    if (callOffsetsByLoop[loopIndex].isEmpty()) {
+      return;
+    }
+    int[] offsets = callOffsetsByLoop[loopIndex].toIntArray();
+    callOffsetsByLoop[loopIndex].clear();
+    unansweredCount += offsets.length;
+    BatchWorker worker = workers[loopIndex];
+    if (loopIndex == thread.getIndex()) {
+      worker.startCalls(batch, offsets);
+      return;
+    }
+    queuedBytes.addAndGet(batch.length);
+    api.loops()
+        .get(loopIndex)
+        .getIoLoop()
+        .execute(
+            () -> {
+              queuedBytes.addAndGet(-batch.length);
+              worker.startCalls(batch, offsets);
+            });
+  }
+
+  private void requestMessage() {
+    if (isMessageRequested || !stream.isReady()) {
+      return;
+    }
+    if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+      thread.getIoLoop().schedule(this::requestMessage, QUEUE_POLL_MS, TimeUnit.MILLISECONDS);
+      return;
+    }
+    isMessageRequested = true;
+    stream.request(1);
+  }
+
+  private void addResults(byte[] results, int resultCount) {
+    if (response.size() == 0) {
+      thread.runAfterCycle(flushTask);
+    }
+    response.writeRaw(results);
+    unansweredCount -= resultCount;
+    if (response.size() >= BatchWorker.FLUSH_BYTES) {
+      sendResponse();
+    }
+  }
+
+  private void flushResponse() {
+    if (response.size() > 0) {
+      sendResponse();
+    }
+    if (isHalfClosed && unansweredCount == 0) {
+      stream.close(Status.OK, new Metadata());
+    }
+  }
+
+  private void sendResponse() {
+    response.writeVarintField(
+        BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER, System.currentTimeMillis());
+    response.writeVarintField(
+        BatchResponse.ROUTING_VERSION_FIELD_NUMBER,
+        thread.getEngineLoop().getTopology().getRoutingVersion());
+    byte[] encoded = response.toByteArray();
+    response = encoded.length > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
+    if (!stream.isCancelled()) {
+      stream.sendMessage(encoded);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.raftgraph.server.grpc;
+
+import com.google.protobuf.CodedOutputStream;
+import io.grpc.ServerCall;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.BatchResponse;
+import io.raftgraph.protocol.v1.BatchResult;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.api.ApiCall;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.security.Principal;
+
+/**
+ * Runs the calls of one batch stream on one loop, and collects their results until the end of the
+ * loop's cycle. Confined to that loop.
+ */
+final class BatchWorker {
+  /** Receives encoded {@code BatchResponse.results} fields on the worker's loop. */
+  interface ResultSink {
+    void acceptResults(byte[] results, int resultCount);
+  }
+
+  /** Results are passed on before the cycle ends once they reach this size. */
+  static final int FLUSH_BYTES = 256 << 10;
+
+  private static final ErrorDetail INVALID_CALL =
+      Errors.createDetail(
+          ErrorCode.INVALID_ARGUMENT, "a BatchCall needs exactly one request and no unknown field");
+
+  private final LoopThread thread;
+  private final RequestDispatcher dispatcher;
+  private final ServerCall<?, ?> stream;
+  private final Principal principal;
+  private final ResultSink sink;
+  private final BatchCallReader reader = new BatchCallReader();
+  private final Runnable flushTask = this::flushResults;
+  private WireWriter results = new WireWriter();
+  private int resultCount;
+
+  BatchWorker(
+      LoopThread thread, RequestDispatcher dispatcher, ServerCall<?, ?> stream, ResultSink sink) {
+    this.thread = thread;
+    this.dispatcher = dispatcher;
+    this.stream = stream;
+    this.principal = GuardedCall.getPrincipal(stream);
+    this.sink = sink;
+  }
+
+  /** Starts the calls at {@code callOffsets} of a well-formed {@code batch}. */
+  void startCalls(byte[] batch, int[] callOffsets) {
+    dispatcher.beginRequests();
+    for (int offset : callOffsets) {
+      reader.seek(batch, offset);
+      reader.readNext();
+      BatchMethod method = BatchMethod.find(reader.requestField);
+      if (method == null) {
+        addError(reader.id, INVALID_CALL);
+      } else {
+        dispatcher.dispatch(
+            new Call(method.method(), reader.id, reader.requestField),
+            batch,
+            reader.requestOffset,
+            reader.requestLength);
+      }
+    }
+  }
+
+  private void addError(long id, ErrorDetail error) {
+    byte[] encoded = error.toByteArray();
+    addResult(id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
+  }
+
+  private void addResult(long id, int fieldNumber, byte[] bytes, int offset, int length) {
+    int resultLength =
+        CodedOutputStream.computeUInt64Size(BatchResult.ID_FIELD_NUMBER, id)
+            + CodedOutputStream.computeUInt32Size(fieldNumber, length)
+            + length;
+    results.writeDelimitedTag(BatchResponse.RESULTS_FIELD_NUMBER).writeVarint(resultLength);
+    results.writeVarintField(BatchResult.ID_FIELD_NUMBER, id);
+    results.writeDelimitedTag(fieldNumber).writeVarint(length).writeRaw(bytes, offset, length);
+    if (resultCount++ == 0) {
+      thread.runAfterCycle(flushTask);
+    }
+    if (results.size() >= FLUSH_BYTES) {
+      flushResults();
+    }
+  }
+
+  private void flushResults() {
+    if (resultCount > 0) {
+      byte[] encoded = results.toByteArray();
+      int count = resultCount;
+      results = encoded.length > 2 * FLUSH_BYTES ? new WireWriter() : results.clear();
+      resultCount = 0;
+      sink.acceptResults(encoded, count);
+    }
+  }
+
+  private final class Call extends ApiCall {
+    private final long id;
+    private final int fieldNumber;
+
+    Call(ApiMethod method, long id, int fieldNumber) {
+      super(BatchWorker.this.dispatcher, method, BatchWorker.this.principal);
+      this.id = id;
+      this.fieldNumber = fieldNumber;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return stream.isCancelled();
+    }
+
+    @Override
+    protected void sendResponse(byte[] encodedResponse, int offset, int length) {
+      addResult(id, fieldNumber, encodedResponse, offset, length);
+    }
+
+    @Override
+    protected void sendError(ErrorDetail error) {
+      addError(id, error);
+    }
+  }
+}

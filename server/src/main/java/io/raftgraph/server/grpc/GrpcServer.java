@@ -1,0 +1,138 @@
+package io.raftgraph.server.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerStreamTracer;
+import io.grpc.ServiceDescriptor;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.raftgraph.protocol.BytesMarshaller;
+import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.Sockets;
+import io.raftgraph.server.security.TlsContexts;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The gRPC listener. Handlers run on the loop of their connection and exchange encoded messages, so
+ * a response that the engine encoded is never parsed.
+ */
+public final class GrpcServer {
+  /** Above the request limit, so that a moderately oversized request gets LIMIT_EXCEEDED. */
+  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  private static final long KEEPALIVE_SECONDS = 60;
+
+  private final ApiContext api;
+  private final HealthStatusManager health = new HealthStatusManager();
+  private final Server server;
+
+  /**
+   * Creates the server for every service of the schema.
+   *
+   * @param streamHandlers the handlers of server-streaming methods, by full method name
+   */
+  public GrpcServer(ApiContext api, Map<String, ServerCallHandler<byte[], byte[]>> streamHandlers) {
+    this.api = api;
+    Map<String, ServerCallHandler<byte[], byte[]>> handlers = new HashMap<>(streamHandlers);
+    handlers.put(
+        GraphServiceGrpc.getBatchMethod().getFullMethodName(),
+        (call, _) -> new BatchListener(api, call).open());
+    for (ApiMethod method : ApiMethods.ALL) {
+      if (method.isUnary()) {
+        handlers.put(
+            method.grpcMethod().getFullMethodName(),
+            (call, _) -> new UnaryListener(api.getCurrentDispatcher(), method, call));
+      }
+    }
+    NettyServerBuilder builder = createBuilder(api);
+    ApiMethods.SERVICES.forEach(service -> builder.addService(bindService(service, handlers)));
+    server =
+        builder
+            .addService(health.getHealthService())
+            .addService(ProtoReflectionServiceV1.newInstance())
+            .build();
+    setReady(false);
+  }
+
+  public void start() {
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw ServerSettings.GRPC.createBindFailure(
+          api.settings(), Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  /** Sets the answer of the health service. */
+  public void setReady(boolean isReady) {
+    health.setStatus(
+        HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
+        isReady ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
+  }
+
+  /** Refuses new connections and calls. Open calls continue until the loops stop. */
+  public void stopAccepting() {
+    server.shutdown();
+  }
+
+  private static NettyServerBuilder createBuilder(ApiContext api) {
+    TlsContexts tls = api.tls();
+    return NettyServerBuilder.forAddress(
+            api.settings().get(ServerSettings.GRPC.listenAddress()).resolve())
+        .channelType(Sockets.getServerChannelType())
+        .bossEventLoopGroup(api.loops().get(0).getIoLoop())
+        .workerEventLoopGroup(api.loops().createGroup())
+        .directExecutor()
+        .sslContext(tls == null ? null : tls.grpc())
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+        .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+        .permitKeepAliveTime(1, TimeUnit.SECONDS)
+        .permitKeepAliveWithoutCalls(true)
+        .intercept(new GuardInterceptor(api.authenticator()))
+        .addStreamTracerFactory(
+            new ServerStreamTracer.Factory() {
+              @Override
+              public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+                return new ReceiveTracer(api.receiveBudget());
+              }
+            });
+  }
+
+  private static ServerServiceDefinition bindService(
+      ServiceDescriptor service, Map<String, ServerCallHandler<byte[], byte[]>> handlers) {
+    List<MethodDescriptor<byte[], byte[]>> methods =
+        service.getMethods().stream()
+            .filter(method -> handlers.containsKey(method.getFullMethodName()))
+            .map(
+                method ->
+                    method.toBuilder(BytesMarshaller.INSTANCE, BytesMarshaller.INSTANCE).build())
+            .toList();
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(service.getName())
+            .setSchemaDescriptor(service.getSchemaDescriptor());
+    methods.forEach(descriptor::addMethod);
+    ServerServiceDefinition.Builder definition =
+        ServerServiceDefinition.builder(descriptor.build());
+    methods.forEach(
+        method -> definition.addMethod(method, handlers.get(method.getFullMethodName())));
+    return definition.build();
+  }
+}

@@ -1,0 +1,80 @@
+package io.raftgraph.server.grpc;
+
+import io.grpc.ForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.health.v1.HealthGrpc;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.security.Authenticator;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Authorizes every call except health checks, and gives its handler a {@link GuardedCall}. */
+final class GuardInterceptor implements ServerInterceptor {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Authenticator authenticator;
+  private final Map<String, AccessRole> rolesByMethod =
+      ApiMethods.ALL.stream()
+          .collect(
+              Collectors.toMap(method -> method.grpcMethod().getFullMethodName(), ApiMethod::role));
+
+  GuardInterceptor(Authenticator authenticator) {
+    this.authenticator = authenticator;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+      return next.startCall(call, headers);
+    }
+    // Only the reflection service is absent from the map.
+    AccessRole role =
+        rolesByMethod.getOrDefault(
+            call.getMethodDescriptor().getFullMethodName(), AccessRole.ROLE_ANY);
+    GuardedCall<Q, R> guardedCall;
+    try {
+      guardedCall =
+          new GuardedCall<>(call, authenticator.authorize(headers.get(AUTHORIZATION), role));
+    } catch (RaftGraphException e) {
+      GuardedCall.closeWithError(call, e.getDetail());
+      return new ServerCall.Listener<>() {};
+    }
+    ReceiveTracer.CONTEXT_KEY.get().setCall(guardedCall);
+    return new AbortAwareListener<>(guardedCall, next.startCall(guardedCall, headers));
+  }
+
+  /** Reports an aborted call to its handler as a cancelled one. */
+  private static final class AbortAwareListener<Q>
+      extends ForwardingServerCallListener.SimpleForwardingServerCallListener<Q> {
+    private final GuardedCall<Q, ?> call;
+
+    AbortAwareListener(GuardedCall<Q, ?> call, ServerCall.Listener<Q> listener) {
+      super(listener);
+      this.call = call;
+    }
+
+    @Override
+    public void onMessage(Q message) {
+      if (!call.isAborted()) {
+        super.onMessage(message);
+      }
+    }
+
+    @Override
+    public void onComplete() {
+      if (call.isAborted()) {
+        super.onCancel();
+      } else {
+        super.onComplete();
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.raftgraph.server.grpc;
+
+import io.grpc.ForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.raftgraph.protocol.GrpcErrors;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.security.Principal;
+
+/**
+ * A call of an authorized principal, which the server can end on behalf of the call's handler.
+ * Output after the end is ignored. Confined to the connection's loop.
+ */
+final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
+  private final Principal principal;
+  private boolean isClosed;
+  private boolean isAborted;
+
+  GuardedCall(ServerCall<Q, R> call, Principal principal) {
+    super(call);
+    this.principal = principal;
+  }
+
+  /** Returns the principal of a call that has passed {@link GuardInterceptor}. */
+  static Principal getPrincipal(ServerCall<?, ?> call) {
+    return ((GuardedCall<?, ?>) call).principal;
+  }
+
+  static void closeWithError(ServerCall<?, ?> call, ErrorDetail error) {
+    StatusRuntimeException failure = GrpcErrors.toStatusException(error);
+    call.close(failure.getStatus(), failure.getTrailers());
+  }
+
+  boolean isAborted() {
+    return isAborted;
+  }
+
+  /** Ends the call with {@code error}. Its handler sees a cancellation. */
+  void abort(ErrorDetail error) {
+    isAborted = true;
+    if (getMethodDescriptor().getType().clientSendsOneMessage()) {
+      closeWithError(this, error);
+    } else {
+      // An error code would claim that the stream's earlier writes were not applied.
+      close(Status.UNAVAILABLE.withDescription(error.getMessage()), new Metadata());
+    }
+  }
+
+  @Override
+  public void sendMessage(R message) {
+    // A subscription has no further request at which a revoked credential could be refused.
+    if (getMethodDescriptor().getType() == MethodType.SERVER_STREAMING) {
+      ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ANY);
+      if (refusal != null) {
+        abort(refusal);
+      }
+    }
+    if (!isClosed) {
+      super.sendMessage(message);
+    }
+  }
+
+  @Override
+  public void close(Status status, Metadata trailers) {
+    if (!isClosed) {
+      isClosed = true;
+      super.close(status, trailers);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.raftgraph.server.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.api.ApiCall;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.RequestDispatcher;
+import java.util.Arrays;
+
+/** Passes the request of a unary call to the loop of its connection, and sends the answer. */
+final class UnaryListener extends ServerCall.Listener<byte[]> {
+  private final RequestDispatcher dispatcher;
+  private final ApiMethod method;
+  private final ServerCall<byte[], byte[]> call;
+  private boolean hasRequest;
+
+  UnaryListener(RequestDispatcher dispatcher, ApiMethod method, ServerCall<byte[], byte[]> call) {
+    this.dispatcher = dispatcher;
+    this.method = method;
+    this.call = call;
+    call.request(1);
+  }
+
+  @Override
+  public void onMessage(byte[] request) {
+
+    hasRequest = true;
+    dispatcher.dispatchSingle(
+        new ApiCall(dispatcher, method, GuardedCall.getPrincipal(call)) {
+          @Override
+          public boolean isCancelled() {
+            return call.isCancelled();
+          }
+
+          @Override
+          protected void sendResponse(byte[] encodedResponse, int offset, int length) {
+            if (!isCancelled()) {
+              call.sendHeaders(new Metadata());
+              call.sendMessage(Arrays.copyOfRange(encodedResponse, offset, offset + length));
+              call.close(Status.OK, new Metadata());
+            }
+          }
+
+          @Override
+          protected void sendError(ErrorDetail error) {
+            GuardedCall.closeWithError(call, error);
+          }
+        },
+        request);
+  }
+
+  @Override
+  public void onHalfClose() {
+    if (!hasRequest) {
+      GuardedCall.closeWithError(
+          call, Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "the call has no request message"));
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.raftgraph.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.http.HttpConnection.BodyHandler;
+import io.raftgraph.server.security.Principal;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** Selects and authorizes the handler of each HTTP request. Thread-safe. */
+final class HttpRouter {
+  private static final String STREAM_PATH_PREFIX = "/v1/shards/";
+  private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final ApiContext api;
+  private final HttpServer.Sources sources;
+  private final BrowserGuard browserGuard;
+  private final Executor backgroundExecutor;
+  private final Map<String, ApiMethod> methodsByPath =
+      ApiMethods.ALL.stream()
+          .filter(ApiMethod::isUnary)
+          .collect(Collectors.toMap(method -> "/v1/" + method.name(), method -> method));
+
+  HttpRouter(ApiContext api, HttpServer.Sources sources, Executor backgroundExecutor) {
+    this.api = api;
+    this.sources = sources;
+    this.backgroundExecutor = backgroundExecutor;
+    this.browserGuard =
+        new BrowserGuard(
+            api.settings().get(ServerSettings.HTTP.listenAddress()),
+            ServerSettings.HTTP.getAdvertisedAddress(api.settings()));
+  }
+
+  /** Returns the handler of {@code request}, or throws {@link RaftGraphException} to refuse it. */
+  BodyHandler routeRequest(Channel channel, HttpRequest request) {
+    browserGuard.checkHeaders(request.headers());
+    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    String path = uri.rawPath();
+    boolean isGet = request.method().equals(HttpMethod.GET);
+    ApiMethod method = methodsByPath.get(path);
+    if (method != null) {
+      // Only the methods without arguments or effects need no role.
+      if (!request.method().equals(HttpMethod.POST)
+          && !(isGet && method.role() == AccessRole.ROLE_ANY)) {
+        return _ ->
+            refuseRoute(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path needs the method POST");
+      }
+      return new JsonCall(
+              api.getCurrentDispatcher(),
+              method,
+              authorize(request, method.role()),
+              channel,
+              backgroundExecutor)
+          ::start;
+    }
+    if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
+      Principal principal = authorize(request, AccessRole.ROLE_STREAM);
+      return _ -> openStream(channel, uri, principal);
+    }
+    return switch (isGet ? path : "") {
+      case "/health/live" -> _ -> reportHealth(true);
+      case "/health/ready" -> _ -> reportHealth(sources.isReady().getAsBoolean());
+      case "/metrics" -> {
+        authorize(request, AccessRole.ROLE_ANY);
+        yield _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, backgroundExecutor);
+      }
+      default ->
+          _ ->
+              refuseRoute(
+                  HttpResponseStatus.NOT_FOUND,
+                  "unknown path or method; the API includes POST /v1/write, /v1/get and /v1/traverse, GET /v1/status and GET /v1/shards/{shard}/changes");
+    };
+  }
+
+  private Principal authorize(HttpRequest request, AccessRole role) {
+    return api.authenticator()
+        .authorize(request.headers().get(HttpHeaderNames.AUTHORIZATION), role);
+  }
+
+  /**
+   * The returned future completes only when the channel has closed, so its response is never sent.
+   */
+  private CompletableFuture<FullHttpResponse> openStream(
+      Channel channel, QueryStringDecoder uri, Principal principal) {
+    sources.streams().openStream(channel, uri);
+    // A stream has no further request at which a revoked credential could be refused.
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(
+                  ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                if (principal.findRefusal(AccessRole.ROLE_STREAM) != null) {
+                  context.close();
+                }
+                context.write(message, promise);
+              }
+            });
+    CompletableFuture<FullHttpResponse> end = new CompletableFuture<>();
+    channel
+        .closeFuture()
+        .addListener(
+            _ ->
+                end.complete(
+                    new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT)));
+    return end;
+  }
+
+  private FullHttpResponse scrapeMetrics() {
+    return HttpResponses.createResponse(
+        HttpResponseStatus.OK,
+        PROMETHEUS_CONTENT_TYPE,
+        Unpooled.copiedBuffer(sources.metrics().get(), UTF_8));
+  }
+
+  private static CompletableFuture<FullHttpResponse> reportHealth(boolean isServing) {
+    return CompletableFuture.completedFuture(
+        HttpResponses.createJson(
+            isServing ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+            ("{\"status\":\"" + (isServing ? "SERVING" : "NOT_SERVING") + "\"}").getBytes(UTF_8)));
+  }
+
+  private static CompletableFuture<FullHttpResponse> refuseRoute(
+      HttpResponseStatus status, String message) {
+    return CompletableFuture.completedFuture(
+        HttpResponses.createError(Errors.createDetail(ErrorCode.INVALID_ARGUMENT, message))
+            .setStatus(status));
+  }
+}

@@ -1,0 +1,59 @@
+package io.raftgraph.server.http;
+
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.Sockets;
+import io.raftgraph.server.security.TlsContexts;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The HTTP listener. */
+public final class HttpServer {
+  /** The content that HTTP serves besides the unary methods. */
+  public record Sources(
+      BooleanSupplier isReady, Supplier<String> metrics, HttpStreamHandler streams) {}
+
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int UPLOAD_IDLE_TIMEOUT_SECONDS = 30;
+
+  private HttpServer() {}
+
+  /** Starts to listen. The listener closes with the loops. */
+  public static void start(ApiContext api, Sources sources) {
+    // The queue holds at most one task per connection.
+    Executor backgroundExecutor =
+        Executors.newFixedThreadPool(
+            Math.ceilDiv(api.loops().size(), 2),
+            Thread.ofPlatform().name("json-", 0).daemon().factory());
+    HttpRouter router = new HttpRouter(api, sources, backgroundExecutor);
+    TlsContexts tls = api.tls();
+    Sockets.listen(
+        api.loops(),
+        api.settings(),
+        ServerSettings.HTTP,
+        channel -> {
+          channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+          if (tls != null) {
+            channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
+          }
+          channel
+              .pipeline()
+              .addLast(
+                  new IdleStateHandler(UPLOAD_IDLE_TIMEOUT_SECONDS, 0, 0),
+                  new HttpServerCodec(
+                      new HttpDecoderConfig()
+                          .setMaxInitialLineLength(MAX_LINE_BYTES)
+                          .setMaxChunkSize(MAX_CHUNK_BYTES)),
+                  new HttpServerKeepAliveHandler(),
+                  new HttpConnection(router, api.receiveBudget(), channel));
+        });
+  }
+}

@@ -1,0 +1,100 @@
+package io.raftgraph.server.http;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.api.ApiCall;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.json.ProtoJson;
+import io.raftgraph.server.security.Principal;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One unary request over HTTP: converts its JSON body, runs it, and converts the answer. */
+final class JsonCall extends ApiCall {
+  /** Larger messages are converted off the event loop. */
+  private static final int MAX_INLINE_BYTES = 32 << 10;
+
+  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+  private final RequestDispatcher dispatcher;
+  private final ApiMethod method;
+  private final Channel channel;
+  private final Executor backgroundExecutor;
+  private final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
+
+  JsonCall(
+      RequestDispatcher dispatcher,
+      ApiMethod method,
+      Principal principal,
+      Channel channel,
+      Executor backgroundExecutor) {
+    super(dispatcher, method, principal);
+    this.dispatcher = dispatcher;
+    this.method = method;
+    this.channel = channel;
+    this.backgroundExecutor = backgroundExecutor;
+  }
+
+  /** Starts the request on the channel's loop. An empty {@code body} is an empty object. */
+  CompletableFuture<FullHttpResponse> start(byte[] body) {
+    convertMessage(
+        body.length,
+        () ->
+            ProtoJson.parse(
+                    body.length == 0 ? EMPTY_OBJECT : body,
+                    method.requestPrototype().newBuilderForType())
+                .build()
+                .toByteArray(),
+        request -> dispatcher.dispatchSingle(this, request));
+    return response;
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return !channel.isActive();
+  }
+
+  @Override
+  protected void sendResponse(byte[] encodedResponse, int offset, int length) {
+    byte[] encoded = Arrays.copyOfRange(encodedResponse, offset, offset + length);
+    convertMessage(
+        length,
+        () -> toJson(encoded),
+        json -> response.complete(HttpResponses.createJson(HttpResponseStatus.OK, json)));
+  }
+
+  @Override
+  protected void sendError(ErrorDetail error) {
+    response.complete(HttpResponses.createError(error));
+  }
+
+  private byte[] toJson(byte[] encodedResponse) {
+    try {
+      return ProtoJson.toBytes(
+          method.responsePrototype().getParserForType().parseFrom(encodedResponse));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void convertMessage(
+      int byteCount, Supplier<byte[]> conversion, Consumer<byte[]> onConverted) {
+    boolean isInline = byteCount <= MAX_INLINE_BYTES;
+    CompletableFuture.supplyAsync(conversion, isInline ? Runnable::run : backgroundExecutor)
+        .thenAcceptAsync(onConverted, isInline ? Runnable::run : channel.eventLoop())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                response.completeExceptionally(failure);
+              }
+            });
+  }
+}

@@ -1,0 +1,110 @@
+package io.raftgraph.server.loop;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of one event loop. Each iteration polls the sockets, runs one cycle of the engine and
+ * writes its output. It blocks in the poll while nothing is due.
+ */
+public final class LoopThread extends FastThreadLocalThread {
+  private static final long NON_BLOCKING = -1;
+  private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final int index;
+  private final ManualIoEventLoop ioLoop;
+  private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
+  private volatile boolean wakeRequested;
+  private @Nullable EngineLoop engineLoop;
+
+  LoopThread(int index) {
+    super("loop-" + index);
+    this.index = index;
+    this.ioLoop =
+        new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
+          // Netty calls this after it has published that it may block, so no wake-up is lost.
+          @Override
+          protected boolean canBlock() {
+            return !wakeRequested;
+          }
+        };
+    setDaemon(true);
+  }
+
+  /** Returns the calling thread, which must be a loop thread. */
+  public static LoopThread getCurrent() {
+    return (LoopThread) Thread.currentThread();
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  /** Returns the Netty view of this thread. Its tasks run before the next engine cycle. */
+  public EventLoop getIoLoop() {
+    return ioLoop;
+  }
+
+  /**
+   * Returns the engine loop of this thread.
+   *
+   * @throws RaftGraphException {@code UNAVAILABLE} until the engine has started
+   */
+  public EngineLoop getEngineLoop() {
+    if (engineLoop == null) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          "this node is starting or is not yet in a cluster; retry, or run 'raftgraph admin init' to create a new cluster");
+    }
+    return engineLoop;
+  }
+
+  /** Runs {@code task} after the current or next engine cycle. Called on this thread. */
+  public void runAfterCycle(Runnable task) {
+    afterCycleTasks.add(task);
+  }
+
+  /** Causes another engine cycle. Thread-safe; makes a system call only if the loop is blocked. */
+  public void wake() {
+    if (!wakeRequested && !ioLoop.inEventLoop()) {
+      wakeRequested = true;
+      ioLoop.wakeup();
+    }
+  }
+
+  /** Starts to drive {@code loop}. Thread-safe. */
+  public void attach(EngineLoop loop) {
+    ioLoop.execute(() -> engineLoop = loop);
+  }
+
+  @Override
+  public void run() {
+    long delayNs = 0;
+    while (!ioLoop.isTerminated()) {
+      ioLoop.run(delayNs == 0 ? NON_BLOCKING : delayNs);
+      delayNs = runCycle();
+      // gRPC queues its writes as tasks, whose callbacks may give the engine more input.
+      if (ioLoop.runNonBlockingTasks(0) > 0 && delayNs > 0) {
+        delayNs = runCycle();
+      }
+    }
+  }
+
+  private long runCycle() {
+    if (wakeRequested) {
+      wakeRequested = false;
+    }
+    long delayNs = engineLoop == null ? UNATTACHED_POLL_NS : engineLoop.runCycle();
+    while (!afterCycleTasks.isEmpty()) {
+      afterCycleTasks.remove().run();
+    }
+    return delayNs;
+  }
+}

@@ -1,0 +1,58 @@
+package io.raftgraph.server.loop;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The event loop threads of a node. */
+public final class LoopThreads implements AutoCloseable {
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final List<LoopThread> threads;
+
+  /** Starts {@code count} threads. */
+  public LoopThreads(int count) {
+    threads = IntStream.range(0, count).mapToObj(LoopThread::new).toList();
+    threads.forEach(Thread::start);
+  }
+
+  public int size() {
+    return threads.size();
+  }
+
+  public LoopThread get(int index) {
+    return threads.get(index);
+  }
+
+  /** Returns a Netty group that assigns connections to these threads in its own round robin. */
+  public EventLoopGroup createGroup() {
+    Iterator<LoopThread> remaining = threads.iterator();
+    return new MultiThreadIoEventLoopGroup(threads.size(), Sockets.createIoHandlerFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory factory, Object... arguments) {
+        return (IoEventLoop) remaining.next().getIoLoop();
+      }
+    };
+  }
+
+  /** Closes all sockets and waits for the threads to end. */
+  @Override
+  public void close() {
+    for (LoopThread thread : threads) {
+      thread.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+    for (LoopThread thread : threads) {
+      thread
+          .getIoLoop()
+          .terminationFuture()
+          .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

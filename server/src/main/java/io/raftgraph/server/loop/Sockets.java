@@ -1,0 +1,99 @@
+package io.raftgraph.server.loop;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.server.config.ListenerSettings;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Creates sockets on epoll where it is available, and on NIO elsewhere. */
+public final class Sockets {
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+  private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 5000;
+  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+
+  private Sockets() {}
+
+  static IoHandlerFactory createIoHandlerFactory() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  public static Class<? extends ServerChannel> getServerChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Listens on the address of {@code listener}, and passes each connection to {@code initializer}.
+   */
+  public static Channel listen(
+      LoopThreads loops,
+      Settings settings,
+      ListenerSettings listener,
+      Consumer<Channel> initializer) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loops.get(0).getIoLoop(), loops.createGroup())
+            .channel(getServerChannelType())
+            .childHandler(createHandler(initializer))
+            .bind(settings.get(listener.listenAddress()).resolve())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw listener.createBindFailure(settings, binding.cause());
+    }
+    return binding.channel();
+  }
+
+  /** Starts to connect to {@code address}. The returned channel closes if that fails. */
+  public static Channel connect(
+      EventLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .disableResolver()
+        .handler(createHandler(initializer))
+        .connect(address)
+        .channel();
+  }
+
+  /**
+   * Makes the kernel close {@code channel} when the other end stops acknowledging. Otherwise TCP's
+   * retransmission backoff would keep it silent for up to minutes after a network cut has healed.
+   */
+  public static void enableDeadPeerDetection(Channel channel) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (Epoll.isAvailable()) {
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS);
+      channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+      channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_IDLE_SECONDS);
+    }
+  }
+
+  private static ChannelHandler createHandler(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+}

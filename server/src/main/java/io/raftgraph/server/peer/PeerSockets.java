@@ -1,0 +1,146 @@
+package io.raftgraph.server.peer;
+
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.Sockets;
+import io.raftgraph.server.security.TlsContexts;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and accepts framed connections between nodes, with mutual TLS if it is configured. */
+public final class PeerSockets {
+  /** Host lookups block, so they run off the event loops. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-resolver").daemon().factory());
+
+  private static final int MIN_READ_BYTES = 32 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
+
+  private final ServerConfig config;
+  private final @Nullable TlsContexts tls;
+  private final WriteBufferWaterMark sendBufferLimit;
+
+  public PeerSockets(ServerConfig config, @Nullable TlsContexts tls) {
+    this.config = config;
+    this.tls = tls;
+    int limitBytes =
+        (int)
+            Math.min(
+                config.settings().get(ServerSettings.PEER_SEND_BUFFER_SIZE), Integer.MAX_VALUE);
+    this.sendBufferLimit = new WriteBufferWaterMark(limitBytes, limitBytes);
+  }
+
+  /** Asks the node at {@code seed} for its cluster map. Calls {@code onMap} only on success. */
+  public void fetchClusterMap(EventLoop loop, HostPort seed, Consumer<ClusterMap> onMap) {
+    dial(
+        loop,
+        seed,
+        createHello(PeerHello.Purpose.DISCOVERY, 0, Topology.NO_NODE, 0),
+        (channel, reply) -> {
+          channel.close();
+          onMap.accept(reply.readMessage(ClusterMap.parser()));
+        },
+        () -> {});
+  }
+
+  ServerConfig getConfig() {
+    return config;
+  }
+
+  PeerHello createHello(
+      PeerHello.Purpose purpose, long clusterId, int receiverNode, int loopIndex) {
+    return new PeerHello(
+        purpose,
+        config.getClusterName(),
+        clusterId,
+        config.getNodeId(),
+        receiverNode,
+        loopIndex,
+        ServerSettings.PEER.getAdvertisedAddress(config.settings()).toString());
+  }
+
+  /**
+   * Connects to {@code address} and sends {@code hello}. Both callbacks run on {@code loop}.
+   *
+   * @param onClosed runs when the attempt fails or the connection ends
+   */
+  void dial(
+      EventLoop loop,
+      HostPort address,
+      PeerHello hello,
+      BiConsumer<Channel, WireReader> onReply,
+      Runnable onClosed) {
+    Consumer<Channel> initializer =
+        channel -> {
+          if (tls != null) {
+            channel
+                .pipeline()
+                .addLast(
+                    tls.peerClient().newHandler(channel.alloc(), address.host(), address.port()));
+          }
+          channel.pipeline().addLast(createHelloSender(hello));
+          configureChannel(channel, onReply);
+        };
+    CompletableFuture.supplyAsync(address::resolve, RESOLVER)
+        .thenAcceptAsync(
+            resolved ->
+                Sockets.connect(loop, resolved, initializer)
+                    .closeFuture()
+                    .addListener(_ -> onClosed.run()),
+            loop);
+  }
+
+  /** Accepts connections, and passes each one's first frame to {@code onHello}. */
+  void listen(LoopThreads loops, BiConsumer<Channel, PeerHello> onHello) {
+    Sockets.listen(
+        loops,
+        config.settings(),
+        ServerSettings.PEER,
+        channel -> {
+          if (tls != null) {
+            channel.pipeline().addLast(tls.peerServer().newHandler(channel.alloc()));
+          }
+          configureChannel(channel, (_, frame) -> onHello.accept(channel, PeerHello.decode(frame)));
+        });
+  }
+
+  private void configureChannel(Channel channel, BiConsumer<Channel, WireReader> onFirstFrame) {
+    Sockets.enableDeadPeerDetection(channel);
+    channel.config().setWriteBufferWaterMark(sendBufferLimit);
+    // A read that fills its buffer costs a second system call.
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(4));
+    FrameCodec.install(
+        channel,
+        (payload, length) -> onFirstFrame.accept(channel, new WireReader(payload, 0, length)));
+  }
+
+  private static ChannelHandler createHelloSender(PeerHello hello) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        FrameCodec.writeFrame(context.channel(), hello.encode());
+        context.pipeline().remove(this);
+      }
+    };
+  }
+}

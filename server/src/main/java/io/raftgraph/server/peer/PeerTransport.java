@@ -1,0 +1,142 @@
+package io.raftgraph.server.peer;
+
+import io.netty.channel.Channel;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.loop.LoopThreads;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects every loop of this node to every other node of the cluster map. Thread-safe. */
+public final class PeerTransport {
+  /**
+   * Receives the transport's events. Notices about one node alternate, starting with a disconnect.
+   */
+  public interface Listener {
+    /** Called on loop {@code loopIndex}, which reuses {@code batch} afterwards. */
+    void onBatch(int loopIndex, int senderNode, byte[] batch, int length);
+
+    void onConnected(int nodeId);
+
+    void onDisconnected(int nodeId);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+  private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private final LoopThreads loops;
+  private final PeerSockets sockets;
+  private final Listener listener;
+  private final int nodeId;
+  private ClusterMap clusterMap;
+  private long nextRefusalLogNs = System.nanoTime();
+
+  /** Copied on write, so that sending takes no lock. */
+  private volatile Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+
+  public PeerTransport(
+      LoopThreads loops, PeerSockets sockets, ClusterMap clusterMap, Listener listener) {
+    this.loops = loops;
+    this.sockets = sockets;
+    this.listener = listener;
+    this.nodeId = sockets.getConfig().getNodeId();
+    this.clusterMap = clusterMap;
+  }
+
+  /** Starts to listen and to dial. The connections close with the loops. */
+  public void start() {
+    synchronized (this) {
+      clusterMap.getNodesList().forEach(this::connectMember);
+    }
+    sockets.listen(loops, this::acceptConnection);
+  }
+
+  /** Connects to the new nodes of {@code newMap}, and stops dialing the nodes that left. */
+  public synchronized void updateMap(ClusterMap newMap) {
+    Set<NodeInfo> previousNodes = Set.copyOf(clusterMap.getNodesList());
+    clusterMap = newMap;
+    Set<Integer> memberIds = new HashSet<>();
+    for (NodeInfo node : newMap.getNodesList()) {
+      memberIds.add(node.getId());
+      if (!previousNodes.contains(node)) {
+        connectMember(node);
+      }
+    }
+    peers.forEach(
+        (id, peer) -> {
+          if (!memberIds.contains(id)) {
+            peer.close();
+          }
+        });
+  }
+
+  /**
+   * Sends the first {@code length} bytes of {@code batch}. Called on loop {@code loopIndex}.
+   *
+   * @return false if the batch was dropped, because the peer is disconnected or does not keep up
+   */
+  public boolean send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {
+    Peer peer = peers.get(targetNode);
+    return peer != null && peer.getLink(loopIndex, isBulk).send(batch, length);
+  }
+
+  private void connectMember(NodeInfo node) {
+    if (node.getId() == nodeId) {
+      return;
+    }
+    try {
+      connectPeer(node.getId(), HostPort.parse(node.getPeerAddress()));
+    } catch (IllegalArgumentException e) {
+      LOG.error("node {} has an invalid peer address: {}", node.getId(), e.getMessage());
+    }
+  }
+
+  private Peer connectPeer(int peerId, HostPort address) {
+    Peer peer = peers.get(peerId);
+    if (peer == null) {
+      peer = new Peer(peerId, address, clusterMap.getClusterId(), loops, sockets, listener);
+      Int2ObjectHashMap<Peer> copy = new Int2ObjectHashMap<>(peers);
+      copy.put(peerId, peer);
+      peers = copy;
+    }
+    peer.connect(address);
+    return peer;
+  }
+
+  private synchronized void acceptConnection(Channel channel, PeerHello hello) {
+    if (!hello.clusterName().equals(sockets.getConfig().getClusterName())) {
+      refuseConnection(channel, "it has a different cluster.name");
+    } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY) {
+      FrameCodec.writeFrame(channel, new WireWriter().writeMessage(clusterMap).toByteArray());
+    } else if (hello.clusterId() != clusterMap.getClusterId()) {
+      refuseConnection(channel, "its data directory belongs to another cluster of the same name");
+    } else if (hello.receiverNode() != nodeId || hello.senderNode() == nodeId) {
+      refuseConnection(
+          channel,
+          "node "
+              + hello.senderNode()
+              + " expected node "
+              + hello.receiverNode()
+              + " at this address");
+    } else {
+      connectPeer(hello.senderNode(), HostPort.parse(hello.senderAddress()))
+          .getLink(hello.loopIndex() % loops.size(), hello.purpose() == PeerHello.Purpose.BULK)
+          .acceptChannel(channel);
+    }
+  }
+
+  private void refuseConnection(Channel channel, String reason) {
+    long nowNs = System.nanoTime();
+    if (nowNs - nextRefusalLogNs >= 0) {
+      nextRefusalLogNs = nowNs + REFUSAL_LOG_INTERVAL_NS;
+      LOG.warn("refused the peer at {}: {}", channel.remoteAddress(), reason);
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,89 @@
+package io.raftgraph.server.security;
+
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.Credential;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Maps access tokens to principals. Thread-safe. */
+public final class Authenticator {
+  static final String ROOT_NAME = "root";
+  private static final String SCHEME = "Bearer ";
+
+  private final Optional<Credential> root;
+  private volatile Map<String, Principal> principalsByHash = Map.of();
+  private volatile List<Credential> credentials = List.of();
+
+  /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
+  public Authenticator(Optional<String> rootTokenHash) {
+    root =
+        rootTokenHash.map(
+            hash ->
+                Credential.newBuilder()
+                    .setName(ROOT_NAME)
+                    .addRoles(AccessRole.ROLE_ADMIN)
+                    .setTokenHash(hash)
+                    .build());
+    updateCredentials(List.of());
+  }
+
+  /**
+   * Returns the caller that sent the header {@code authorization}.
+   *
+   * @throws RaftGraphException if its token is invalid or lacks {@code role}
+   */
+  public Principal authorize(@Nullable String authorization, AccessRole role) {
+    if (root.isEmpty()) {
+      return Principal.ANONYMOUS;
+    }
+    Principal principal =
+        authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+            ? principalsByHash.get(AccessTokens.hashToken(authorization.substring(SCHEME.length())))
+            : null;
+    if (principal == null) {
+      throw new RaftGraphException(Principal.UNAUTHENTICATED);
+    }
+    ErrorDetail refusal = principal.findRefusal(role);
+    if (refusal != null) {
+      throw new RaftGraphException(refusal);
+    }
+    return principal;
+  }
+
+  /** Returns the stored credentials and the configured root credential. */
+  List<Credential> getCredentials() {
+    return credentials;
+  }
+
+  /**
+   * Replaces the stored credentials. A stored one with the root token's hash overrides the root.
+   */
+  synchronized void updateCredentials(List<Credential> storedCredentials) {
+    Map<String, Credential> credentialsByHash = new LinkedHashMap<>();
+    Stream.concat(root.stream(), storedCredentials.stream())
+        .forEach(credential -> credentialsByHash.put(credential.getTokenHash(), credential));
+    Map<String, Principal> previous = new HashMap<>(principalsByHash);
+    Map<String, Principal> current = new HashMap<>();
+    credentialsByHash.forEach(
+        (hash, credential) -> {
+          if (!credential.getRevoked()) {
+            Principal existing = previous.remove(hash);
+            current.put(
+                hash,
+                existing != null
+                    ? existing
+                    : new Principal(credential.getName(), credential.getRolesList()));
+          }
+        });
+    principalsByHash = current;
+    credentials = List.copyOf(credentialsByHash.values());
+    previous.values().forEach(Principal::revoke);
+  }
+}

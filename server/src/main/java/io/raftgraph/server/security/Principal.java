@@ -1,0 +1,53 @@
+package io.raftgraph.server.security;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated caller. Open calls keep it, and so see its revocation. Thread-safe. */
+public final class Principal {
+  /** The caller of every request while authentication is disabled. */
+  static final Principal ANONYMOUS = new Principal("", List.of(AccessRole.ROLE_ADMIN));
+
+  static final ErrorDetail UNAUTHENTICATED =
+      Errors.createDetail(
+          ErrorCode.UNAUTHENTICATED,
+          "the access token is missing, unknown or revoked; send 'authorization: Bearer TOKEN'");
+
+  private final String name;
+  private final Set<AccessRole> roles;
+  private volatile boolean isRevoked;
+
+  Principal(String name, List<AccessRole> grantedRoles) {
+    this.name = name;
+    this.roles =
+        grantedRoles.contains(AccessRole.ROLE_ADMIN)
+            ? EnumSet.allOf(AccessRole.class)
+            : EnumSet.of(AccessRole.ROLE_ANY);
+    roles.addAll(grantedRoles);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the error for a call that needs {@code role}, or null if the call is allowed. */
+  public @Nullable ErrorDetail findRefusal(AccessRole role) {
+    if (isRevoked) {
+      return UNAUTHENTICATED;
+    }
+    return roles.contains(role)
+        ? null
+        : Errors.createDetail(
+            ErrorCode.PERMISSION_DENIED, "credential '" + name + "' lacks " + role);
+  }
+
+  void revoke() {
+    isRevoked = true;
+  }
+}
