@@ -42,11 +42,6 @@ final class BatchDispatcher {
     return batchToken;
   }
 
-  /** Returns the token after the last handled change, which a failure can leave inside a batch. */
-  @Nullable String createExactToken() {
-    return batchToken == null ? null : ResumeToken.decode(batchToken).advanceTo(sequence).encode();
-  }
-
   void clearPosition() {
     batchToken = null;
   }
@@ -76,20 +71,24 @@ final class BatchDispatcher {
         default -> reader.skipField(tag);
       }
     }
-    switch (lastType) {
-      case ERROR -> {
-        return;
-      }
-      case SNAPSHOT_BEGIN -> handler.onSnapshotBegin(shard);
-      case SNAPSHOT_END -> handler.onSnapshotEnd(shard);
-      default -> {}
+    if (lastType != StreamBatch.Type.ERROR) {
+      finishBatch(token, lastSequence);
     }
+  }
+
+  private void finishBatch(String token, long lastSequence) throws Exception {
     if (batchToken != null) {
       verifySequence(lastSequence, sequence);
     }
+    switch (lastType) {
+      case SNAPSHOT_BEGIN -> handler.onSnapshotBegin(shard, token);
+      case SNAPSHOT_END -> handler.onSnapshotEnd(shard, token);
+      case END -> handler.onEnd(shard, token);
+      default -> {}
+    }
+    handler.onToken(shard, token);
     batchToken = token;
     sequence = lastSequence;
-    handler.onToken(shard, token);
   }
 
   private void dispatchChange(WireReader reader) throws Exception {

@@ -41,7 +41,7 @@ public final class ChangeConsumer implements AutoCloseable {
   }
 
   /** Returns a builder of a consumer that uses {@code client}. Close the consumer first. */
-  public static ConsumerBuilder builder(RaftGraphClient client) {
+  public static ConsumerBuilder newBuilder(RaftGraphClient client) {
     return new ConsumerBuilder(client);
   }
 

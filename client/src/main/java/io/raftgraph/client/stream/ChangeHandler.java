@@ -4,7 +4,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 
 /**
  * Receives a consumer's events. The calls for one shard are sequential and in commit order. An
- * exception stops the consumer; the event that caused it is not acknowledged.
+ * exception stops the consumer; its batch is not acknowledged.
  */
 @FunctionalInterface
 public interface ChangeHandler {
@@ -12,11 +12,12 @@ public interface ChangeHandler {
 
   /**
    * Reports that every event of {@code shard} up to {@code token} has been handled. Called after
-   * each batch and each heartbeat.
+   * each batch and each heartbeat. A group acknowledges {@code token} only after this call returns,
+   * so a handler may buffer events and save them here.
    */
   default void onToken(int shard, String token) throws Exception {}
 
-  default void onSnapshotBegin(int shard) throws Exception {}
+  default void onSnapshotBegin(int shard, String token) throws Exception {}
 
   /** Must be overridden by a handler that starts or recovers from a snapshot. */
   default void onSnapshotRow(int shard, SnapshotRow row) throws Exception {
@@ -24,7 +25,10 @@ public interface ChangeHandler {
         "a handler that reads a snapshot must override onSnapshotRow");
   }
 
-  default void onSnapshotEnd(int shard) throws Exception {}
+  default void onSnapshotEnd(int shard, String token) throws Exception {}
+
+  /** Reports that a stream that does not follow is complete. */
+  default void onEnd(int shard, String token) throws Exception {}
 
   /** Reports that the consumer group gave {@code shard} to this member, before its first event. */
   default void onAssigned(int shard) throws Exception {}

@@ -26,25 +26,25 @@ public final class ConsumerBuilder {
   }
 
   /** Consumes only {@code shards}. The default is all shards. */
-  public ConsumerBuilder shards(Collection<Integer> shards) {
+  public ConsumerBuilder setShards(Collection<Integer> shards) {
     this.shards = new TreeSet<>(shards);
     return this;
   }
 
   /** Sets where a shard without a token, or a new group, starts. There is no default. */
-  public ConsumerBuilder from(StartPosition start) {
+  public ConsumerBuilder setStart(StartPosition start) {
     this.start = start;
     return this;
   }
 
   /** Resumes each shard in {@code tokensByShard} after its token. */
-  public ConsumerBuilder tokens(Map<Integer, String> tokensByShard) {
+  public ConsumerBuilder setTokens(Map<Integer, String> tokensByShard) {
     this.tokens = Map.copyOf(tokensByShard);
     return this;
   }
 
   /** Shares the shards with the other members of {@code group}, whose tokens the cluster stores. */
-  public ConsumerBuilder group(String group) {
+  public ConsumerBuilder setGroup(String group) {
     if (group.isEmpty()) {
       throw new IllegalArgumentException("group must not be empty");
     }
@@ -53,25 +53,31 @@ public final class ConsumerBuilder {
   }
 
   /** Receives only changes with one of {@code operations}. */
-  public ConsumerBuilder operations(Change.Operation... operations) {
+  public ConsumerBuilder setOperations(Change.Operation... operations) {
     request.clearOperations().addAllOperations(List.of(operations));
     return this;
   }
 
   /** Receives only changes of vertices and edges with one of {@code labels}. */
-  public ConsumerBuilder labels(String... labels) {
+  public ConsumerBuilder setLabels(String... labels) {
     request.clearLabels().addAllLabels(List.of(labels));
     return this;
   }
 
   /** If {@code follow} is false, the consumer ends after the changes that are saved already. */
-  public ConsumerBuilder follow(boolean follow) {
+  public ConsumerBuilder setFollow(boolean follow) {
     request.setFollow(follow);
     return this;
   }
 
+  /** Gives each {@code SnapshotRow} its own token. Otherwise only each batch has one. */
+  public ConsumerBuilder setRowTokens(boolean hasRowTokens) {
+    request.setRowTokens(hasRowTokens);
+    return this;
+  }
+
   /** Recovers from {@code TOKEN_EXPIRED} with a snapshot. Without this the consumer stops. */
-  public ConsumerBuilder resetHandler(ResetHandler resetHandler) {
+  public ConsumerBuilder setResetHandler(ResetHandler resetHandler) {
     this.resetHandler = resetHandler;
     return this;
   }
@@ -81,7 +87,7 @@ public final class ConsumerBuilder {
    * threads, different shards are handled concurrently. {@code Runnable::run} uses the client's I/O
    * thread, which is fastest, but the handler must then never block.
    */
-  public ConsumerBuilder handlerExecutor(Executor executor) {
+  public ConsumerBuilder setHandlerExecutor(Executor executor) {
     this.handlerExecutor = executor;
     return this;
   }
@@ -90,7 +96,7 @@ public final class ConsumerBuilder {
   public ChangeConsumer start(ChangeHandler handler) {
     if (request.getGroup().isEmpty()) {
       if (start == null && tokens.isEmpty()) {
-        throw new IllegalArgumentException("one of from, tokens and group is required");
+        throw new IllegalArgumentException("one of setStart, setTokens and setGroup is required");
       }
     } else if (shards != null || !tokens.isEmpty()) {
       throw new IllegalArgumentException("group cannot be combined with shards or tokens");

@@ -29,7 +29,7 @@ final class FixedShardSet implements ShardSet {
       if (token == null && options.start() == null) {
         throw new RaftGraphException(
             ErrorCode.INVALID_ARGUMENT,
-            "shard " + shard + " has no token; set a start position with from");
+            "shard " + shard + " has no token; a start position is required");
       }
       subscriptions.add(new ShardSubscription(context, shard, 0, options.start(), token));
     }

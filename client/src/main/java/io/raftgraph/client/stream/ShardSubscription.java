@@ -126,7 +126,6 @@ final class ShardSubscription {
     isStopped = true;
     cancelCall();
     if (!isHandlerRunning) {
-      handledToken = dispatcher.createExactToken();
       ended.complete(null);
     }
   }

@@ -1,6 +1,7 @@
 package io.raftgraph.client.stream;
 
 import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import java.time.Instant;
@@ -31,6 +32,14 @@ public final class StartPosition {
   /** Starts at the first change that was committed at or after {@code time}. */
   public static StartPosition atTime(Instant time) {
     return new StartPosition(SubscribeRequest.newBuilder().setFromTimeMs(time.toEpochMilli()));
+  }
+
+  /** Sets the start fields of {@code target}. */
+  public void applyTo(ResetGroupRequest.Builder target) {
+    target.setFrom(request.getFrom());
+    if (request.hasFromTimeMs()) {
+      target.setFromTimeMs(request.getFromTimeMs());
+    }
   }
 
   void applyTo(SubscribeRequest.Builder target) {
