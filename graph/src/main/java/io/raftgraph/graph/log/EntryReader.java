@@ -20,7 +20,11 @@ public final class EntryReader {
 
   /** Reads the header of {@code payload} and positions this reader before the first record. */
   public EntryReader wrap(byte[] payload) {
-    int version = input.wrap(payload, 0, payload.length).readByte();
+    return wrap(payload, 0, payload.length);
+  }
+
+  public EntryReader wrap(byte[] array, int offset, int length) {
+    int version = input.wrap(array, offset, length).readByte();
     if (version != EntryFormat.VERSION) {
       throw new MalformedDataException(
           "log entry format version " + version + " is unknown to this release");

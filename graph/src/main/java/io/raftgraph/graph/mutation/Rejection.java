@@ -33,7 +33,7 @@ public enum Rejection {
           + " bytes; split the request"),
   /** The only transient rejection, so it is not logged as the request's outcome. */
   DELETION_IN_PROGRESS(
-      6, ErrorCode.UNAVAILABLE, "a delete_vertex of this vertex is in progress; retry later");
+      6, ErrorCode.UNAVAILABLE, "a delete_vertex of a named vertex is in progress; retry later");
 
   /** Ends the evaluation of a request. */
   public static final class RejectedException extends RuntimeException {
@@ -68,7 +68,7 @@ public enum Rejection {
         .orElseThrow(() -> new MalformedDataException("rejection code " + code + " is unknown"));
   }
 
-  public ErrorDetail createError(int mutationIndex) {
-    return Errors.createDetail(errorCode, "mutations[" + mutationIndex + "]: " + description);
+  public ErrorDetail createError(String location) {
+    return Errors.createDetail(errorCode, location + ": " + description);
   }
 }

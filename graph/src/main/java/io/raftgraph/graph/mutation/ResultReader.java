@@ -1,6 +1,7 @@
 package io.raftgraph.graph.mutation;
 
 import com.google.protobuf.CodedInputStream;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,10 @@ public final class ResultReader {
     int code = input.readByte();
     rejection = code == ResultWriter.APPLIED ? null : Rejection.fromCode(code);
     rejectedIndex = rejection == null ? 0 : input.readVarint32();
+  }
+
+  public static boolean isRejection(Slice results) {
+    return results.array()[results.offset()] != ResultWriter.APPLIED;
   }
 
   /** Returns why nothing was applied, or null if every mutation was. */

@@ -1,0 +1,92 @@
+package io.raftgraph.graph.outcome;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An off-heap byte sequence that grows at its tail and is discarded from its head. */
+final class ByteQueue implements AutoCloseable {
+  private static final int BLOCK_BYTES = 64 << 10;
+
+  private final List<NativeBlock> blocks = new ArrayList<>();
+  private long firstBlockPosition;
+  private long head;
+  private long tail;
+
+  /** Returns the position of the first byte that is not discarded. Positions are never reused. */
+  long getHead() {
+    return head;
+  }
+
+  long getTail() {
+    return tail;
+  }
+
+  long getMemoryBytes() {
+    return (long) blocks.size() * BLOCK_BYTES;
+  }
+
+  void append(byte[] source, int offset, int length) {
+    while (length > 0) {
+      if (tail == firstBlockPosition + getMemoryBytes()) {
+        blocks.add(new NativeBlock(BLOCK_BYTES));
+      }
+      int blockOffset = (int) (tail % BLOCK_BYTES);
+      int byteCount = Math.min(length, BLOCK_BYTES - blockOffset);
+      getBlock(tail).buffer.putBytes(blockOffset, source, offset, byteCount);
+      tail += byteCount;
+      offset += byteCount;
+      length -= byteCount;
+    }
+  }
+
+  byte[] read(long position, int length) {
+    byte[] bytes = new byte[length];
+    for (int offset = 0; offset < length; ) {
+      int blockOffset = (int) ((position + offset) % BLOCK_BYTES);
+      int byteCount = Math.min(length - offset, BLOCK_BYTES - blockOffset);
+      getBlock(position + offset).buffer.getBytes(blockOffset, bytes, offset, byteCount);
+      offset += byteCount;
+    }
+    return bytes;
+  }
+
+  void discardBefore(long position) {
+    head = position;
+    releaseBlocks((int) ((head - firstBlockPosition) / BLOCK_BYTES));
+  }
+
+  /** Returns a read-only queue over the same memory, which another thread may read and close. */
+  ByteQueue freeze() {
+    ByteQueue frozen = new ByteQueue();
+    blocks.forEach(NativeBlock::retain);
+    frozen.blocks.addAll(blocks);
+    frozen.firstBlockPosition = firstBlockPosition;
+    frozen.head = head;
+    frozen.tail = tail;
+    return frozen;
+  }
+
+  void writeTo(OutputStream output) throws IOException {
+    for (long position = head; position < tail; position += BLOCK_BYTES) {
+      output.write(read(position, (int) Math.min(BLOCK_BYTES, tail - position)));
+    }
+  }
+
+  @Override
+  public void close() {
+    releaseBlocks(blocks.size());
+  }
+
+  private void releaseBlocks(int count) {
+    List<NativeBlock> released = blocks.subList(0, count);
+    released.forEach(NativeBlock::release);
+    released.clear();
+    firstBlockPosition += (long) count * BLOCK_BYTES;
+  }
+
+  private NativeBlock getBlock(long position) {
+    return blocks.get((int) ((position - firstBlockPosition) / BLOCK_BYTES));
+  }
+}

@@ -1,0 +1,161 @@
+package io.raftgraph.graph.outcome;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.SnapshotSection;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes of a shard's recent requests, in log order, with an index by {@link RequestKey}. Not
+ * thread-safe.
+ *
+ * <pre>
+ * snapshot section = groupCount:i32 (lastTimeMs:i64 endOffset:i64)* (length:i32 outcome)*
+ * </pre>
+ */
+public final class OutcomeTable implements AutoCloseable {
+  private static final int PARTITION_COUNT = 256;
+  private static final int GROUP_INTERVAL_MS = 1000;
+  private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
+
+  /** The outcomes of one interval of logged time, which expire together. */
+  private record Group(long lastTimeMs, long endPosition) {}
+
+  /** The table at one log index. Any one thread may write it and then close it. */
+  public interface Frozen extends SnapshotSection, AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private final ByteQueue records = new ByteQueue();
+  private final @Nullable IndexPartition[] partitions = new IndexPartition[PARTITION_COUNT];
+  private final ArrayDeque<Group> groups = new ArrayDeque<>();
+  private final WireWriter lengthWriter = new WireWriter(Integer.BYTES);
+  private final WireReader keyReader = new WireReader();
+  private long indexBytes;
+
+  /** Loads what {@link Frozen#writeTo} wrote. */
+  public static OutcomeTable load(MemorySegment section) {
+    OutcomeTable table = new OutcomeTable();
+    int groupBytes = readRange(section, 0, Integer.BYTES).readInt() * ENCODED_GROUP_BYTES;
+    WireReader groupReader = readRange(section, Integer.BYTES, groupBytes);
+    MemorySegment outcomes = section.asSlice((long) Integer.BYTES + groupBytes);
+    while (groupReader.hasRemaining()) {
+      Group group = new Group(groupReader.readLong(), groupReader.readLong());
+      while (table.records.getTail() < group.endPosition) {
+        long offset = table.records.getTail();
+        int length = readRange(outcomes, offset, Integer.BYTES).readInt();
+        byte[] outcome = readRange(outcomes, offset + Integer.BYTES, length).array();
+        table.add(Slice.of(outcome), group.lastTimeMs);
+      }
+    }
+    return table;
+  }
+
+  /** Adds an encoded {@link RequestOutcome} whose key is not in the table. */
+  public void add(Slice outcome, long loggedTimeMs) {
+    records.append(lengthWriter.clear().writeInt(outcome.length()).array(), 0, Integer.BYTES);
+    long position = records.getTail();
+    records.append(outcome.array(), outcome.offset(), outcome.length());
+    keyReader.wrap(outcome.array(), outcome.offset(), outcome.length());
+    addToIndex(RequestKey.decode(keyReader), position);
+
+    Group last = groups.peekLast();
+    if (last != null && last.lastTimeMs / GROUP_INTERVAL_MS == loggedTimeMs / GROUP_INTERVAL_MS) {
+      groups.removeLast();
+    }
+    groups.addLast(new Group(loggedTimeMs, records.getTail()));
+  }
+
+  public @Nullable RequestOutcome find(RequestKey key) {
+    IndexPartition partition = partitions[getPartitionIndex(key)];
+    long position = partition == null ? IndexPartition.NOT_FOUND : partition.find(key);
+    if (position == IndexPartition.NOT_FOUND) {
+      return null;
+    }
+    int length = new WireReader(records.read(position - Integer.BYTES, Integer.BYTES)).readInt();
+    return RequestOutcome.decode(new WireReader(records.read(position, length)));
+  }
+
+  /** Returns whether {@link #expireThrough} would discard anything. */
+  public boolean canExpireThrough(long timeMs) {
+    return !groups.isEmpty() && groups.getFirst().lastTimeMs <= timeMs;
+  }
+
+  /** Discards outcomes logged at or before {@code timeMs}; those of its last second may remain. */
+  public void expireThrough(long timeMs) {
+    while (canExpireThrough(timeMs)) {
+      records.discardBefore(groups.removeFirst().endPosition);
+    }
+    if (groups.isEmpty()) {
+      releaseIndex();
+    }
+  }
+
+  public long getMemoryBytes() {
+    return records.getMemoryBytes() + indexBytes;
+  }
+
+  public Frozen freeze() {
+    ByteQueue frozenRecords = records.freeze();
+    WireWriter header = new WireWriter().writeInt(groups.size());
+    for (Group group : groups) {
+      header.writeLong(group.lastTimeMs).writeLong(group.endPosition - records.getHead());
+    }
+    return new Frozen() {
+      @Override
+      public void writeTo(OutputStream output) throws IOException {
+        output.write(header.array(), 0, header.size());
+        frozenRecords.writeTo(output);
+      }
+
+      @Override
+      public void close() {
+        frozenRecords.close();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    records.close();
+    releaseIndex();
+  }
+
+  private void addToIndex(RequestKey key, long position) {
+    IndexPartition partition = partitions[getPartitionIndex(key)];
+    if (partition == null) {
+      partition = new IndexPartition(records);
+      partitions[getPartitionIndex(key)] = partition;
+    } else {
+      indexBytes -= partition.getMemoryBytes();
+    }
+    partition.add(key, position);
+    indexBytes += partition.getMemoryBytes();
+  }
+
+  private void releaseIndex() {
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      IndexPartition partition = partitions[index];
+      if (partition != null) {
+        partition.release();
+        partitions[index] = null;
+      }
+    }
+    indexBytes = 0;
+  }
+
+  private static int getPartitionIndex(RequestKey key) {
+    return (int) key.low() & (PARTITION_COUNT - 1);
+  }
+
+  private static WireReader readRange(MemorySegment segment, long offset, int length) {
+    return new WireReader(segment.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE));
+  }
+}

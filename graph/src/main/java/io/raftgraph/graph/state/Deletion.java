@@ -1,0 +1,78 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change.Cause;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * A {@code delete_edges} or {@code delete_vertex} in progress. It is a system value from its
+ * evaluation until its last step, so a new leader resumes it.
+ */
+public final class Deletion {
+  public static final String KEY_PREFIX = "deletion/";
+
+  private final DeleteEdges selector;
+  private final boolean includesVertex;
+
+  /** By source shard: the last version of that shard's edges that this shard had at the start. */
+  private final long[] lastVersions;
+
+  Deletion(DeleteEdges selector, boolean includesVertex, long[] lastVersions) {
+    this.selector = selector;
+    this.includesVertex = includesVertex;
+    this.lastVersions = lastVersions;
+  }
+
+  /** Returns the prefix of the system value keys of the deletions that {@code request} started. */
+  public static String getKeyPrefix(RequestKey request) {
+    HexFormat hex = HexFormat.of();
+    return KEY_PREFIX + hex.toHexDigits(request.high()) + hex.toHexDigits(request.low()) + "/";
+  }
+
+  public static Deletion decode(byte[] encoded) {
+    WireReader input = new WireReader(encoded);
+    DeleteEdges selector = input.readMessage(DeleteEdges.parser());
+    boolean includesVertex = input.readBoolean();
+    long[] lastVersions = new long[input.readVarint32()];
+    Arrays.setAll(lastVersions, _ -> input.readVarint());
+    return new Deletion(selector, includesVertex, lastVersions);
+  }
+
+  public DeleteEdges getSelector() {
+    return selector;
+  }
+
+  public Slice getVertex() {
+    return Slice.of(selector.getVertex().toByteArray());
+  }
+
+  /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
+  public boolean includesVersion(int sourceShard, long version) {
+    return version <= lastVersions[sourceShard];
+  }
+
+  public Cause getEdgeCause() {
+    if (selector.getErase()) {
+      return Cause.ERASURE;
+    }
+    return includesVertex ? Cause.CASCADE : Cause.WRITE;
+  }
+
+  boolean includesVertex() {
+    return includesVertex;
+  }
+
+  byte[] encode() {
+    WireWriter output = new WireWriter().writeMessage(selector).writeBoolean(includesVertex);
+    output.writeVarint(lastVersions.length);
+    for (long version : lastVersions) {
+      output.writeVarint(version);
+    }
+    return output.toByteArray();
+  }
+}

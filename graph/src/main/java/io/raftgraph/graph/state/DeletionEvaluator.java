@@ -1,0 +1,141 @@
+package io.raftgraph.graph.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.mutation.Rejection;
+import io.raftgraph.graph.mutation.Rejection.RejectedException;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change.Cause;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Logs the first and the last step of each {@link Deletion}. The deletions of a request are staged
+ * until all its mutations have succeeded.
+ */
+final class DeletionEvaluator {
+  private final ShardState state;
+  private final Evaluator evaluator;
+  private final PendingGraph graph;
+  private final Set<Slice> verticesBeingDeleted = new HashSet<>();
+  private final Set<Slice> stagedVertices = new HashSet<>();
+  private final List<byte[]> stagedDeletions = new ArrayList<>();
+  private int stagedBytes;
+  private long runningBytes;
+
+  DeletionEvaluator(ShardState state, Evaluator evaluator, PendingGraph graph) {
+    this.state = state;
+    this.evaluator = evaluator;
+    this.graph = graph;
+    for (SystemValue value : state.listSystemValues(Deletion.KEY_PREFIX).values()) {
+      runningBytes += value.bytes().length;
+      Deletion deletion = Deletion.decode(value.bytes());
+      if (deletion.includesVertex()) {
+        verticesBeingDeleted.add(deletion.getVertex());
+      }
+    }
+  }
+
+  /**
+   * Rejects a vertex mutation during the deletion of {@code vertex}: the last step would discard an
+   * acknowledged update that the deletion's condition never saw.
+   */
+  void checkNotBeingDeleted(Slice vertex) {
+    if (!verticesBeingDeleted.isEmpty() && verticesBeingDeleted.contains(vertex)) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
+  }
+
+  /**
+   * Stages the deletion for {@code mutation} if it matches any edge, and returns whether it does.
+   */
+  boolean stage(MutationView mutation) {
+    boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
+    DeleteEdges selector =
+        includesVertex
+            ? DeleteEdges.newBuilder()
+                .setVertex(parse(VertexId.parser(), mutation.vertex))
+                .setDirection(DeleteEdges.Direction.BOTH)
+                .setErase(mutation.cause == Cause.ERASURE)
+                .build()
+            : parse(DeleteEdges.parser(), mutation.selector);
+    if (!graph.hasEdges(selector)) {
+      return false;
+    }
+    long[] lastVersions = new long[state.getShardCount()];
+    Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
+    lastVersions[state.getShard()] = evaluator.getNextSequence() - 1;
+    stagedDeletions.add(new Deletion(selector, includesVertex, lastVersions).encode());
+    stagedBytes += stagedDeletions.getLast().length;
+    if (includesVertex) {
+      stagedVertices.add(mutation.vertex.copy());
+    }
+    return true;
+  }
+
+  boolean isStaged(Slice vertex) {
+    return stagedVertices.contains(vertex);
+  }
+
+  int getStagedBytes() {
+    return stagedBytes;
+  }
+
+  long getRunningBytes() {
+    return runningBytes;
+  }
+
+  void startStaged(RequestKey request) {
+    if (stagedDeletions.isEmpty()) {
+      return;
+    }
+    for (int index = 0; index < stagedDeletions.size(); index++) {
+      evaluator.setSystemValue(Deletion.getKeyPrefix(request) + index, stagedDeletions.get(index));
+    }
+    verticesBeingDeleted.addAll(stagedVertices);
+    runningBytes += stagedBytes;
+    discardStaged();
+  }
+
+  void discardStaged() {
+    stagedDeletions.clear();
+    stagedVertices.clear();
+    stagedBytes = 0;
+  }
+
+  void finish(String key) {
+    byte[] encoded = requireNonNull(evaluator.getSystemValue(key), key).bytes();
+    Deletion deletion = Deletion.decode(encoded);
+    runningBytes -= encoded.length;
+    evaluator.setSystemValue(key, null);
+    if (!deletion.includesVertex()) {
+      return;
+    }
+    Slice vertex = deletion.getVertex();
+    verticesBeingDeleted.remove(vertex);
+    Cause cause = deletion.getSelector().getErase() ? Cause.ERASURE : Cause.WRITE;
+    graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
+    if (graph.hasEdges(deletion.getSelector())) {
+      graph.ensureVertex(vertex);
+    }
+  }
+
+  private static <T> T parse(Parser<T> parser, Slice encoded) {
+    try {
+      return parser.parseFrom(encoded.array(), encoded.offset(), encoded.length());
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("validated mutation holds an invalid message", e);
+    }
+  }
+}

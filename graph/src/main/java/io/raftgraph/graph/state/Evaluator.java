@@ -1,0 +1,257 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryWriter;
+import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.mutation.Rejection;
+import io.raftgraph.graph.mutation.Rejection.RejectedException;
+import io.raftgraph.graph.mutation.ResultWriter;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's write interface to a shard, for one term. It evaluates against the applied state plus
+ * its own pending entries, and appends the effects to the open entry. What it returns may be told
+ * to a client only after everything evaluated so far is applied.
+ */
+public final class Evaluator {
+  private final ShardState state;
+  private final LongSupplier clusterTimeMs;
+  private final Runnable onEntryOpened;
+  private final EntryWriter entry = new EntryWriter();
+  private final ResultWriter results = new ResultWriter();
+  private final MutationView mutation = new MutationView();
+  private final ChangeView mirror = new ChangeView();
+  private final Slice encodedMirror = new Slice();
+  private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
+  private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
+  private final PendingChanges changes;
+  private final PendingGraph graph;
+  private final DeletionEvaluator deletions;
+  private final MutationEvaluator mutations;
+  private final long[] receivedVersions;
+  private long loggedTimeMs;
+  private long lastSystemValueVersion;
+  private long proposedBytes;
+
+  Evaluator(ShardState state, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
+    this.state = state;
+    this.clusterTimeMs = clusterTimeMs;
+    this.onEntryOpened = onEntryOpened;
+    loggedTimeMs = state.getLoggedTimeMs();
+    lastSystemValueVersion = state.getLastSystemValueVersion();
+    receivedVersions = new long[state.getShardCount()];
+    for (int shard = 0; shard < receivedVersions.length; shard++) {
+      MirrorLink link = state.findLink(shard);
+      receivedVersions[shard] = link == null ? 0 : link.getReceivedVersion();
+    }
+    changes = new PendingChanges(entry, state.getNextSequence());
+    graph = new PendingGraph(state.getGraph(), entry, changes);
+    deletions = new DeletionEvaluator(state, this, graph);
+    mutations = new MutationEvaluator(state, entry, graph, deletions, results);
+  }
+
+  /** Starts an entry unless one is open. An entry without records serves as a barrier. */
+  public void openEntry() {
+    if (!hasOpenEntry()) {
+      loggedTimeMs = Math.max(loggedTimeMs, clusterTimeMs.getAsLong());
+      entry.begin(loggedTimeMs, changes.getNextSequence());
+      onEntryOpened.run();
+    }
+  }
+
+  public boolean hasOpenEntry() {
+    return entry.size() > 0;
+  }
+
+  public int getOpenEntryBytes() {
+    return entry.size();
+  }
+
+  /** Returns the length of all entries that are not yet applied, including the open one. */
+  public long getPendingBytes() {
+    return proposedBytes + entry.size();
+  }
+
+  /** Closes the open entry and returns its payload, which must be proposed next. */
+  public byte[] takeEntry() {
+    byte[] payload = entry.finish();
+    changes.onEntryClosed(payload);
+    proposedBytes += payload.length;
+    return payload;
+  }
+
+  /** Returns the applied or pending outcome of the request with {@code key}. */
+  public @Nullable RequestOutcome findOutcome(RequestKey key) {
+    RequestOutcome pending = pendingOutcomes.get(key);
+    return pending != null ? pending : state.getOutcomes().find(key);
+  }
+
+  /**
+   * Evaluates the remaining mutations of {@code input} atomically and logs the outcome, also if it
+   * is a rejection. The request must have no outcome yet.
+   *
+   * @return null if a vertex is being deleted; nothing is logged, and the request may be retried
+   */
+  public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
+    openEntry();
+    int startSize = entry.size();
+    long startSequence = entry.nextSequence();
+    int mutationIndex = 0;
+    results.begin();
+    try {
+      for (; input.hasRemaining(); mutationIndex++) {
+        mutations.evaluate(mutation.decode(input));
+        int byteCount = entry.size() - startSize + deletions.getStagedBytes();
+        if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
+          throw new RejectedException(Rejection.CHANGES_TOO_LARGE);
+        }
+      }
+      deletions.startStaged(identity.key());
+    } catch (RejectedException e) {
+      entry.rollBack(startSize, startSequence);
+      changes.rollBack(startSequence);
+      deletions.discardStaged();
+      if (e.getRejection() == Rejection.DELETION_IN_PROGRESS) {
+        return null;
+      }
+      results.setRejection(e.getRejection(), mutationIndex);
+    }
+    RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
+    outcome.encode(beginRecord(HiddenRecord.OUTCOME));
+    entry.endRecord();
+    pendingOutcomes.put(identity.key(), outcome);
+    return outcome;
+  }
+
+  /** Logs the expiry of the outcomes that were logged through {@code timeMs}, if there are any. */
+  public void expireOutcomes(long timeMs) {
+    if (state.getOutcomes().canExpireThrough(timeMs)) {
+      beginRecord(HiddenRecord.OUTCOME_EXPIRY).writeLong(timeMs);
+      entry.endRecord();
+    }
+  }
+
+  /**
+   * Evaluates the conditional {@code DELETE_EDGE} mutations of {@code input}, skipping those whose
+   * condition fails. Idempotent, so it needs no outcome.
+   */
+  public void deleteEdgesAtVersions(WireReader input) {
+    openEntry();
+    while (input.hasRemaining()) {
+      mutations.deleteEdgeAtVersion(mutation.decode(input));
+    }
+  }
+
+  /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
+  public void finishDeletion(String key) {
+    deletions.finish(key);
+  }
+
+  /** Returns the encoded length of all unfinished deletions. */
+  public long getDeletionBytes() {
+    return deletions.getRunningBytes();
+  }
+
+  /**
+   * Appends the in halves of the length-prefixed mirrors in {@code input} that are new. Appends
+   * nothing if the mirror with {@code previousVersion}, which precedes them, was not received.
+   *
+   * @param sourceIndex an index of the source shard's log that covers the mirrors' out halves
+   */
+  public void acceptMirrors(
+      int sourceShard, long sourceIndex, long previousVersion, WireReader input) {
+    openEntry();
+    if (previousVersion > receivedVersions[sourceShard]) {
+      return;
+    }
+    boolean hasDelete = false;
+    while (input.hasRemaining()) {
+      if (mirror.decode(encodedMirror.readDelimited(input)).edgeVersion
+          > receivedVersions[sourceShard]) {
+        receivedVersions[sourceShard] = mirror.edgeVersion;
+        hasDelete |= !mirror.isPut();
+        graph.appendMirror(mirror);
+      }
+    }
+    // The bookmark of a deletion in this shard must cover the out halves, also after a failover.
+    if (hasDelete) {
+      recordMirrorProgress(sourceShard, 0, sourceIndex);
+    }
+  }
+
+  /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
+  public void recordMirrorProgress(int peerShard, long version, long peerIndex) {
+    beginRecord(HiddenRecord.MIRROR_PROGRESS)
+        .writeVarint(peerShard)
+        .writeVarint(version)
+        .writeVarint(peerIndex);
+    entry.endRecord();
+  }
+
+  /** Returns the value of {@code key} after all pending entries. */
+  public @Nullable SystemValue getSystemValue(String key) {
+    SystemValueUpdate pending = pendingSystemValues.get(key);
+    return pending != null ? pending.value() : state.getSystemValue(key);
+  }
+
+  /** Sets {@code key}, or removes it if {@code bytes} is null; returns its new version. */
+  public long setSystemValue(String key, byte @Nullable [] bytes) {
+    SystemValueUpdate update = SystemValueUpdate.of(key, ++lastSystemValueVersion, bytes);
+    update.encode(beginRecord(HiddenRecord.SYSTEM_VALUE));
+    entry.endRecord();
+    pendingSystemValues.put(key, update);
+    return bytes == null ? 0 : update.version();
+  }
+
+  /** Like {@link #setSystemValue}, if {@code key} has {@code expectedVersion}; 0 means absent. */
+  public boolean compareAndSetSystemValue(
+      String key, long expectedVersion, byte @Nullable [] bytes) {
+    SystemValue current = getSystemValue(key);
+    if (expectedVersion != (current == null ? 0 : current.version())) {
+      return false;
+    }
+    setSystemValue(key, bytes);
+    return true;
+  }
+
+  long getNextSequence() {
+    return changes.getNextSequence();
+  }
+
+  long getReceivedVersion(int sourceShard) {
+    return receivedVersions[sourceShard];
+  }
+
+  void onEntryApplied(int payloadLength) {
+    proposedBytes -= payloadLength;
+    changes.discardBefore(state.getNextSequence());
+  }
+
+  void onOutcomeApplied() {
+    pendingOutcomes.pollFirstEntry();
+  }
+
+  void onSystemValueApplied(SystemValueUpdate update) {
+    SystemValueUpdate pending = pendingSystemValues.get(update.key());
+    if (pending != null && pending.version() == update.version()) {
+      pendingSystemValues.remove(update.key());
+    }
+  }
+
+  private WireWriter beginRecord(HiddenRecord kind) {
+    openEntry();
+    return entry.beginRecord(kind);
+  }
+}

@@ -1,0 +1,150 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryWriter;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.mutation.PropertyMerger;
+import io.raftgraph.graph.mutation.Rejection;
+import io.raftgraph.graph.mutation.Rejection.RejectedException;
+import io.raftgraph.graph.mutation.ResultWriter;
+import io.raftgraph.graph.state.PendingGraph.Element;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change.Operation;
+import io.raftgraph.protocol.v1.MutationResult.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** Turns single mutations into changes of the open entry. */
+final class MutationEvaluator {
+  private final ShardState state;
+  private final EntryWriter entry;
+  private final PendingGraph graph;
+  private final DeletionEvaluator deletions;
+  private final ResultWriter results;
+  private final PropertyMerger merger = new PropertyMerger();
+  private final ChangeView edgeChange = new ChangeView();
+
+  MutationEvaluator(
+      ShardState state,
+      EntryWriter entry,
+      PendingGraph graph,
+      DeletionEvaluator deletions,
+      ResultWriter results) {
+    this.state = state;
+    this.entry = entry;
+    this.graph = graph;
+    this.deletions = deletions;
+    this.results = results;
+  }
+
+  /**
+   * Appends the changes of {@code mutation} and adds its result.
+   *
+   * @throws RejectedException if the caller must roll back the request
+   */
+  void evaluate(MutationView mutation) {
+    switch (mutation.kind) {
+      case PUT_VERTEX -> putVertex(mutation);
+      case PUT_EDGE -> putEdge(mutation);
+      case DELETE_VERTEX -> deleteVertex(mutation);
+      case DELETE_EDGE -> deleteEdge(mutation);
+      case DELETE_EDGES ->
+          results.addResult(deletions.stage(mutation) ? Outcome.DELETED : Outcome.UNCHANGED, 0);
+      case KIND_NOT_SET -> throw new IllegalArgumentException("mutation has no kind");
+    }
+  }
+
+  /** Deletes the edge that {@code delete} names if it has the expected version. */
+  void deleteEdgeAtVersion(MutationView delete) {
+    Element edge = findEdge(delete);
+    if (edge != null && edge.version == delete.expectedVersion) {
+      appendEdgeChange(delete, edge, null, edge.timestampMs);
+    }
+  }
+
+  private void putVertex(MutationView put) {
+    deletions.checkNotBeingDeleted(put.vertex);
+    Element vertex = checkCondition(put, graph.findVertex(put.vertex));
+    Slice after = merger.applyPut(vertex == null ? null : vertex.properties, put);
+    if (vertex != null && after.equals(vertex.properties)) {
+      results.addResult(Outcome.UNCHANGED, vertex.version);
+      return;
+    }
+    results.addResult(
+        vertex == null ? Outcome.CREATED : Outcome.UPDATED,
+        graph.appendVertexChange(put.vertex, vertex, after, put.cause));
+  }
+
+  private void deleteVertex(MutationView delete) {
+    deletions.checkNotBeingDeleted(delete.vertex);
+    Element vertex =
+        checkCondition(
+            delete, deletions.isStaged(delete.vertex) ? null : graph.findVertex(delete.vertex));
+    if (vertex == null) {
+      results.addResult(Outcome.UNCHANGED, 0);
+    } else if (deletions.stage(delete)) {
+      results.addResult(Outcome.DELETED, 0);
+    } else {
+      results.addResult(
+          Outcome.DELETED, graph.appendVertexChange(delete.vertex, vertex, null, delete.cause));
+    }
+  }
+
+  private void putEdge(MutationView put) {
+    Element edge = checkCondition(put, findEdge(put));
+    Slice after = merger.applyPut(edge == null ? null : edge.properties, put);
+    if (edge == null) {
+      graph.ensureVertex(put.vertex);
+      long timestampMs = put.hasTimestamp ? put.timestampMs : entry.loggedTimeMs();
+      results.addResult(Outcome.CREATED, appendEdgeChange(put, null, after, timestampMs));
+      return;
+    }
+    boolean keepsTimestamp =
+        !put.hasTimestamp || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
+    long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
+    if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
+      results.addResult(Outcome.UNCHANGED, edge.version);
+    } else {
+      results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
+    }
+  }
+
+  private void deleteEdge(MutationView delete) {
+    Element edge = checkCondition(delete, findEdge(delete));
+    if (edge == null) {
+      results.addResult(Outcome.UNCHANGED, 0);
+    } else {
+      results.addResult(Outcome.DELETED, appendEdgeChange(delete, edge, null, edge.timestampMs));
+    }
+  }
+
+  /** Appends the out half, and the in half if it is in this shard; returns the new version. */
+  private long appendEdgeChange(
+      MutationView mutation, @Nullable Element before, @Nullable Slice after, long timestampMs) {
+    edgeChange.operation = after == null ? Operation.DELETE_OUT_EDGE : Operation.PUT_OUT_EDGE;
+    edgeChange.source.wrap(mutation.vertex);
+    edgeChange.label.wrap(mutation.label);
+    edgeChange.target.wrap(mutation.target);
+    edgeChange.key.wrap(mutation.key);
+    edgeChange.timestampMs = timestampMs;
+    edgeChange.edgeVersion = entry.nextSequence();
+    PendingGraph.setImages(edgeChange, before, after, mutation.cause);
+    graph.appendEdgeChange(edgeChange);
+    if (state.getShardOf(mutation.target) == state.getShard()) {
+      graph.appendMirror(edgeChange);
+    }
+    return edgeChange.edgeVersion;
+  }
+
+  private @Nullable Element findEdge(MutationView mutation) {
+    return graph.findOutEdge(mutation.vertex, mutation.label, mutation.target, mutation.key);
+  }
+
+  private static @Nullable Element checkCondition(
+      MutationView mutation, @Nullable Element element) {
+    if (mutation.isConditional
+        && mutation.expectedVersion != (element == null ? 0 : element.version)) {
+      throw new RejectedException(Rejection.CONDITION_FAILED);
+    }
+    return element;
+  }
+}

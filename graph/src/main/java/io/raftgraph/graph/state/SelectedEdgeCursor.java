@@ -1,0 +1,90 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.store.EdgeCursor;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.EdgeList;
+import io.raftgraph.graph.store.GraphView;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Iterates over the edge halves of one vertex that a {@link DeleteEdges} selects. The graph may
+ * change between calls; edges added meanwhile may be skipped.
+ */
+public final class SelectedEdgeCursor {
+  private final GraphView graph;
+  private final DeleteEdges selector;
+  private final Slice vertex;
+  private final EdgeCursor edges = new EdgeCursor();
+  private final List<EdgeList> lists = new ArrayList<>();
+  private int listIndex = -1;
+
+  public SelectedEdgeCursor(GraphView graph, DeleteEdges selector) {
+    this.graph = graph;
+    this.selector = selector;
+    this.vertex = Slice.of(selector.getVertex().toByteArray());
+    VertexCursor vertices = new VertexCursor();
+    vertices.find(graph, vertex);
+    for (EdgeList list : vertices.edgeLists()) {
+      if (selectsList(list.direction(), list.label())) {
+        lists.add(list);
+      }
+    }
+  }
+
+  public boolean next() {
+    while (listIndex < 0 || !edges.next()) {
+      if (listIndex + 1 == lists.size()) {
+        return false;
+      }
+      listIndex++;
+      edges.open(graph, vertex, direction(), label(), getFromMs(), getToMs());
+    }
+    return true;
+  }
+
+  public Slice vertex() {
+    return vertex;
+  }
+
+  public EdgeDirection direction() {
+    return lists.get(listIndex).direction();
+  }
+
+  public Slice label() {
+    return lists.get(listIndex).label();
+  }
+
+  /** Returns the cursor that is positioned at the current edge half. */
+  public EdgeCursor edge() {
+    return edges;
+  }
+
+  /** Returns whether the selector matches the edge half that {@code change} puts. */
+  boolean selects(ChangeView change) {
+    return change.getOwner().equals(vertex)
+        && change.timestampMs >= getFromMs()
+        && change.timestampMs < getToMs()
+        && selectsList(change.getDirection(), change.label);
+  }
+
+  private boolean selectsList(EdgeDirection direction, Slice label) {
+    DeleteEdges.Direction excluded =
+        direction == EdgeDirection.OUT ? DeleteEdges.Direction.IN : DeleteEdges.Direction.OUT;
+    return selector.getDirection() != excluded
+        && (selector.getLabelsCount() == 0
+            || selector.getLabelsList().contains(label.toUtf8String()));
+  }
+
+  private long getFromMs() {
+    return selector.hasFromMs() ? selector.getFromMs() : Long.MIN_VALUE;
+  }
+
+  private long getToMs() {
+    return selector.hasToMs() ? selector.getToMs() : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,346 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.outcome.OutcomeTable;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine of a shard. Applying an entry evaluates nothing and reads no clock
+ * or setting, so replicas cannot diverge. One thread at a time may use it.
+ */
+public final class ShardState implements AutoCloseable {
+  /** Covers both sections of {@link FrozenState}. */
+  private static final int FORMAT_VERSION = 1;
+
+  /** Observes the outbox. Called in the middle of an entry, so it must not read the state. */
+  @FunctionalInterface
+  public interface OutboxListener {
+    void onMirrorAdded(int targetShard, int byteCount);
+  }
+
+  private final int shard;
+  private final GraphStore graph;
+  private final OutcomeTable outcomes;
+  private final SystemValueTable systemValues = new SystemValueTable();
+  private final @Nullable MirrorLink[] links;
+  private final List<SystemValueListener> listeners = new ArrayList<>();
+  private final ArrayDeque<SystemValueUpdate> unreportedUpdates = new ArrayDeque<>();
+  private final EntryReader entry = new EntryReader();
+  private final ChangeView change = new ChangeView();
+  private final WireReader body = new WireReader();
+  private @Nullable Evaluator evaluator;
+  private @Nullable OutboxListener outboxListener;
+  private long nextSequence = 1;
+  private long loggedTimeMs;
+  private long outcomesExpiredThroughMs;
+
+  public ShardState(int shard, int shardCount) {
+    this(shard, shardCount, new OutcomeTable(), new GraphStore());
+  }
+
+  /** Opens the state that {@code snapshot} holds, and retains the snapshot. */
+  public ShardState(int shard, int shardCount, Snapshot snapshot) {
+    this(shard, shardCount, snapshot, openStateSection(snapshot));
+  }
+
+  private ShardState(int shard, int shardCount, Snapshot snapshot, WireReader input) {
+    this(
+        shard,
+        shardCount,
+        OutcomeTable.load(getSection(snapshot, FrozenState.OUTCOMES_SECTION)),
+        new GraphStore(snapshot));
+    nextSequence = input.readLong();
+    loggedTimeMs = input.readLong();
+    outcomesExpiredThroughMs = input.readLong();
+    systemValues.load(input);
+    while (input.hasRemaining()) {
+      getLink(input.readVarint32()).load(input);
+    }
+  }
+
+  private ShardState(int shard, int shardCount, OutcomeTable outcomes, GraphStore graph) {
+    this.shard = shard;
+    this.outcomes = outcomes;
+    this.graph = graph;
+    this.links = new MirrorLink[shardCount];
+  }
+
+  /** Returns the sequence of the first change after {@code snapshot}. */
+  public static long readNextSequence(Snapshot snapshot) {
+    return openStateSection(snapshot).readLong();
+  }
+
+  /** Applies the committed data entry at {@code index}. */
+  public void apply(long index, byte[] payload) {
+    if (entry.wrap(payload).firstSequence() != nextSequence) {
+      throw new IllegalStateException(
+          "entry %d of shard %d starts at sequence %d; expected %d"
+              .formatted(index, shard, entry.firstSequence(), nextSequence));
+    }
+    loggedTimeMs = entry.loggedTimeMs();
+    while (entry.nextRecord()) {
+      if (entry.isChange()) {
+        applyChange(entry.body());
+      } else {
+        applyHiddenRecord(entry.hiddenKind(), entry.body());
+      }
+    }
+    nextSequence = entry.nextSequence();
+    if (evaluator != null) {
+      evaluator.onEntryApplied(payload.length);
+    }
+    while (!unreportedUpdates.isEmpty()) {
+      SystemValueUpdate update = unreportedUpdates.remove();
+      for (SystemValueListener listener : List.copyOf(listeners)) {
+        listener.onSystemValueApplied(index, update.key(), update.value());
+      }
+    }
+  }
+
+  /**
+   * Starts evaluating writes. Every earlier entry must be applied, and until {@link #stopLeading}
+   * only the evaluator's entries may be applied.
+   *
+   * @param onEntryOpened called when the evaluator starts an entry; it must not take the entry yet
+   */
+  public Evaluator beginLeading(LongSupplier clusterTimeMs, Runnable onEntryOpened) {
+    evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
+    return evaluator;
+  }
+
+  /** Drops the evaluator and its pending state. */
+  public void stopLeading() {
+    evaluator = null;
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public int getShardCount() {
+    return links.length;
+  }
+
+  /** Returns the shard of the encoded {@code vertex} id. */
+  public int getShardOf(Slice vertex) {
+    return ShardRouting.getShard(
+        ShardRouting.hashVertex(vertex.array(), vertex.offset(), vertex.length()), links.length);
+  }
+
+  /** Returns the applied graph, for reading only. */
+  public GraphStore getGraph() {
+    return graph;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public long getLoggedTimeMs() {
+    return loggedTimeMs;
+  }
+
+  /** Returns the off-heap bytes in use, without the mapped snapshot. */
+  public long getMemoryBytes() {
+    return graph.getMemoryBytes() + outcomes.getMemoryBytes();
+  }
+
+  public long getOutcomeBytes() {
+    return outcomes.getMemoryBytes();
+  }
+
+  /** Returns the logged time through which outcomes may have been discarded. */
+  public long getOutcomesExpiredThroughMs() {
+    return outcomesExpiredThroughMs;
+  }
+
+  public @Nullable MirrorLink findLink(int peerShard) {
+    return links[peerShard];
+  }
+
+  public MirrorLink getLink(int peerShard) {
+    MirrorLink link = links[peerShard];
+    if (link == null) {
+      link = new MirrorLink();
+      links[peerShard] = link;
+    }
+    return link;
+  }
+
+  public void setOutboxListener(@Nullable OutboxListener listener) {
+    outboxListener = listener;
+  }
+
+  public @Nullable SystemValue getSystemValue(String key) {
+    return systemValues.get(key);
+  }
+
+  /** Returns a copy of the applied system values whose keys start with {@code prefix}. */
+  public SortedMap<String, SystemValue> listSystemValues(String prefix) {
+    return systemValues.list(prefix);
+  }
+
+  public boolean hasSystemValues(String prefix) {
+    return systemValues.containsPrefix(prefix);
+  }
+
+  public void addSystemValueListener(SystemValueListener listener) {
+    listeners.add(listener);
+  }
+
+  public void removeSystemValueListener(SystemValueListener listener) {
+    listeners.remove(listener);
+  }
+
+  /** Captures the applied state. The caller closes the result, with or without installing it. */
+  public FrozenState freeze() {
+    WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
+    output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
+    systemValues.encode(output);
+    for (int peerShard = 0; peerShard < links.length; peerShard++) {
+      MirrorLink link = links[peerShard];
+      // A leader's look-ups create unused links, which must not change the snapshot.
+      if (link != null && link.getTailVersion() + link.getReceivedVersion() > 0) {
+        link.encode(output.writeVarint(peerShard));
+      }
+    }
+    return new FrozenState(graph.freeze(), output.toByteArray(), outcomes.freeze());
+  }
+
+  /** Replaces the graph data of {@code frozen} with the {@code snapshot} written from it. */
+  public void install(FrozenState frozen, Snapshot snapshot) {
+    graph.install(frozen.graph(), snapshot);
+  }
+
+  @Override
+  public void close() {
+    graph.close();
+    outcomes.close();
+  }
+
+  OutcomeTable getOutcomes() {
+    return outcomes;
+  }
+
+  long getLastSystemValueVersion() {
+    return systemValues.getLastVersion();
+  }
+
+  private void applyChange(Slice encoded) {
+    if (!change.decode(encoded).isVertex()) {
+      applyEdgeChange();
+      updateLink(encoded);
+    } else if (change.isPut()) {
+      graph.putVertex(change.source, change.sequence, change.after);
+    } else {
+      graph.deleteVertex(change.source);
+    }
+  }
+
+  private void applyEdgeChange() {
+    Slice owner = change.getOwner();
+    Slice neighbor = change.getNeighbor();
+    EdgeDirection direction = change.getDirection();
+    if (!change.isPut()) {
+      graph.deleteEdge(owner, direction, change.label, neighbor, change.key);
+    } else if (change.hasBefore) {
+      graph.putEdge(
+          owner,
+          direction,
+          change.label,
+          neighbor,
+          change.key,
+          change.timestampMs,
+          change.edgeVersion,
+          change.after);
+    } else {
+      graph.insertEdge(
+          owner,
+          direction,
+          change.label,
+          neighbor,
+          change.key,
+          change.timestampMs,
+          change.edgeVersion,
+          change.after);
+    }
+  }
+
+  private void updateLink(Slice encodedChange) {
+    int peerShard = getShardOf(change.getNeighbor());
+    if (peerShard == shard) {
+      return;
+    }
+    if (change.isInEdge()) {
+      getLink(peerShard).setReceivedVersion(change.edgeVersion);
+      return;
+    }
+    getLink(peerShard).append(change.edgeVersion, encodedChange);
+    if (outboxListener != null) {
+      outboxListener.onMirrorAdded(peerShard, encodedChange.length());
+    }
+  }
+
+  private void applyHiddenRecord(HiddenRecord kind, Slice encoded) {
+    body.wrap(encoded.array(), encoded.offset(), encoded.length());
+    switch (kind) {
+      case OUTCOME -> {
+        outcomes.add(encoded, loggedTimeMs);
+        if (evaluator != null) {
+          evaluator.onOutcomeApplied();
+        }
+      }
+      case OUTCOME_EXPIRY -> {
+        outcomesExpiredThroughMs = Math.max(outcomesExpiredThroughMs, body.readLong());
+        outcomes.expireThrough(outcomesExpiredThroughMs);
+      }
+      case MIRROR_PROGRESS ->
+          getLink(body.readVarint32()).recordProgress(body.readVarint(), body.readVarint());
+      case SYSTEM_VALUE -> {
+        SystemValueUpdate update = SystemValueUpdate.decode(body);
+        systemValues.apply(update);
+        unreportedUpdates.add(update);
+        if (evaluator != null) {
+          evaluator.onSystemValueApplied(update);
+        }
+      }
+    }
+  }
+
+  private static WireReader openStateSection(Snapshot snapshot) {
+    WireReader input =
+        new WireReader(
+            getSection(snapshot, FrozenState.STATE_SECTION).toArray(ValueLayout.JAVA_BYTE));
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "shard state format version " + version + " is unknown to this release");
+    }
+    return input;
+  }
+
+  private static MemorySegment getSection(Snapshot snapshot, String name) {
+    MemorySegment section = snapshot.getSection(name);
+    if (section == null) {
+      throw new MalformedDataException("snapshot has no section named " + name);
+    }
+    return section;
+  }
+}

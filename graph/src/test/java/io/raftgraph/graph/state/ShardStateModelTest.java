@@ -1,0 +1,209 @@
+package io.raftgraph.graph.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.graph.mutation.MutationValidator;
+import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.RowCursor;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class ShardStateModelTest {
+  private static final String LONG_KEY = "k".repeat(200);
+
+  @Property(tries = 60)
+  void resultsAndStateEqualTheModelWhateverIsPending(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    GraphModel model = new GraphModel();
+    List<RequestOutcome> outcomes = new ArrayList<>();
+    try (TestShard shard = new TestShard(0, 1)) {
+      for (int step = 0; step < 120; step++) {
+        List<Mutation> request =
+            Stream.generate(() -> createMutation(random)).limit(1 + random.nextInt(4)).toList();
+        outcomes.add(shard.evaluate(request));
+        assertThat(TestShard.describeResults(outcomes.getLast()))
+            .isEqualTo(model.write(request, shard.timeMs));
+        RequestOutcome earlier = outcomes.get(random.nextInt(outcomes.size()));
+        assertThat(shard.evaluator.findOutcome(earlier.identity().key())).isEqualTo(earlier);
+        advanceLog(shard, random);
+        if (random.nextInt(50) == 0) {
+          shard.commitAll();
+          shard.restartLeader();
+        }
+      }
+      shard.commitAll();
+      assertThat(readElements(shard.follower, EdgeDirection.OUT)).isEqualTo(model.elements);
+      assertThat(readElements(shard.follower, EdgeDirection.IN)).isEqualTo(model.elements);
+      assertThat(TestShard.writeSnapshot(shard.leader))
+          .isEqualTo(TestShard.writeSnapshot(shard.follower));
+      assertImagesFormChains(shard.stream);
+    }
+  }
+
+  @Property(tries = 60)
+  void halvesAgreeDespiteLostRepeatedAndReorderedMirrors(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    List<TestShard> shards =
+        IntStream.range(0, 3).mapToObj(shard -> new TestShard(shard, 3)).toList();
+    for (int step = 0; step < 200; step++) {
+      Mutation mutation = createMutation(random);
+      Slice vertex = new MutationValidator().validate(mutation, 0).vertex;
+      shards.get(shards.getFirst().leader.getShardOf(vertex)).evaluate(List.of(mutation));
+      TestShard source = shards.get(random.nextInt(3));
+      shipMirrors(source, shards.get(random.nextInt(3)), random.nextInt(3), random.nextInt(6));
+      advanceLog(source, random);
+      if (random.nextInt(60) == 0) {
+        source.restartLeader();
+      }
+    }
+    for (TestShard source : shards) {
+      for (TestShard target : shards) {
+        source.commitAll();
+        shipMirrors(source, target, 0, Integer.MAX_VALUE);
+        target.commitAll();
+      }
+    }
+    Map<Object, GraphModel.Element> outElements = new HashMap<>();
+    Map<Object, GraphModel.Element> inElements = new HashMap<>();
+    for (TestShard shard : shards) {
+      outElements.putAll(readElements(shard.follower, EdgeDirection.OUT));
+      inElements.putAll(readElements(shard.follower, EdgeDirection.IN));
+      assertImagesFormChains(shard.stream);
+      assertThat(TestShard.writeSnapshot(shard.leader))
+          .isEqualTo(TestShard.writeSnapshot(shard.follower));
+      shard.close();
+    }
+    assertThat(inElements).isNotEmpty().isEqualTo(outElements);
+  }
+
+  private static void shipMirrors(TestShard source, TestShard target, int skipCount, int maxCount) {
+    int sourceShard = source.leader.getShard();
+    int targetShard = target.leader.getShard();
+    MirrorLink link = source.leader.getLink(targetShard);
+    List<MirrorLink.Mirror> outbox = link.listMirrorsAfter(0);
+    if (skipCount >= outbox.size()) {
+      return;
+    }
+    WireWriter batch = new WireWriter();
+    outbox.stream()
+        .skip(skipCount)
+        .limit(maxCount)
+        .forEach(mirror -> mirror.change().writeDelimited(batch));
+    long previousVersion =
+        skipCount == 0 ? link.getTrimmedVersion() : outbox.get(skipCount - 1).version();
+    target.evaluator.acceptMirrors(
+        sourceShard, 1, previousVersion, new WireReader(batch.toByteArray()));
+    source.evaluator.recordMirrorProgress(
+        targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);
+  }
+
+  private static void advanceLog(TestShard shard, Random random) throws IOException {
+    if (random.nextInt(3) == 0) {
+      shard.proposeEntry();
+      shard.timeMs += random.nextInt(700);
+    }
+    if (random.nextInt(3) == 0) {
+      shard.applyNextEntry();
+    }
+  }
+
+  private static Mutation createMutation(Random random) {
+    String vertex = "<v" + random.nextInt(5) + ">";
+    String edge =
+        "source %s label: '%s' target <v%d> key: '%s'"
+            .formatted(
+                vertex,
+                chooseText(random, "paid", "used"),
+                random.nextInt(5),
+                chooseText(random, "", LONG_KEY));
+    String condition = random.nextInt(8) == 0 ? " expected_version: " + random.nextInt(3) : "";
+    String options =
+        condition
+            + chooseText(random, "", "", " replace: true")
+            + chooseText(
+                random, "", " properties {name: 'b'}", " properties {name: 'b' string_value: 'x'}")
+            + chooseText(random, "", " properties {name: 'a' integer_value: 0}")
+            + chooseText(
+                random,
+                "",
+                "",
+                "",
+                " increments {name: 'b' integer_value: -3}",
+                " increments {name: 'a' double_value: 0.5}");
+    String timestamp =
+        chooseText(random, "", " timestamp_ms: " + random.nextInt(-1, 3))
+            + chooseText(random, "", " timestamp_merge: MAX");
+    String putEdge = "put_edge {" + edge + options + timestamp + "}";
+    return TestMutations.parseMutation(
+        chooseText(
+            random,
+            "put_vertex {vertex " + vertex + options + "}",
+            putEdge,
+            putEdge,
+            "delete_edge {" + edge + condition + "}"));
+  }
+
+  private static String chooseText(Random random, String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  /** Reads the vertices and the edge halves of {@code direction}; each half's vertex must exist. */
+  private static Map<Object, GraphModel.Element> readElements(
+      ShardState state, EdgeDirection direction) throws IOException {
+    Map<Object, GraphModel.Element> elements = new HashMap<>();
+    RowCursor row = new RowCursor(state.getGraph(), new byte[0]);
+    while (row.next()) {
+      assertThat(state.getGraph().getVertexVersion(row.vertex())).isPositive();
+      var element =
+          new GraphModel.Element(
+              row.version(), row.isVertex() ? 0 : row.timestampMs(), new TreeMap<>());
+      PropertyMap.parseFrom(row.properties().toByteArray())
+          .getPropertiesList()
+          .forEach(property -> element.properties().put(property.getName(), property));
+      if (row.isVertex()) {
+        elements.put(VertexId.parseFrom(row.vertex().toByteArray()), element);
+      } else if (row.direction() == direction) {
+        elements.put(
+            List.of(
+                VertexId.parseFrom(row.source().toByteArray()),
+                row.label().toUtf8String(),
+                VertexId.parseFrom(row.target().toByteArray()),
+                row.key().toUtf8String()),
+            element);
+      }
+    }
+    return elements;
+  }
+
+  /** Asserts that each change's {@code before} is the previous {@code after} of its element. */
+  private static void assertImagesFormChains(List<Change> stream) {
+    Map<Object, PropertyMap> images = new HashMap<>();
+    for (Change change : stream) {
+      Object id =
+          List.of(
+              change.getOperation().name().endsWith("IN_EDGE"),
+              change.getVertex(),
+              change.getEdge().toBuilder().clearTimestampMs().clearVersion().build());
+      PropertyMap previous =
+          change.hasAfter() ? images.put(id, change.getAfter()) : images.remove(id);
+      assertThat(change.hasBefore() ? change.getBefore() : null).isEqualTo(previous);
+    }
+  }
+}
