@@ -1,0 +1,218 @@
+package io.raftgraph.graph.traversal;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AggregateRequest;
+import io.raftgraph.protocol.v1.Aggregates;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Locale;
+
+/**
+ * Accumulates the edge count, sums, minima and maxima of densely numbered groups.
+ *
+ * <p>A group is a range of {@link #state}: the edge count, then {@link #SUM_SLOTS} per sum, then
+ * {@link #EXTREME_SLOTS} per minimum and maximum.
+ */
+public final class Aggregator {
+  /**
+   * The low and high half of the integers' 128-bit sum, so that overflow does not depend on the
+   * order of the edges; then the result's kind; then the doubles' sum.
+   */
+  private static final int SUM_SLOTS = 4;
+
+  /** The kind, then the value. */
+  private static final int EXTREME_SLOTS = 2;
+
+  private static final long KIND_NONE = 0;
+  private static final long KIND_INTEGER = 1;
+  private static final long KIND_DOUBLE = 2;
+
+  private final SliceList sumNames = new SliceList();
+  private final SliceList minNames = new SliceList();
+  private final SliceList maxNames = new SliceList();
+  private final PropertyReader reader = new PropertyReader();
+  private long[] state = new long[0];
+  private int groupSlots;
+
+  public static void writeParameters(AggregateRequest request, WireWriter output) {
+    SliceList.write(request.getSumList(), output);
+    SliceList.write(request.getMinList(), output);
+    SliceList.write(request.getMaxList(), output);
+  }
+
+  /**
+   * Reads the output of {@link #writeParameters}, which must stay unchanged, and clears all groups.
+   */
+  public void configure(WireReader parameters) {
+    sumNames.read(parameters);
+    minNames.read(parameters);
+    maxNames.read(parameters);
+    groupSlots = 1 + SUM_SLOTS * sumNames.size() + EXTREME_SLOTS * getExtremeCount();
+    clear();
+  }
+
+  void clear() {
+    Arrays.fill(state, 0);
+  }
+
+  public long getMemoryBytes() {
+    return (long) state.length * Long.BYTES;
+  }
+
+  public void addEdge(int group, PropertySource edge) {
+    int slot = getFirstSlot(group);
+    state[slot++]++;
+    for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
+      if (!findNumber(edge, sumNames.get(index))) {
+        continue;
+      }
+      if (Numbers.isDouble(reader)) {
+        addDouble(slot, reader.doubleValue());
+      } else {
+        addInteger(slot, reader.integerValue(), reader.integerValue() >> 63);
+      }
+    }
+    for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
+      if (findNumber(edge, getExtremeName(index))) {
+        long kind = Numbers.isDouble(reader) ? KIND_DOUBLE : KIND_INTEGER;
+        addExtreme(slot, index, kind, Numbers.getBits(reader));
+      }
+    }
+  }
+
+  /** Writes group 0 for {@link #mergePartial}. */
+  void writePartial(WireWriter output) {
+    for (int slot = getFirstSlot(0); slot < groupSlots; slot++) {
+      output.writeVarint(state[slot]);
+    }
+  }
+
+  /** Adds the output of {@link #writePartial} to group 0. */
+  public void mergePartial(WireReader partial) {
+    int slot = getFirstSlot(0);
+    state[slot++] += partial.readVarint();
+    for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
+      addInteger(slot, partial.readVarint(), partial.readVarint());
+      long kind = partial.readVarint();
+      double doubleSum = Double.longBitsToDouble(partial.readVarint());
+      if (kind == KIND_DOUBLE) {
+        addDouble(slot, doubleSum);
+      }
+    }
+    for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
+      addExtreme(slot, index, partial.readVarint(), partial.readVarint());
+    }
+  }
+
+  /** Appends {@code group} as fields of an {@link Aggregates} message. */
+  public void writeResult(int group, WireWriter output) {
+    int slot = getFirstSlot(group);
+    output.writeVarintField(Aggregates.COUNT_EDGES_FIELD_NUMBER, state[slot++]);
+    for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
+      Slice name = sumNames.get(index);
+      writeProperty(
+          Aggregates.SUM_FIELD_NUMBER, name, state[slot + 2], getSumBits(slot, name), output);
+    }
+    for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
+      if (state[slot] != KIND_NONE) {
+        int fieldNumber =
+            index < minNames.size() ? Aggregates.MIN_FIELD_NUMBER : Aggregates.MAX_FIELD_NUMBER;
+        writeProperty(fieldNumber, getExtremeName(index), state[slot], state[slot + 1], output);
+      }
+    }
+  }
+
+  private int getFirstSlot(int group) {
+    int endSlot = (group + 1) * groupSlots;
+    if (endSlot > state.length) {
+      state = Arrays.copyOf(state, Math.max(endSlot, 2 * state.length));
+    }
+    return endSlot - groupSlots;
+  }
+
+  private int getExtremeCount() {
+    return minNames.size() + maxNames.size();
+  }
+
+  private Slice getExtremeName(int index) {
+    return index < minNames.size() ? minNames.get(index) : maxNames.get(index - minNames.size());
+  }
+
+  private boolean findNumber(PropertySource edge, Slice name) {
+    if (!edge.findProperty(name, reader)) {
+      return false;
+    }
+    if (!Numbers.isNumber(reader.kind())) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "aggregates: property '"
+              + name.toUtf8String()
+              + "' of a selected edge is a "
+              + reader.kind().name().toLowerCase(Locale.ROOT).replace("_value", "")
+              + "; sum, min and max need numbers");
+    }
+    return true;
+  }
+
+  private void addInteger(int slot, long low, long high) {
+    state[slot] += low;
+    state[slot + 1] += high + (Long.compareUnsigned(state[slot], low) < 0 ? 1 : 0);
+  }
+
+  private void addDouble(int slot, double value) {
+    state[slot + 2] = KIND_DOUBLE;
+    state[slot + 3] = Double.doubleToRawLongBits(Double.longBitsToDouble(state[slot + 3]) + value);
+  }
+
+  private void addExtreme(int slot, int extremeIndex, long kind, long bits) {
+    if (kind == KIND_NONE) {
+      return;
+    }
+    int order =
+        Numbers.compare(kind == KIND_DOUBLE, bits, state[slot] == KIND_DOUBLE, state[slot + 1]);
+    if (state[slot] == KIND_NONE || (extremeIndex < minNames.size() ? order < 0 : order > 0)) {
+      state[slot] = kind;
+      state[slot + 1] = bits;
+    }
+  }
+
+  private long getSumBits(int slot, Slice name) {
+    long low = state[slot];
+    long overflowCount = state[slot + 1] - (low >> 63);
+    if (state[slot + 2] == KIND_DOUBLE) {
+      double sum =
+          Double.longBitsToDouble(state[slot + 3])
+              + ((double) low + Math.scalb((double) overflowCount, Long.SIZE));
+      if (Double.isFinite(sum)) {
+        return Double.doubleToRawLongBits(sum);
+      }
+    } else if (overflowCount == 0) {
+      return low;
+    }
+    throw new RaftGraphException(
+        ErrorCode.LIMIT_EXCEEDED,
+        "aggregates.sum of '" + name.toUtf8String() + "' overflows 64 bits; select fewer edges");
+  }
+
+  private static void writeProperty(
+      int fieldNumber, Slice name, long kind, long bits, WireWriter output) {
+    int start = output.beginDelimitedField(fieldNumber);
+    name.writeField(output, Property.NAME_FIELD_NUMBER);
+    if (kind == KIND_DOUBLE) {
+      output
+          .writeByte((Property.DOUBLE_VALUE_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED64)
+          .writeLong(bits);
+    } else {
+      output.writeVarintField(
+          Property.INTEGER_VALUE_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(bits));
+    }
+    output.endDelimited(start);
+  }
+}

@@ -1,0 +1,152 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link Step}, except its vertex filter, to one vertex. The item's argument is an
+ * additional lower bound of the timestamps. {@link EdgeListReader} reads the record.
+ */
+final class ExpandOperator implements LocalOperator {
+  private final ExpandParameters parameters = new ExpandParameters();
+  private final EdgeMerge merge = new EdgeMerge();
+  private final VertexCursor vertexCursor = new VertexCursor();
+  private final Slice neighborLabel = new Slice();
+  private Slice vertex = new Slice();
+  private long fromMs;
+  private int statusOffset;
+  private long matchCount;
+
+  /** The last examined edge; null unless a record is incomplete. */
+  private @Nullable EdgeRow lastRow;
+
+  /** Present once the current record has been suspended. */
+  private @Nullable ScanIsolation isolation;
+
+  @Override
+  public void configure(WireReader input) {
+    parameters.read(input);
+  }
+
+  @Override
+  public void beginRecord(GraphStore store, Slice item, long argument, WireWriter output) {
+    vertex = item;
+    fromMs = Math.max(parameters.fromMs, argument);
+    matchCount = 0;
+    statusOffset = output.size();
+    output.writeByte(EdgeListReader.COMPLETE);
+    selectLists(store);
+    merge.open(store, vertex, fromMs, parameters.toMs, parameters.after);
+    if (parameters.maxDegree != Long.MAX_VALUE && merge.getDegree() > parameters.maxDegree) {
+      output.array()[statusOffset] = EdgeListReader.SKIPPED;
+      merge.clearLists();
+      merge.open(store, vertex, fromMs, fromMs, null);
+    }
+    if (parameters.aggregatesEdges) {
+      parameters.aggregator.clear();
+    }
+  }
+
+  @Override
+  public int examineEdge(WireWriter output) {
+    EdgeRow row = isolation == null ? merge.next() : isolation.next();
+    if (row == null) {
+      return finishRecord(output);
+    }
+    lastRow = row;
+    if (matches(row)) {
+      if (matchCount++ == parameters.limit) {
+        output.array()[statusOffset] = EdgeListReader.LIMITED;
+        return finishRecord(output);
+      }
+      selectEdge(row, output);
+    }
+    return parameters.edgeCost;
+  }
+
+  /** Prepares for changes of {@code store} before the next edge is examined. */
+  void suspend(GraphStore store) {
+    if (lastRow == null) {
+      return;
+    }
+    if (isolation == null) {
+      isolation = new ScanIsolation(store, vertex, merge, fromMs, lastRow);
+    } else {
+      isolation.suspendAfter(lastRow);
+    }
+  }
+
+  void resume() {
+    if (isolation != null) {
+      isolation.resume();
+    }
+  }
+
+  long getMemoryBytes() {
+    return isolation == null ? 0 : isolation.getMemoryBytes();
+  }
+
+  /** Releases what the current record holds, whether it is complete or not. */
+  void closeRecord() {
+    lastRow = null;
+    if (isolation != null) {
+      isolation.close();
+      isolation = null;
+    }
+  }
+
+  private void selectLists(GraphStore store) {
+    merge.clearLists();
+    SliceList labels = parameters.labels;
+    for (int index = 0; index < labels.size(); index++) {
+      selectList(EdgeDirection.OUT, labels.get(index));
+      selectList(EdgeDirection.IN, labels.get(index));
+    }
+    if (labels.isEmpty()) {
+      vertexCursor.find(store, vertex);
+      vertexCursor.edgeLists().forEach(list -> selectList(list.direction(), list.label()));
+    }
+  }
+
+  private void selectList(EdgeDirection direction, Slice label) {
+    if (direction == EdgeDirection.OUT ? parameters.followsOut : parameters.followsIn) {
+      merge.addList(direction, label);
+    }
+  }
+
+  private boolean matches(EdgeRow row) {
+    // With both directions, a self-loop is represented by its out half.
+    if (parameters.followsOut
+        && row.direction() == EdgeDirection.IN
+        && row.neighbor().equals(vertex)) {
+      return false;
+    }
+    return (parameters.neighborLabels.isEmpty()
+            || parameters.neighborLabels.contains(
+                VertexIds.getLabel(row.neighbor(), neighborLabel)))
+        && (parameters.edgeFilter == null || parameters.edgeFilter.matches(row));
+  }
+
+  private void selectEdge(EdgeRow row, WireWriter output) {
+    if (parameters.aggregatesEdges) {
+      parameters.aggregator.addEdge(0, row);
+    } else if (parameters.onlyNeighbor.isEmpty()
+        || parameters.onlyNeighbor.equals(row.neighbor())) {
+      EdgeListReader.writeEdge(row, parameters.returnsEdges ? parameters.projection : null, output);
+    }
+  }
+
+  private int finishRecord(WireWriter output) {
+    if (parameters.aggregatesEdges) {
+      parameters.aggregator.writePartial(output);
+    }
+    closeRecord();
+    return 0;
+  }
+}

@@ -1,0 +1,24 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.AggregateRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an expansion returns for the edges that it selects. */
+public sealed interface ExpandOutput {
+  /** Only the neighbor of each edge. */
+  record Neighbors() implements ExpandOutput {}
+
+  /**
+   * Whole edges.
+   *
+   * @param propertyNames the properties to return; null for all
+   * @param onlyNeighbor if present, selected edges to other neighbors are left out
+   */
+  record Edges(@Nullable List<String> propertyNames, @Nullable Slice onlyNeighbor)
+      implements ExpandOutput {}
+
+  /** One partial aggregate per expanded vertex. */
+  record PartialAggregates(AggregateRequest request) implements ExpandOutput {}
+}

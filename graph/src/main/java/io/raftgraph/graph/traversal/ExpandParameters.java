@@ -1,0 +1,111 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of {@link ExpandOperator}. They are encoded once per step, and decoded in place by
+ * each shard, without allocation unless they contain a filter.
+ */
+public final class ExpandParameters {
+  private static final int FOLLOWS_OUT = 1;
+  private static final int FOLLOWS_IN = 1 << 1;
+  private static final int RETURNS_EDGES = 1 << 2;
+  private static final int AGGREGATES_EDGES = 1 << 3;
+  private static final int HAS_FROM = 1 << 4;
+  private static final int HAS_TO = 1 << 5;
+  private static final int HAS_MAX_DEGREE = 1 << 6;
+  private static final int HAS_AFTER = 1 << 7;
+
+  final SliceList labels = new SliceList();
+  final SliceList neighborLabels = new SliceList();
+  final Projection projection = new Projection();
+  final Aggregator aggregator = new Aggregator();
+
+  /** Empty if edges to all neighbors are returned. */
+  final Slice onlyNeighbor = new Slice();
+
+  boolean followsOut;
+  boolean followsIn;
+  boolean returnsEdges;
+  boolean aggregatesEdges;
+  long fromMs;
+  long toMs;
+  long limit;
+  long maxDegree;
+  int edgeCost;
+  @Nullable EdgePosition after;
+  @Nullable PropertyFilter edgeFilter;
+
+  ExpandParameters() {}
+
+  /**
+   * Encodes the validated {@code step}.
+   *
+   * @param limit replaces the step's limit
+   * @param after if present, only edges after this position match
+   */
+  public static void write(
+      Step step, long limit, @Nullable EdgePosition after, ExpandOutput result, WireWriter output) {
+    int flags =
+        (step.getDirection() != Direction.IN ? FOLLOWS_OUT : 0)
+            | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
+            | (result instanceof ExpandOutput.Edges ? RETURNS_EDGES : 0)
+            | (result instanceof ExpandOutput.PartialAggregates ? AGGREGATES_EDGES : 0)
+            | (step.hasFromMs() ? HAS_FROM : 0)
+            | (step.hasToMs() ? HAS_TO : 0)
+            | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
+            | (after != null ? HAS_AFTER : 0);
+    output.writeByte(LocalOperator.EXPAND).writeVarint(flags).writeVarint(limit);
+    if (step.hasFromMs()) {
+      output.writeLong(step.getFromMs());
+    }
+    if (step.hasToMs()) {
+      output.writeLong(step.getToMs());
+    }
+    if (step.hasMaxDegree()) {
+      output.writeLong(step.getMaxDegree());
+    }
+    if (after != null) {
+      after.writeTo(output);
+    }
+    SliceList.write(step.getLabelsList(), output);
+    SliceList.write(step.getVertexLabelsList(), output);
+    PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
+    Slice onlyNeighbor = null;
+    if (result instanceof ExpandOutput.Edges edges) {
+      Projection.write(edges.propertyNames(), output);
+      onlyNeighbor = edges.onlyNeighbor();
+    } else if (result instanceof ExpandOutput.PartialAggregates aggregates) {
+      Aggregator.writeParameters(aggregates.request(), output);
+    }
+    (onlyNeighbor == null ? new Slice() : onlyNeighbor).writeDelimited(output);
+  }
+
+  void read(WireReader input) {
+    int flags = input.readVarint32();
+    followsOut = (flags & FOLLOWS_OUT) != 0;
+    followsIn = (flags & FOLLOWS_IN) != 0;
+    returnsEdges = (flags & RETURNS_EDGES) != 0;
+    aggregatesEdges = (flags & AGGREGATES_EDGES) != 0;
+    limit = input.readVarint();
+    fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
+    toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
+    maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;
+    after = (flags & HAS_AFTER) != 0 ? EdgePosition.readFrom(input) : null;
+    labels.read(input);
+    neighborLabels.read(input);
+    edgeFilter = PropertyFilter.read(input);
+    edgeCost = 1 + (edgeFilter == null ? 0 : edgeFilter.getCost());
+    if (returnsEdges) {
+      projection.read(input);
+    } else if (aggregatesEdges) {
+      aggregator.configure(input);
+    }
+    onlyNeighbor.readDelimited(input);
+  }
+}

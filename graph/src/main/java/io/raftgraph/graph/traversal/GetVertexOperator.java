@@ -1,0 +1,104 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.protocol.v1.Degree;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one vertex. The record is empty if the filter rejects the vertex; a vertex that does not
+ * exist has no properties. Otherwise it is the version (0 if the vertex does not exist), the
+ * delimited {@code PropertyMap}, and the {@code degrees} fields of a {@link GetResponse}.
+ */
+public final class GetVertexOperator implements LocalOperator, PropertySource {
+  private static final Slice NO_PROPERTIES = new Slice();
+
+  private final VertexCursor cursor = new VertexCursor();
+  private final Projection projection = new Projection();
+  private @Nullable PropertyFilter filter;
+  private boolean includesDegrees;
+  private Slice properties = NO_PROPERTIES;
+
+  GetVertexOperator() {}
+
+  /** Encodes the parameters. A null {@code propertyNames} selects all properties. */
+  public static void writeParameters(
+      @Nullable Filter filter,
+      @Nullable List<String> propertyNames,
+      boolean includesDegrees,
+      WireWriter output) {
+    output.writeByte(GET_VERTEX).writeBoolean(includesDegrees);
+    PropertyFilter.write(filter, output);
+    Projection.write(propertyNames, output);
+  }
+
+  /** Appends {@code record} as fields of a {@link GetResponse}. */
+  public static void writeGetResponse(Slice record, WireWriter output) {
+    WireReader input = new WireReader(record.array(), record.offset(), record.length());
+    long version = input.readVarint();
+    output.writeVarintField(GetResponse.FOUND_FIELD_NUMBER, version == 0 ? 0 : 1);
+    Projection.writeAsField(
+        new Slice().readDelimited(input), GetResponse.PROPERTIES_FIELD_NUMBER, output);
+    output.writeVarintField(GetResponse.VERSION_FIELD_NUMBER, version);
+    output.writeRaw(input.array(), input.position(), input.remaining());
+  }
+
+  /** Appends {@code record} as the fields of a {@link Vertex} that follow its id. */
+  public static void writeVertexDetails(Slice record, WireWriter output) {
+    WireReader input = new WireReader(record.array(), record.offset(), record.length());
+    long version = input.readVarint();
+    if (version != 0) {
+      new Slice().readDelimited(input).writeField(output, Vertex.PROPERTIES_FIELD_NUMBER);
+      output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, version);
+    }
+  }
+
+  @Override
+  public void configure(WireReader parameters) {
+    includesDegrees = parameters.readBoolean();
+    filter = PropertyFilter.read(parameters);
+    projection.read(parameters);
+  }
+
+  @Override
+  public void beginRecord(GraphStore store, Slice vertex, long argument, WireWriter output) {
+    boolean exists = cursor.find(store, vertex);
+    properties = exists ? cursor.properties() : NO_PROPERTIES;
+    if (filter != null && !filter.matches(this)) {
+      return;
+    }
+    int start = output.writeVarint(exists ? cursor.version() : 0).beginDelimited();
+    projection.writeSelected(properties, output);
+    output.endDelimited(start);
+    if (includesDegrees) {
+      writeDegrees(output);
+    }
+  }
+
+  @Override
+  public boolean findProperty(Slice name, PropertyReader reader) {
+    return reader.wrap(properties).find(name);
+  }
+
+  private void writeDegrees(WireWriter output) {
+    for (var list : cursor.edgeLists()) {
+      int start = output.beginDelimitedField(GetResponse.DEGREES_FIELD_NUMBER);
+      if (list.direction() == EdgeDirection.IN) {
+        output.writeVarintField(Degree.DIRECTION_FIELD_NUMBER, Direction.IN_VALUE);
+      }
+      list.label().writeField(output, Degree.LABEL_FIELD_NUMBER);
+      output.writeVarintField(Degree.COUNT_FIELD_NUMBER, list.degree());
+      output.endDelimited(start);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/** Computes one result record for each item of a {@link LocalRead}. Reusable. */
+interface LocalOperator {
+  /** The first byte of an operator's parameters; part of the peer protocol. */
+  int EXPAND = 1;
+
+  int GET_VERTEX = 2;
+  int GET_EDGE = 3;
+  int SCAN_VERTICES = 4;
+
+  /** Reads the parameters, whose bytes stay unchanged until the last record is complete. */
+  void configure(WireReader parameters);
+
+  /** Starts the record of {@code item}. The meaning of {@code argument} depends on the operator. */
+  void beginRecord(GraphStore store, Slice item, long argument, WireWriter output);
+
+  /**
+   * Examines one edge for the current record.
+   *
+   * @return the estimated cost in units of reading one edge, or 0 if the record is complete
+   */
+  default int examineEdge(WireWriter output) {
+    return 0;
+  }
+}

@@ -1,0 +1,159 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/**
+ * Runs one operator over a list of items on one shard, in slices. Reusable; not thread-safe.
+ *
+ * <p>The request is the two limits, the operator's parameters, and the items. The output has one
+ * record per completed item, after its length as a 32-bit integer. The read stops before the first
+ * item that would exceed a limit. Each record reflects the store at one instant, even if the store
+ * changes between slices.
+ */
+public final class LocalRead {
+  /** The estimated cost of finding a vertex, in units of reading one edge. */
+  private static final int ITEM_COST = 16;
+
+  /** The estimated heap size of an instance with its cursors. */
+  private static final int CURSOR_BYTES = 64 << 10;
+
+  private static final int OUTPUT_BYTES_PER_COST_UNIT = 256;
+  private static final int MAX_RETAINED_OUTPUT_BYTES = 512 << 10;
+
+  private final ExpandOperator expand = new ExpandOperator();
+  private final GetVertexOperator getVertex = new GetVertexOperator();
+  private final GetEdgeOperator getEdge = new GetEdgeOperator();
+  private final ScanVerticesOperator scanVertices = new ScanVerticesOperator();
+  private final WireReader request = new WireReader();
+  private final Slice item = new Slice();
+  private WireWriter output = new WireWriter();
+  private LocalOperator operator = expand;
+  private long maxEdgeCount;
+  private int maxOutputBytes;
+  private boolean isRecordOpen;
+  private long edgeCount;
+
+  private long completedEdgeCount;
+  private int completedBytes;
+  private boolean exceededEdgeLimit;
+
+  /** Starts a request. The operator's parameters follow, and then {@link #writeItem} per item. */
+  public static void writeLimits(long maxEdgeCount, int maxOutputBytes, WireWriter output) {
+    output.writeVarint(maxEdgeCount).writeVarint(maxOutputBytes);
+  }
+
+  public static void writeItem(Slice item, long argument, WireWriter output) {
+    item.writeDelimited(output);
+    output.writeBoolean(argument != Long.MIN_VALUE);
+    if (argument != Long.MIN_VALUE) {
+      output.writeLong(argument);
+    }
+  }
+
+  /** Starts a read. {@code requestBytes} must stay unchanged until {@link #close}. */
+  public void begin(byte[] requestBytes) {
+    request.wrap(requestBytes, 0, requestBytes.length);
+    maxEdgeCount = request.readVarint();
+    maxOutputBytes = request.readVarint32();
+    int operatorId = request.readByte();
+    operator =
+        switch (operatorId) {
+          case LocalOperator.EXPAND -> expand;
+          case LocalOperator.GET_VERTEX -> getVertex;
+          case LocalOperator.GET_EDGE -> getEdge;
+          case LocalOperator.SCAN_VERTICES -> scanVertices;
+          default ->
+              throw new RaftGraphException(
+                  ErrorCode.UNAVAILABLE,
+                  "a node does not support query operator "
+                      + operatorId
+                      + "; complete the upgrade");
+        };
+    operator.configure(request);
+    isRecordOpen = false;
+    edgeCount = 0;
+
+    completedEdgeCount = 0;
+    completedBytes = 0;
+    exceededEdgeLimit = false;
+  }
+
+  /**
+   * Continues the read on {@code store}, which must be the same for all slices.
+   *
+   * @param maxCost the work of this slice, in units of reading one edge
+   * @return whether the read has ended
+   */
+  public boolean runSlice(GraphStore store, int maxCost) {
+    expand.resume();
+    long sliceEndBytes = output.size() + (long) maxCost * OUTPUT_BYTES_PER_COST_UNIT;
+    int cost = 0;
+    while (isRecordOpen || request.hasRemaining()) {
+      if (cost >= maxCost || output.size() > sliceEndBytes) {
+        expand.suspend(store);
+        return false;
+      }
+      if (!isRecordOpen) {
+        isRecordOpen = true;
+        cost += ITEM_COST;
+        item.readDelimited(request);
+        output.reserve(Integer.BYTES);
+        operator.beginRecord(
+            store, item, request.readBoolean() ? request.readLong() : Long.MIN_VALUE, output);
+      }
+      int edgeCost = operator.examineEdge(output);
+      cost += edgeCost;
+      exceededEdgeLimit = edgeCost > 0 && ++edgeCount > maxEdgeCount;
+      if (exceededEdgeLimit || output.size() > maxOutputBytes) {
+        output.truncate(completedBytes);
+        return true;
+      }
+      if (edgeCost == 0) {
+        completeRecord();
+      }
+    }
+    return true;
+  }
+
+  /** Returns the records; complete once {@link #runSlice} returned true. */
+  public WireWriter getOutput() {
+    return output;
+  }
+
+  /** Returns the number of edges that the completed items examined. */
+  public long getExaminedEdgeCount() {
+    return completedEdgeCount;
+  }
+
+  /**
+   * Returns whether the read stopped at its edge limit, as opposed to its byte limit or its end.
+   */
+  public boolean hasExceededEdgeLimit() {
+    return exceededEdgeLimit;
+  }
+
+  public long getMemoryBytes() {
+    return CURSOR_BYTES + output.size() + expand.getMemoryBytes();
+  }
+
+  /** Ends the read, finished or not, and discards its output. */
+  public void close() {
+    expand.closeRecord();
+    if (output.clear().array().length > MAX_RETAINED_OUTPUT_BYTES) {
+      output = new WireWriter();
+    }
+  }
+
+  private void completeRecord() {
+    output.setInt(completedBytes, output.size() - completedBytes - Integer.BYTES);
+    isRecordOpen = false;
+
+    completedEdgeCount = edgeCount;
+    completedBytes = output.size();
+  }
+}

@@ -1,0 +1,71 @@
+package io.raftgraph.graph.traversal;
+
+import com.google.protobuf.WireFormat;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the properties that a result contains. */
+public final class Projection {
+  private final SliceList names = new SliceList();
+  private final PropertyReader reader = new PropertyReader();
+  private boolean selectsAll;
+
+  /** Appends the entries of the encoded {@code propertyMap} as field {@code fieldNumber} (1-15). */
+  public static void writeAsField(Slice propertyMap, int fieldNumber, WireWriter output) {
+    int offset = output.size();
+    propertyMap.writeTo(output);
+    WireReader entries = new WireReader(output.array(), offset, propertyMap.length());
+    while (entries.hasRemaining()) {
+      output.array()[entries.skip(1)] =
+          (byte) ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      entries.skip(entries.readVarint32());
+    }
+  }
+
+  /** Converts a request's list of names, in which empty means all, to one in which null does. */
+  public static @Nullable List<String> selectNamedOrAll(List<String> requestedNames) {
+    return requestedNames.isEmpty() ? null : requestedNames;
+  }
+
+  /** Writes the projection of {@code names}, or of all properties if it is null. */
+  static void write(@Nullable List<String> names, WireWriter output) {
+    output.writeBoolean(names == null);
+    if (names != null) {
+      SliceList.write(names, output);
+    }
+  }
+
+  void read(WireReader input) {
+    selectsAll = input.readBoolean();
+    if (!selectsAll) {
+      names.read(input);
+    }
+  }
+
+  boolean selectsAll() {
+    return selectsAll;
+  }
+
+  boolean selectsNone() {
+    return !selectsAll && names.isEmpty();
+  }
+
+  /** Appends the selected entries of the encoded {@code propertyMap}. */
+  void writeSelected(Slice propertyMap, WireWriter output) {
+    if (selectsAll) {
+      propertyMap.writeTo(output);
+      return;
+    }
+    reader.wrap(propertyMap);
+    while (reader.next()) {
+      if (names.contains(reader.name())) {
+        reader.encoded().writeField(output, PropertyMap.PROPERTIES_FIELD_NUMBER);
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.raftgraph.graph.traversal;
+
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one bounded part of a shard's vertices. The item is the id after which the part begins, or
+ * empty; its argument is the maximum number of vertices to return.
+ */
+public final class ScanVerticesOperator implements LocalOperator, PropertySource {
+  /**
+   * The decoded record.
+   *
+   * @param vertexFields the {@code vertices} fields of a {@link ScanVerticesResponse}
+   * @param lastId the item for the next part; empty at the end of the shard
+   */
+  public record Part(Slice vertexFields, int vertexCount, Slice lastId) {}
+
+  /** A part ends once it has read properties of this size. */
+  private static final int MAX_PART_BYTES = 128 << 10;
+
+  private final VertexCursor cursor = new VertexCursor();
+  private final Projection projection = new Projection();
+  private final Slice label = new Slice();
+  private @Nullable PropertyFilter filter;
+  private int maxRowCount;
+  private Slice properties = new Slice();
+
+  ScanVerticesOperator() {}
+
+  /** Encodes the parameters. One part examines at most {@code maxRowCount} vertices. */
+  public static void writeParameters(
+      ScanVerticesRequest request, int maxRowCount, WireWriter output) {
+    output.writeByte(SCAN_VERTICES).writeString(request.getLabel());
+    PropertyFilter.write(request.hasFilter() ? request.getFilter() : null, output);
+    Projection.write(Projection.selectNamedOrAll(request.getPropertiesList()), output);
+    output.writeVarint(maxRowCount);
+  }
+
+  public static Part readPart(Slice record) {
+    WireReader input = new WireReader(record.array(), record.offset(), record.length());
+    return new Part(
+        new Slice().readDelimited(input), input.readVarint32(), new Slice().readDelimited(input));
+  }
+
+  @Override
+  public void configure(WireReader parameters) {
+    label.readDelimited(parameters);
+    filter = PropertyFilter.read(parameters);
+    projection.read(parameters);
+    maxRowCount =
+        Math.ceilDiv(parameters.readVarint32(), 1 + (filter == null ? 0 : filter.getCost()));
+  }
+
+  @Override
+  public void beginRecord(GraphStore store, Slice afterId, long maxVertexCount, WireWriter output) {
+    cursor.openScan(store, afterId.isEmpty() ? null : afterId);
+    int start = output.beginDelimited();
+    int vertexCount = 0;
+    int propertyBytes = 0;
+    for (int rowCount = 1; cursor.next(); rowCount++) {
+      if (cursor.exists() && cursor.label().equals(label)) {
+        properties = cursor.properties();
+        propertyBytes += properties.length();
+        if (filter == null || filter.matches(this)) {
+          writeVertex(output);
+          vertexCount++;
+        }
+      }
+      if (rowCount == maxRowCount
+          || vertexCount == maxVertexCount
+          || propertyBytes > MAX_PART_BYTES) {
+        output.endDelimited(start);
+        cursor.id().writeDelimited(output.writeVarint(vertexCount));
+        return;
+      }
+    }
+    output.endDelimited(start);
+    output.writeVarint(vertexCount).writeVarint(0);
+  }
+
+  @Override
+  public boolean findProperty(Slice name, PropertyReader reader) {
+    return reader.wrap(properties).find(name);
+  }
+
+  private void writeVertex(WireWriter output) {
+    int start = output.beginDelimitedField(ScanVerticesResponse.VERTICES_FIELD_NUMBER);
+    cursor.id().writeTo(output);
+    int propertiesStart = output.beginDelimitedField(Vertex.PROPERTIES_FIELD_NUMBER);
+    projection.writeSelected(properties, output);
+    output.endDelimited(propertiesStart);
+    output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, cursor.version());
+    output.endDelimited(start);
+  }
+}

@@ -1,0 +1,128 @@
+package io.raftgraph.graph.traversal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LocalReadTest {
+  private static final Slice HUB = createVertex(-1);
+  private static final Step BOTH = Step.newBuilder().setDirection(Direction.BOTH).build();
+
+  private final GraphStore store = new GraphStore();
+  private final LocalRead read = new LocalRead();
+  private long version;
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void slicedScanReturnsTheEdgesAsOfItsBeginningDespiteWrites(long seed) {
+    Random random = new Random(seed);
+    IntStream.range(0, 300).forEach(_ -> changeRandomEdge(random));
+    for (int round = 0; round < 40; round++) {
+      Step step =
+          BOTH.toBuilder().setFromMs(random.nextInt(5)).setToMs(random.nextInt(15, 25)).build();
+      beginExpansion(step, Long.MAX_VALUE, null, Integer.MAX_VALUE);
+      assertThat(read.runSlice(store, Integer.MAX_VALUE)).isTrue();
+      byte[] expected = read.getOutput().toByteArray();
+
+      beginExpansion(step, Long.MAX_VALUE, null, Integer.MAX_VALUE);
+      int sliceCount = 1;
+      for (; !read.runSlice(store, random.nextInt(1, 8)); sliceCount++) {
+        IntStream.range(0, random.nextInt(10)).forEach(_ -> changeRandomEdge(random));
+      }
+
+      assertThat(sliceCount).isGreaterThan(5);
+      assertThat(read.getOutput().toByteArray()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void anyPageOfAMillionEdgesExaminesOnlyThatPage() {
+    Slice label = Slice.of("paid");
+    Slice empty = new Slice();
+    for (int index = 0; index < 1_000_000; index++) {
+      store.insertEdge(
+          HUB, EdgeDirection.IN, label, createVertex(index), empty, index, ++version, empty);
+    }
+    for (int previousIndex : new int[] {1_000_000, 500_000, 21}) {
+      EdgePosition after =
+          new EdgePosition(
+              previousIndex, EdgeDirection.IN, label, createVertex(previousIndex), empty);
+      beginExpansion(BOTH, 20, previousIndex == 1_000_000 ? null : after, Integer.MAX_VALUE);
+
+      assertThat(read.runSlice(store, 64)).isTrue();
+
+      assertThat(read.getExaminedEdgeCount()).isEqualTo(20);
+      Slice record =
+          new Slice()
+              .wrap(
+                  read.getOutput().array(), Integer.BYTES, read.getOutput().size() - Integer.BYTES);
+      assertThat(EdgeListReader.getStatus(record)).isEqualTo(EdgeListReader.LIMITED);
+      EdgeListReader edges = new EdgeListReader();
+      edges.open(record);
+      assertThat(edges.next()).isTrue();
+      assertThat(edges.getNeighbor()).isEqualTo(createVertex(previousIndex - 1));
+    }
+  }
+
+  @Test
+  void recordThatExceedsTheByteLimitIsDroppedWhole() {
+    Random random = new Random(1);
+    IntStream.range(0, 100).forEach(_ -> changeRandomEdge(random));
+    beginExpansion(BOTH, Long.MAX_VALUE, null, 200);
+
+    assertThat(read.runSlice(store, Integer.MAX_VALUE)).isTrue();
+
+    assertThat(read.getOutput().size()).isZero();
+    assertThat(read.hasExceededEdgeLimit()).isFalse();
+  }
+
+  private void beginExpansion(Step step, long limit, @Nullable EdgePosition after, int maxBytes) {
+    WireWriter request = new WireWriter();
+    LocalRead.writeLimits(Long.MAX_VALUE, maxBytes, request);
+    ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
+    LocalRead.writeItem(HUB, Long.MIN_VALUE, request);
+    read.close();
+    read.begin(request.toByteArray());
+  }
+
+  private void changeRandomEdge(Random random) {
+    Slice vertex = random.nextInt(10) == 0 ? createVertex(0) : HUB;
+    EdgeDirection direction = random.nextBoolean() ? EdgeDirection.OUT : EdgeDirection.IN;
+    Slice label = Slice.of(random.nextBoolean() ? "paid" : "used");
+    Slice neighbor = createVertex(random.nextInt(20));
+    Slice key = Slice.of(random.nextBoolean() ? "" : "k");
+    if (random.nextInt(5) == 0) {
+      store.deleteEdge(vertex, direction, label, neighbor, key);
+      return;
+    }
+    Property.Builder amount = Property.newBuilder().setName("amount").setIntegerValue(++version);
+    Slice properties =
+        Slice.of(PropertyMap.newBuilder().addProperties(amount).build().toByteArray());
+    store.putEdge(vertex, direction, label, neighbor, key, random.nextInt(20), version, properties);
+  }
+
+  private static Slice createVertex(int index) {
+    return Slice.of(
+        VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());
+  }
+}
