@@ -1,0 +1,123 @@
+package io.raftgraph.engine;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.membership.MembershipService;
+import io.raftgraph.engine.metadata.ControlPlane;
+import io.raftgraph.engine.metadata.MetadataImage;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.NodeConfig;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.shard.LeaderBalancer;
+import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.storage.NodeStorage;
+import io.raftgraph.storage.wal.WriteAheadLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * A node without threads or sockets. Its {@link Platform} drives the loops and the WAL writer.
+ * Thread-safe.
+ */
+public final class Engine implements AutoCloseable {
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(ShardSettings.SETTINGS, MembershipService.SETTINGS).flatMap(List::stream).toList();
+
+  private final Node node;
+  private final NodeReplicas replicas;
+
+  private Engine(NodeConfig config, Platform platform, MetadataImage image, boolean isNewCluster) {
+    node = new Node(config, platform, image.clusterMap());
+    replicas = new NodeReplicas(node);
+    ControlPlane.install(node, image);
+    for (EngineLoop loop : node.getLoops()) {
+      ClusterClock.install(loop);
+      MembershipService.install(loop);
+    }
+    replicas.start(isNewCluster);
+  }
+
+  /**
+   * Returns the cluster map in the data directory; empty if the node has not joined a cluster or
+   * lost its disk. Blocks.
+   */
+  public static Optional<ClusterMap> loadClusterMap(NodeConfig config, Platform platform) {
+    return MetadataImage.load(platform.getFileSystem(), config.nodeId())
+        .map(MetadataImage::clusterMap);
+  }
+
+  /**
+   * Starts a founding node of a new cluster, whose empty replicas vote at once. Must never be
+   * repeated for one {@code map} and node. Blocks.
+   */
+  public static Engine create(NodeConfig config, Platform platform, ClusterMap map) {
+    return new Engine(config, platform, storeMap(config, platform, map), true);
+  }
+
+  /**
+   * Starts a node without a stored map in the existing cluster that {@code map} describes. Blocks.
+   */
+  public static Engine join(NodeConfig config, Platform platform, ClusterMap map) {
+    return new Engine(config, platform, storeMap(config, platform, map), false);
+  }
+
+  /** Restarts a node for which {@link #loadClusterMap} finds a map. Blocks. */
+  public static Engine open(NodeConfig config, Platform platform) {
+    return new Engine(
+        config,
+        platform,
+        MetadataImage.load(platform.getFileSystem(), config.nodeId()).orElseThrow(),
+        false);
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  public WriteAheadLog getWal() {
+    return node.getServices().get(NodeStorage.class).getWal();
+  }
+
+  public void onPeerConnected(int nodeId) {
+    node.broadcast(loop -> loop.getTopology().markConnected(nodeId));
+  }
+
+  /**
+   * Reports a closed connection. No call is sent to {@code nodeId} until {@link #onPeerConnected}.
+   */
+  public void onPeerDisconnected(int nodeId) {
+    node.broadcast(loop -> loop.getTopology().markDisconnected(nodeId));
+  }
+
+  /** Transfers all leaderships before a planned stop, and then runs {@code onDone} on some loop. */
+  public void handOverLeadership(Runnable onDone) {
+    AtomicInteger remainingLoops = new AtomicInteger(node.getLoops().size());
+    node.broadcast(
+        loop ->
+            loop.getServices()
+                .get(LeaderBalancer.class)
+                .handOver(
+                    () -> {
+                      if (remainingLoops.decrementAndGet() == 0) {
+                        onDone.run();
+                      }
+                    }));
+  }
+
+  /** Frees files and memory, and writes nothing. The loops and the WAL writer must have stopped. */
+  @Override
+  public void close() {
+    replicas.close();
+  }
+
+  private static MetadataImage storeMap(NodeConfig config, Platform platform, ClusterMap map) {
+    MetadataImage image = MetadataImage.of(map);
+    image.store(platform.getFileSystem(), config.nodeId());
+    return image;
+  }
+}

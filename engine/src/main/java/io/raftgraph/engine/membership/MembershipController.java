@@ -1,0 +1,116 @@
+package io.raftgraph.engine.membership;
+
+import io.raftgraph.engine.metadata.MetadataImage;
+import io.raftgraph.engine.metadata.NodeMonitor;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The only writer of the cluster map. Active on the control loop of the metadata leader; it keeps
+ * no state of its own.
+ */
+final class MembershipController {
+  static final MessageType CHANGE = new MessageType(40);
+  static final MessageType MOVE_COMPLETED = new MessageType(41);
+
+  private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_RESPONSIVE_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EngineLoop loop;
+  private final NodeMonitor monitor;
+  private final long deadTimeoutNs;
+
+  MembershipController(EngineLoop loop) {
+    this.loop = loop;
+    this.monitor = loop.getServices().get(NodeMonitor.class);
+    this.deadTimeoutNs =
+        Math.max(
+            MAX_RESPONSIVE_SILENCE_NS,
+            loop.getSettings().get(MembershipService.DEAD_NODE_TIMEOUT).toNanos());
+  }
+
+  void start() {
+    loop.getServices().get(Replicas.class).registerCallHandler(CHANGE, this::onChange);
+    loop.getMessenger()
+        .register(
+            MOVE_COMPLETED,
+            (_, _, _, body) -> completeMove(body.readVarint32(), body.readVarint()));
+    loop.scheduleRepeating(PLAN_INTERVAL_NS, () -> editIfLeading(this::planMoves));
+  }
+
+  private void onChange(Replica replica, Caller caller, WireReader request) {
+    MembershipChange change = request.readMessage(MembershipChange.parser());
+    replica.awaitWritable(
+        Waiter.of(
+            () -> {
+              try {
+                ClusterMap map =
+                    editMap(replica, editor -> MembershipChanges.applyChange(editor, change));
+                replica.getEvaluator().openEntry();
+                replica.awaitCommit(
+                    Waiter.of(() -> caller.reply().writeMessage(map), caller::redirectAmbiguous));
+              } catch (RaftGraphException e) {
+                caller.fail(e.getDetail());
+              }
+            },
+            caller::redirect));
+  }
+
+  private void completeMove(int shard, long placementVersion) {
+    editIfLeading(
+        map -> {
+          ShardPlacement placement = map.getPlacements().get(shard);
+          if (placement.getVersion() == placementVersion) {
+            map.setPlacement(
+                shard,
+                ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)));
+            loop.getMeterRegistry().counter("raftgraph.replica.moves").increment();
+            planMoves(map);
+          }
+        });
+  }
+
+  private void planMoves(MapEditor map) {
+    new MovePlanner(
+            map,
+            nodeId -> monitor.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS,
+            nodeId -> monitor.getSilenceNs(nodeId) > deadTimeoutNs)
+        .planMoves();
+  }
+
+  private void editIfLeading(Consumer<MapEditor> edit) {
+    Replica replica = monitor.getLeaderReplica();
+    if (replica != null && replica.getRaft().canPropose()) {
+      editMap(replica, edit);
+    }
+  }
+
+  private ClusterMap editMap(Replica replica, Consumer<MapEditor> edit) {
+    Evaluator evaluator = replica.getEvaluator();
+    ClusterMap current =
+        MetadataImage.decodeMap(
+            evaluator.getSystemValue(MetadataImage.CLUSTER_MAP_KEY),
+            loop.getTopology().getClusterMap());
+    MapEditor editor = new MapEditor(current);
+    edit.accept(editor);
+    ClusterMap edited = editor.build();
+    if (edited.getVersion() != current.getVersion()) {
+      evaluator.setSystemValue(
+          MetadataImage.CLUSTER_MAP_KEY, new WireWriter().writeMessage(edited).toByteArray());
+    }
+    return edited;
+  }
+}

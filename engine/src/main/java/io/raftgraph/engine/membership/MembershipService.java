@@ -1,0 +1,99 @@
+package io.raftgraph.engine.membership;
+
+import io.raftgraph.engine.metadata.StatusService;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.SafeToStopRequest;
+import io.raftgraph.protocol.v1.SafeToStopResponse;
+import io.raftgraph.protocol.v1.ShardStatus;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Installs this package and serves its endpoints. */
+public final class MembershipService {
+  public static final Setting<Duration> DEAD_NODE_TIMEOUT =
+      Setting.ofDuration(
+          "node.dead.timeout",
+          "30m",
+          "The silence after which a node's replicas are rebuilt on other nodes.");
+  public static final List<Setting<?>> SETTINGS = List.of(DEAD_NODE_TIMEOUT);
+
+  private static final long CHANGE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * Replicas report at slightly different instants, so a caught-up one shows some lag under load.
+   */
+  private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 256;
+
+  private MembershipService() {}
+
+  public static void install(EngineLoop loop) {
+    MoveExecutor.install(loop);
+    if (loop.getIndex() == loop.getNode().getControlLoop().getIndex()) {
+      new MembershipController(loop).start();
+    }
+    loop.getEndpoints()
+        .register(
+            MembershipChange.class,
+            (change, context) ->
+                loop.getCalls()
+                    .callLeader(
+                        loop.getTopology().getMetadataShard(),
+                        MembershipController.CHANGE,
+                        loop.getNowNs() + CHANGE_TIMEOUT_NS,
+                        ShardCall.of(
+                            request -> request.writeMessage(change),
+                            reply -> context.respond(reply.readMessage(ClusterMap.parser())),
+                            context::fail)));
+    loop.getEndpoints()
+        .register(
+            SafeToStopRequest.class,
+            (request, context) -> {
+              request
+                  .getNodesList()
+                  .forEach(new MapEditor(loop.getTopology().getClusterMap())::getNode);
+              loop.getServices()
+                  .get(StatusService.class)
+                  .collectStatus(
+                      status ->
+                          context.respond(
+                              checkSafeToStop(status, Set.copyOf(request.getNodesList()))));
+            });
+  }
+
+  private static SafeToStopResponse checkSafeToStop(
+      StatusResponse status, Set<Integer> stoppedNodes) {
+    List<Integer> shardsAtRisk =
+        Stream.concat(status.getShardsList().stream(), Stream.of(status.getMetadataGroup()))
+            .filter(
+                shard ->
+                    shard.getReplicasList().stream()
+                            .filter(
+                                replica ->
+                                    isCaughtUpVoter(replica)
+                                        && !stoppedNodes.contains(replica.getNode()))
+                            .count()
+                        <= shard.getReplicasCount() / 2)
+            .map(ShardStatus::getShard)
+            .toList();
+    return SafeToStopResponse.newBuilder()
+        .setSafe(shardsAtRisk.isEmpty())
+        .addAllShardsAtRisk(shardsAtRisk)
+        .build();
+  }
+
+  private static boolean isCaughtUpVoter(ReplicaStatus replica) {
+    return (replica.getRole() == ReplicaStatus.Role.LEADER
+            || replica.getRole() == ReplicaStatus.Role.FOLLOWER)
+        && !replica.hasRepair()
+        && replica.getLagEntries() <= MAX_CAUGHT_UP_LAG_ENTRIES;
+  }
+}

@@ -1,0 +1,135 @@
+package io.raftgraph.engine.membership;
+
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.ShardPlacement;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides the next moves: first off dead and draining nodes, then toward even replica and leader
+ * counts.
+ */
+final class MovePlanner {
+  private static final int MAX_INCOMING_MOVES_PER_NODE = 4;
+
+  private final MapEditor map;
+  private final IntPredicate isResponsive;
+  private final IntPredicate isDead;
+
+  MovePlanner(MapEditor map, IntPredicate isResponsive, IntPredicate isDead) {
+    this.map = map;
+    this.isResponsive = isResponsive;
+    this.isDead = isDead;
+  }
+
+  void planMoves() {
+    for (int shard = 0; shard < map.getPlacements().size(); shard++) {
+      abandonStuckMove(shard);
+      for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
+        if (mustEvacuate(nodeId)) {
+          startMove(shard, nodeId, Integer.MAX_VALUE);
+        }
+      }
+    }
+    if (map.isRebalancing()) {
+      rebalance();
+    }
+  }
+
+  private boolean mustEvacuate(int nodeId) {
+    return map.getNode(nodeId).getDraining() || isDead.test(nodeId);
+  }
+
+  /**
+   * The shard's leader then restores the earlier members. A destination that responds finishes its
+   * move, because it may already vote.
+   */
+  private void abandonStuckMove(int shard) {
+    ShardPlacement placement = map.getPlacements().get(shard);
+    int joiningNode = placement.getJoiningNode();
+    if (joiningNode != Topology.NO_NODE
+        && mustEvacuate(joiningNode)
+        && !isResponsive.test(joiningNode)) {
+      map.setPlacement(shard, placement.toBuilder().clearJoiningNode().clearLeavingNode());
+    }
+  }
+
+  private void rebalance() {
+    for (int shard = 0; shard < map.getShardCount(); shard++) {
+      for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
+        startMove(shard, nodeId, map.getReplicaCount(nodeId) - 2);
+      }
+    }
+    if (map.getPlacements().stream()
+        .allMatch(placement -> placement.getJoiningNode() == Topology.NO_NODE)) {
+      boolean hasShifted = true;
+      while (hasShifted) {
+        hasShifted =
+            map.getNodes().stream()
+                .anyMatch(
+                    node ->
+                        shiftLeadership(
+                            node.getId(), map.getLeaderCount(node.getId()) - 2, new HashSet<>()));
+      }
+      map.setRebalancing(
+          map.getNodes().stream()
+              .anyMatch(node -> !isResponsive.test(node.getId()) && !mustEvacuate(node.getId())));
+    }
+  }
+
+  /**
+   * Moves the replica to the least loaded destination, if that has at most {@code maxReplicaCount}
+   * replicas and is not busy.
+   */
+  private void startMove(int shard, int leavingNode, int maxReplicaCount) {
+    ShardPlacement placement = map.getPlacements().get(shard);
+    if (placement.getJoiningNode() == Topology.NO_NODE) {
+      map.findDestinations(placement, leavingNode)
+          .map(NodeInfo::getId)
+          .filter(isResponsive::test)
+          .min(
+              Comparator.comparingInt(map::getReplicaCount)
+                  .thenComparingInt(map::getIncomingMoveCount))
+          .filter(
+              nodeId ->
+                  map.getReplicaCount(nodeId) <= maxReplicaCount
+                      && map.getIncomingMoveCount(nodeId) < MAX_INCOMING_MOVES_PER_NODE)
+          .ifPresent(
+              nodeId ->
+                  map.setPlacement(
+                      shard,
+                      placement.toBuilder().setJoiningNode(nodeId).setLeavingNode(leavingNode)));
+    }
+  }
+
+  /**
+   * Passes one leadership from {@code nodeId}, along a chain of shards, to a node that leads at
+   * most {@code maxLeaderCount}.
+   */
+  private boolean shiftLeadership(int nodeId, int maxLeaderCount, Set<Integer> visitedNodes) {
+    if (!visitedNodes.add(nodeId)
+        || map.getNodes().stream()
+            .noneMatch(
+                node ->
+                    map.getReplicaCount(node.getId()) > 0
+                        && map.getLeaderCount(node.getId()) <= maxLeaderCount)) {
+      return false;
+    }
+    for (int shard = 0; shard < map.getShardCount(); shard++) {
+      List<Integer> nodes = map.getPlacements().get(shard).getNodesList();
+      for (int rank = 1; nodes.getFirst() == nodeId && rank < nodes.size(); rank++) {
+        int follower = nodes.get(rank);
+        if (map.getLeaderCount(follower) <= maxLeaderCount
+            || shiftLeadership(follower, maxLeaderCount, visitedNodes)) {
+          map.preferLeader(shard, follower);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

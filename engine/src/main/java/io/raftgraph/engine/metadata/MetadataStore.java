@@ -1,0 +1,76 @@
+package io.raftgraph.engine.metadata;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's access to the metadata group's values. Reads use the node's cache, which works without
+ * that group and may lag.
+ */
+public final class MetadataStore {
+  private static final long WRITE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private final EngineLoop loop;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private MetadataImage image;
+
+  MetadataStore(EngineLoop loop, MetadataImage image) {
+    this.loop = loop;
+    this.image = image;
+  }
+
+  public @Nullable SystemValue get(String key) {
+    return image.values().get(key);
+  }
+
+  public SortedMap<String, SystemValue> list(String prefix) {
+    return Collections.unmodifiableSortedMap(
+        image.values().subMap(prefix, prefix + Character.MAX_VALUE));
+  }
+
+  /** Returns false until a new or wiped node has received the values for the first time. */
+  public boolean isLoaded() {
+    return image.version() > 0;
+  }
+
+  /** Runs {@code listener} on this loop after each change of the cache. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * See {@link SystemValueCalls#compareAndSet}. The cache may show the value only after {@code
+   * onCommitted} ran.
+   */
+  public void compareAndSet(
+      String key,
+      long expectedVersion,
+      byte @Nullable [] value,
+      Runnable onCommitted,
+      Consumer<ErrorDetail> onFailure) {
+    SystemValueCalls.compareAndSet(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        key,
+        expectedVersion,
+        value,
+        loop.getNowNs() + WRITE_TIMEOUT_NS,
+        onCommitted,
+        onFailure);
+  }
+
+  void update(MetadataImage newImage) {
+    image = newImage;
+    loop.getTopology().updateMap(newImage.clusterMap());
+    listeners.forEach(Runnable::run);
+  }
+}

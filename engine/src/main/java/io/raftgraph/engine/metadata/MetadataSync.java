@@ -1,0 +1,144 @@
+package io.raftgraph.engine.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's cache current: when the metadata leader announces a newer version, fetches what
+ * changed. Runs on the control loop.
+ */
+final class MetadataSync {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataSync.class);
+  private static final MessageType FETCH = new MessageType(30);
+  private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final int EPOCH_SHIFT = 48;
+
+  private final EngineLoop loop;
+  private MetadataImage image;
+  private long announcedVersion;
+  private int announcingNode;
+  private boolean isUpdating;
+
+  MetadataSync(EngineLoop loop, MetadataImage image) {
+    this.loop = loop;
+    this.image = image;
+    loop.getServices().get(Replicas.class).registerCallHandler(FETCH, MetadataSync::onFetch);
+  }
+
+  /**
+   * Returns the version of the values that the metadata replica holds. It also rises across an
+   * operator's override.
+   */
+  static long getVersion(Replica replica) {
+    return ((long) HistoryEpochs.getEpoch(replica.getAppliedState().getTerm()) << EPOCH_SHIFT)
+        | replica.getAppliedIndex();
+  }
+
+  void onVersionAnnounced(int nodeId, long version) {
+    announcedVersion = version;
+    announcingNode = nodeId;
+    fetchIfOutdated();
+  }
+
+  private void fetchIfOutdated() {
+    if (isUpdating || announcedVersion <= image.version()) {
+      return;
+    }
+    isUpdating = true;
+    long lastValueVersion =
+        image.values().values().stream().mapToLong(SystemValue::version).max().orElse(0);
+    loop.getCalls()
+        .callNode(
+            announcingNode,
+            loop.getTopology().getMetadataShard(),
+            FETCH,
+            loop.getNowNs() + FETCH_TIMEOUT_NS,
+            ShardCall.of(
+                request -> request.writeLong(image.version()).writeLong(lastValueVersion),
+                this::onFetched,
+                _ -> isUpdating = false));
+  }
+
+  /**
+   * Answers with the values that the caller lacks, followed by the keys of its values that still
+   * hold.
+   */
+  private static void onFetch(Replica replica, Caller caller, WireReader request) {
+    boolean isSameEpoch = request.readLong() >>> EPOCH_SHIFT == getVersion(replica) >>> EPOCH_SHIFT;
+    long knownValueVersion = isSameEpoch ? request.readLong() : 0;
+    Map<String, SystemValue> changedValues = new TreeMap<>();
+    List<String> unchangedKeys = new ArrayList<>();
+    replica
+        .getState()
+        .listSystemValues("")
+        .forEach(
+            (key, value) -> {
+              if (value.version() > knownValueVersion) {
+                changedValues.put(key, value);
+              } else {
+                unchangedKeys.add(key);
+              }
+            });
+    WireWriter reply = caller.reply().writeLong(getVersion(replica));
+    SystemValueCalls.writeValues(changedValues, reply);
+    unchangedKeys.forEach(reply::writeString);
+  }
+
+  private void onFetched(WireReader reply) {
+    long version = reply.readLong();
+    if (version <= image.version()) {
+      isUpdating = false;
+      return;
+    }
+    NavigableMap<String, SystemValue> values = SystemValueCalls.readValues(reply);
+    while (reply.hasRemaining()) {
+      String key = reply.readString();
+      values.put(key, requireNonNull(image.values().get(key)));
+    }
+    MetadataImage newImage =
+        new MetadataImage(
+            version,
+            MetadataImage.decodeMap(values.get(MetadataImage.CLUSTER_MAP_KEY), image.clusterMap()),
+            values);
+    // Stored before it is used: a restart with an older map would delete a replica that moved here.
+    loop.runInBackground(
+        Platform.Pool.IO,
+        Executors.callable(
+            () -> newImage.store(loop.getNode().getPlatform().getFileSystem(), loop.getNodeId()),
+            newImage),
+        this::publish,
+        failure -> {
+          LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
+          publish(newImage);
+        });
+  }
+
+  private void publish(MetadataImage newImage) {
+    image = newImage;
+    loop.getNode()
+        .broadcast(target -> target.getServices().get(MetadataStore.class).update(newImage));
+    isUpdating = false;
+    fetchIfOutdated();
+  }
+}

@@ -1,0 +1,88 @@
+package io.raftgraph.engine.metadata;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.raft.Entry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata leader's heartbeat to every node. It announces the metadata version, and the answers
+ * show which nodes live. Runs on the control loop.
+ */
+public final class NodeMonitor implements ReplicaListener {
+  private static final MessageType PING = new MessageType(31);
+  private static final MessageType PONG = new MessageType(32);
+  private static final long PING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EngineLoop loop;
+  private final Map<Integer, Long> lastAnswerNsByNode = new HashMap<>();
+  private @Nullable Replica leaderReplica;
+
+  NodeMonitor(EngineLoop loop, MetadataSync sync) {
+    this.loop = loop;
+    loop.getMessenger()
+        .register(
+            PING,
+            (leader, _, shard, body) -> {
+              sync.onVersionAnnounced(leader, body.readLong());
+              loop.getMessenger().sendToShard(leader, shard, PONG);
+            });
+    loop.getMessenger()
+        .register(PONG, (nodeId, _, _, _) -> lastAnswerNsByNode.replace(nodeId, loop.getNowNs()));
+    loop.scheduleRepeating(PING_INTERVAL_NS, this::sendPings);
+    loop.getServices().get(Replicas.class).addListener(this);
+  }
+
+  /** Returns the metadata replica while it leads. */
+  public @Nullable Replica getLeaderReplica() {
+    return leaderReplica;
+  }
+
+  /** Returns how long {@code nodeId} has not answered this leader. */
+  public long getSilenceNs(int nodeId) {
+    return loop.getNowNs() - lastAnswerNsByNode.getOrDefault(nodeId, loop.getNowNs());
+  }
+
+  @Override
+  public void onRoleChanged(Replica replica) {
+    if (replica.isMetadataGroup()) {
+      leaderReplica = replica.isLeader() ? replica : null;
+      if (leaderReplica == null) {
+        lastAnswerNsByNode.clear();
+      }
+      sendPings();
+    }
+  }
+
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    if (replica.isMetadataGroup()) {
+      sendPings();
+    }
+  }
+
+  private void sendPings() {
+    Replica replica = leaderReplica;
+    if (replica == null) {
+      return;
+    }
+    List<Integer> nodeIds =
+        loop.getTopology().getClusterMap().getNodesList().stream().map(NodeInfo::getId).toList();
+    lastAnswerNsByNode.keySet().retainAll(Set.copyOf(nodeIds));
+    for (int nodeId : nodeIds) {
+      lastAnswerNsByNode.putIfAbsent(nodeId, loop.getNowNs());
+      loop.getMessenger()
+          .sendToShard(nodeId, replica.getShard(), PING)
+          .writeLong(MetadataSync.getVersion(replica));
+    }
+  }
+}

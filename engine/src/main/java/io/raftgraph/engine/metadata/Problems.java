@@ -1,0 +1,112 @@
+package io.raftgraph.engine.metadata;
+
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.NodeStatus;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.ShardStatus;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Derives from a cluster's status what is wrong and what an operator should do. */
+final class Problems {
+  private static final int MAX_LISTED_SHARDS = 8;
+
+  private Problems() {}
+
+  static List<Problem> findProblems(StatusResponse status, Topology topology) {
+    List<Problem> problems = new ArrayList<>();
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.CRITICAL,
+        shard -> shard.getLeader() == 0 && !hasRole(shard, ReplicaStatus.Role.RECOVERING),
+        "no leader, so writes and leader reads are refused",
+        "Restart or reconnect the unreachable nodes.");
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.CRITICAL,
+        shard -> shard.getLeader() == 0 && hasRole(shard, ReplicaStatus.Role.RECOVERING),
+        "no leader, and a replica that was rebooted or lost data waits for all other replicas",
+        "Restart the unreachable nodes. If they are lost for good, `raftgraph admin force-leader` resumes from one replica and loses the saved writes that it lacks.");
+    if (status.getMetadataGroup().getLeader() == 0) {
+      problems.add(
+          createProblem(
+              Problem.Severity.WARNING,
+              "The metadata group has no leader: membership, credentials and consumer groups cannot change.",
+              "Restart or reconnect the unreachable nodes."));
+    }
+    for (NodeStatus node : status.getNodesList()) {
+      if (!node.getReachable()) {
+        problems.add(
+            createProblem(
+                Problem.Severity.WARNING,
+                "Node " + node.getId() + " is unreachable.",
+                "Restart it, or run `raftgraph admin replace-node` if its machine is lost."));
+      }
+    }
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.WARNING,
+        shard ->
+            shard.getLeader() != 0
+                && (hasRole(shard, ReplicaStatus.Role.RECOVERING)
+                    || shard.getReplicasList().stream().anyMatch(ReplicaStatus::hasRepair)),
+        "a replica is catching up",
+        "Wait, and run `raftgraph admin safe-to-stop` before stopping a node.");
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.WARNING,
+        shard -> topology.getPlacement(shard.getShard()).getJoiningNode() != Topology.NO_NODE,
+        "a replica is moving to another node",
+        "Wait. A move resumes by itself after a failure.");
+    return problems;
+  }
+
+  static String describeShards(List<Integer> shards) {
+    String listed =
+        shards.stream()
+            .limit(MAX_LISTED_SHARDS)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "));
+    return (shards.size() == 1 ? "Shard " : "Shards ")
+        + listed
+        + (shards.size() > MAX_LISTED_SHARDS
+            ? " and " + (shards.size() - MAX_LISTED_SHARDS) + " more"
+            : "");
+  }
+
+  private static void addShardProblem(
+      List<Problem> problems,
+      StatusResponse status,
+      Problem.Severity severity,
+      Predicate<ShardStatus> isAffected,
+      String description,
+      String remedy) {
+    List<Integer> shards =
+        status.getShardsList().stream().filter(isAffected).map(ShardStatus::getShard).toList();
+    if (!shards.isEmpty()) {
+      problems.add(
+          createProblem(severity, describeShards(shards) + ": " + description + ".", remedy));
+    }
+  }
+
+  private static boolean hasRole(ShardStatus shard, ReplicaStatus.Role role) {
+    return shard.getReplicasList().stream().anyMatch(replica -> replica.getRole() == role);
+  }
+
+  private static Problem createProblem(
+      Problem.Severity severity, String description, String remedy) {
+    return Problem.newBuilder()
+        .setSeverity(severity)
+        .setDescription(description)
+        .setRemedy(remedy)
+        .build();
+  }
+}

@@ -1,0 +1,193 @@
+package io.raftgraph.engine.metadata;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.NodeStatus;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.RoutingRequest;
+import io.raftgraph.protocol.v1.RoutingResponse;
+import io.raftgraph.protocol.v1.ShardStatus;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Answers routing and status requests. A status request asks every node, and each node asks its
+ * loops.
+ */
+public final class StatusService {
+  private static final MessageType NODE_STATUS = new MessageType(33);
+  private static final long NODE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EngineLoop loop;
+  private final Topology topology;
+
+  StatusService(EngineLoop loop) {
+    this.loop = loop;
+    this.topology = loop.getTopology();
+    loop.getEndpoints()
+        .register(RoutingRequest.class, (_, context) -> context.respond(getRouting()));
+    loop.getEndpoints()
+        .register(StatusRequest.class, (_, context) -> collectStatus(context::respond));
+    loop.getCalls()
+        .register(NODE_STATUS, (caller, _) -> describeReplicas(0, new ArrayList<>(), caller));
+  }
+
+  public void collectStatus(Consumer<StatusResponse> onStatus) {
+    List<NodeInfo> nodes = topology.getClusterMap().getNodesList();
+    Map<Integer, NodeStatus> nodeStatuses = new TreeMap<>();
+    List<ReplicaStatus> replicas = new ArrayList<>();
+    for (NodeInfo node : nodes) {
+      Consumer<NodeStatus> onAnswer =
+          status -> {
+            nodeStatuses.put(
+                node.getId(),
+                status.toBuilder()
+                    .setId(node.getId())
+                    .setRack(node.getRack())
+                    .setGrpcAddress(node.getGrpcAddress())
+                    .setDraining(node.getDraining())
+                    .build());
+            if (nodeStatuses.size() == nodes.size()) {
+              onStatus.accept(assembleStatus(nodeStatuses.values(), replicas));
+            }
+          };
+      loop.getCalls()
+          .callNode(
+              node.getId(),
+              topology.getMetadataShard(),
+              NODE_STATUS,
+              loop.getNowNs() + NODE_TIMEOUT_NS,
+              ShardCall.of(
+                  _ -> {},
+                  reply -> {
+                    NodeStatus status = reply.readMessage(NodeStatus.parser());
+                    while (reply.hasRemaining()) {
+                      replicas.add(reply.readMessage(ReplicaStatus.parser()));
+                    }
+                    onAnswer.accept(status);
+                  },
+                  _ -> onAnswer.accept(NodeStatus.getDefaultInstance())));
+    }
+  }
+
+  private RoutingResponse getRouting() {
+    RoutingResponse.Builder routing =
+        RoutingResponse.newBuilder()
+            .setClusterMap(topology.getClusterMap())
+            .setRoutingVersion(topology.getRoutingVersion())
+            .setClusterTimeMs(loop.getServices().get(ClusterClock.class).getTimeMs());
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      routing.addLeaders(topology.getLeader(shard));
+    }
+    return routing.build();
+  }
+
+  private StatusResponse assembleStatus(
+      Collection<NodeStatus> nodes, List<ReplicaStatus> replicas) {
+    Map<Integer, List<ReplicaStatus>> replicasByShard =
+        replicas.stream().collect(Collectors.groupingBy(ReplicaStatus::getShard));
+    StatusResponse.Builder status = StatusResponse.newBuilder().addAllNodes(nodes);
+    for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
+      ShardStatus shardStatus =
+          assembleShardStatus(shard, replicasByShard.getOrDefault(shard, List.of()));
+      if (shard == topology.getMetadataShard()) {
+        status.setMetadataGroup(shardStatus);
+      } else {
+        status.addShards(shardStatus);
+      }
+    }
+    return status.addAllProblems(Problems.findProblems(status.build(), topology)).build();
+  }
+
+  private ShardStatus assembleShardStatus(int shard, List<ReplicaStatus> reported) {
+    ShardStatus.Builder status = ShardStatus.newBuilder().setShard(shard);
+    reported.stream()
+        .filter(replica -> replica.getRole() == ReplicaStatus.Role.LEADER)
+        .max(Comparator.comparingLong(ReplicaStatus::getTerm))
+        .ifPresent(leader -> status.setLeader(leader.getNode()));
+    long highestIndex = reported.stream().mapToLong(ReplicaStatus::getAppliedIndex).max().orElse(0);
+    for (int nodeId : topology.getReplicaNodes(shard)) {
+      ReplicaStatus.Builder replica =
+          reported.stream()
+              .filter(candidate -> candidate.getNode() == nodeId)
+              .findFirst()
+              .orElse(ReplicaStatus.getDefaultInstance())
+              .toBuilder()
+              .setShard(shard)
+              .setNode(nodeId);
+      status.addReplicas(replica.setLagEntries(highestIndex - replica.getAppliedIndex()));
+    }
+    return status.build();
+  }
+
+  /**
+   * Visits the loops from {@code loopIndex} on, one after another, and then answers on this loop.
+   */
+  private void describeReplicas(int loopIndex, List<ReplicaStatus> statuses, Caller caller) {
+    List<EngineLoop> loops = loop.getNode().getLoops();
+    if (loopIndex == loops.size()) {
+      loop.execute(
+          () -> statuses.forEach(caller.reply().writeMessage(describeNode())::writeMessage));
+      return;
+    }
+    EngineLoop visited = loops.get(loopIndex);
+    visited.execute(
+        () -> {
+          visited
+              .getServices()
+              .get(Replicas.class)
+              .getAll()
+              .forEach(replica -> statuses.add(describeReplica(replica)));
+          describeReplicas(loopIndex + 1, statuses, caller);
+        });
+  }
+
+  private NodeStatus describeNode() {
+    Map<String, Double> counters = new TreeMap<>();
+    loop.getMeterRegistry()
+        .forEachMeter(
+            meter -> {
+              switch (meter) {
+                case Counter counter ->
+                    counters.merge(meter.getId().getName(), counter.count(), Double::sum);
+                case FunctionCounter counter ->
+                    counters.merge(meter.getId().getName(), counter.count(), Double::sum);
+                default -> {}
+              }
+            });
+    return NodeStatus.newBuilder().setReachable(true).putAllCounters(counters).build();
+  }
+
+  private static ReplicaStatus describeReplica(Replica replica) {
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setShard(replica.getShard())
+            .setNode(replica.getLoop().getNodeId())
+            .setRole(ReplicaStatus.Role.valueOf(replica.getRaft().role().name()))
+            .setTerm(replica.getTerm())
+            .setAppliedIndex(replica.getAppliedIndex())
+            .setSequence(replica.getState().getNextSequence() - 1)
+            .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());
+    Optional.ofNullable(replica.getRepairProgress()).ifPresent(status::setRepair);
+    return status.build();
+  }
+}

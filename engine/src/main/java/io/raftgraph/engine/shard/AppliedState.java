@@ -1,0 +1,178 @@
+package io.raftgraph.engine.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.segment.LogEntry;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ShardState} and its position in the log. A background thread may build it and hand it to
+ * a loop.
+ */
+public final class AppliedState implements AutoCloseable {
+  private static final SnapshotId NO_SNAPSHOT = new SnapshotId(0, 0);
+  private static final int REPLAY_BATCH_BYTES = 1 << 20;
+
+  private final ShardState state;
+  private SnapshotId snapshotId;
+  private long index;
+  private long term;
+  private Configuration configuration;
+  private @Nullable Checkpoint pendingCheckpoint;
+
+  private AppliedState(ShardState state, SnapshotId snapshotId, Configuration configuration) {
+    this.state = state;
+    this.snapshotId = snapshotId;
+    this.index = snapshotId.index();
+    this.term = snapshotId.term();
+    this.configuration = configuration;
+    state.addSystemValueListener(
+        (_, key, _) -> {
+          if (key.equals(Checkpoint.MARKER_KEY)) {
+            freeze();
+          }
+        });
+  }
+
+  static AppliedState createEmpty(int shard, int shardCount) {
+    return new AppliedState(new ShardState(shard, shardCount), NO_SNAPSHOT, Configuration.EMPTY);
+  }
+
+  /**
+   * Maps the latest snapshot of {@code log} and applies the segments after it. Blocks.
+   *
+   * @throws CorruptFileException if one of those files is damaged
+   */
+  public static AppliedState load(Platform platform, ShardLog log, int shard, int shardCount) {
+    SnapshotId snapshotId = log.getSnapshots().getLatest();
+    AppliedState applied =
+        snapshotId == null
+            ? createEmpty(shard, shardCount)
+            : openSnapshot(platform, log, snapshotId, shard, shardCount);
+    try {
+      while (applied.index < log.getSegments().getLastIndex()) {
+        List<LogEntry> entries =
+            log.getSegments().readEntries(applied.index + 1, REPLAY_BATCH_BYTES);
+        if (entries.isEmpty()) {
+          throw new CorruptFileException(
+              ShardLog.getDirectory(shard), "entry " + (applied.index + 1) + " is missing");
+        }
+        entries.forEach(applied::apply);
+      }
+      return applied;
+    } catch (RuntimeException | Error e) {
+      applied.close();
+      throw e;
+    }
+  }
+
+  /** Returns the state that the snapshot {@code id} of {@code log} holds. Blocks. */
+  public static AppliedState openSnapshot(
+      Platform platform, ShardLog log, SnapshotId id, int shard, int shardCount) {
+    Snapshot snapshot = mapSnapshot(platform, log, id);
+    try {
+      byte[] configuration =
+          requireNonNull(snapshot.getSection(Checkpoint.CONFIGURATION_SECTION))
+              .toArray(ValueLayout.JAVA_BYTE);
+      return new AppliedState(
+          new ShardState(shard, shardCount, snapshot), id, Configuration.decode(configuration));
+    } finally {
+      snapshot.release();
+    }
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
+  static Snapshot mapSnapshot(Platform platform, ShardLog log, SnapshotId id) {
+    Arena arena = Arena.ofShared();
+    MemorySegment content;
+    try {
+      content =
+          ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena)
+              .content();
+    } catch (RuntimeException e) {
+      arena.close();
+      throw e;
+    }
+    return Snapshot.open(content, () -> platform.runInBackground(Platform.Pool.BULK, arena::close));
+  }
+
+  public ShardState getState() {
+    return state;
+  }
+
+  public long getIndex() {
+    return index;
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  /** Returns the last applied configuration, which is empty if no entry is applied. */
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  /** Returns the mapped snapshot's id; its index is 0 if there is none. */
+  public SnapshotId getSnapshotId() {
+    return snapshotId;
+  }
+
+  /** Applies the next committed entry. */
+  public void apply(LogEntry entry) {
+    index = entry.index();
+    term = entry.term();
+    if (entry.type() == Entry.COMMAND) {
+      state.apply(index, entry.payload());
+    } else if (entry.type() == Entry.CONFIGURATION) {
+      configuration = Configuration.decode(entry.payload());
+    }
+  }
+
+  boolean hasPendingCheckpoint() {
+    return pendingCheckpoint != null;
+  }
+
+  /** Returns the latest checkpoint that was not yet taken. The caller closes its frozen state. */
+  @Nullable Checkpoint takePendingCheckpoint() {
+    Checkpoint checkpoint = pendingCheckpoint;
+    pendingCheckpoint = null;
+    return checkpoint;
+  }
+
+  void install(Checkpoint checkpoint, Snapshot snapshot) {
+    state.install(checkpoint.frozenState(), snapshot);
+    snapshotId = checkpoint.id();
+  }
+
+  @Override
+  public void close() {
+    discardPendingCheckpoint();
+    state.close();
+  }
+
+  private void freeze() {
+    discardPendingCheckpoint();
+    pendingCheckpoint = new Checkpoint(new SnapshotId(index, term), configuration, state.freeze());
+  }
+
+  private void discardPendingCheckpoint() {
+    Checkpoint checkpoint = takePendingCheckpoint();
+    if (checkpoint != null) {
+      checkpoint.frozenState().close();
+    }
+  }
+}

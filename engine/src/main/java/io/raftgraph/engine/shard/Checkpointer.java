@@ -1,0 +1,200 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.SnapshotId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Requests and writes the checkpoints of one replica.
+ *
+ * <p>The steps are: sync the segments, write and rename the snapshot, delete older snapshots. After
+ * a crash, recovery maps the latest complete snapshot, and replaying the marker repeats an
+ * interrupted checkpoint.
+ */
+final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final int SNAPSHOT_TO_LOG_RATIO = 4;
+
+  private final Replica replica;
+  private final EngineLoop loop;
+  private final Platform platform;
+  private final CheckpointQueue queue;
+  private final long minLogBytes;
+
+  /** Spreads the checkpoints of equally loaded shards over time. */
+  private double thresholdFactor;
+
+  private boolean isQueued;
+  private @Nullable Checkpoint failedCheckpoint;
+  private long retryAtNs;
+  private @Nullable AtomicBoolean runningCancellation;
+  private final List<Runnable> cancellationCallbacks = new ArrayList<>();
+
+  Checkpointer(Replica replica) {
+    this.replica = replica;
+    this.loop = replica.getLoop();
+    this.platform = loop.getNode().getPlatform();
+    this.queue = loop.getNode().getServices().get(CheckpointQueue.class);
+    this.minLogBytes = loop.getSettings().get(ShardSettings.CHECKPOINT_LOG_SIZE);
+    drawThresholdFactor();
+  }
+
+  void tick() {
+    if (replica.isLeader() && replica.getRaft().canPropose() && isDue()) {
+      request();
+    }
+    if (!isQueued
+        && loop.getNowNs() >= retryAtNs
+        && (failedCheckpoint != null || replica.getAppliedState().hasPendingCheckpoint())) {
+      isQueued = true;
+      queue.acquire(loop, this::start);
+    }
+  }
+
+  /** Makes every replica checkpoint at the open entry. Only on the leader. */
+  void request() {
+    replica
+        .getEvaluator()
+        .setSystemValue(
+            Checkpoint.MARKER_KEY, new WireWriter().writeLong(getLogOffset()).toByteArray());
+    drawThresholdFactor();
+  }
+
+  /**
+   * Abandons the checkpoint in progress, and runs {@code onStopped} once it no longer uses the
+   * replica's files.
+   */
+  void cancel(Runnable onStopped) {
+    discardFailedCheckpoint();
+    if (runningCancellation == null) {
+      onStopped.run();
+    } else {
+      runningCancellation.set(true);
+      cancellationCallbacks.add(onStopped);
+    }
+  }
+
+  /** Frees what {@link #cancel} would, after the loop has stopped. */
+  void discardFailedCheckpoint() {
+    if (failedCheckpoint != null) {
+      failedCheckpoint.frozenState().close();
+      failedCheckpoint = null;
+    }
+  }
+
+  private boolean isDue() {
+    SystemValue marker = replica.getEvaluator().getSystemValue(Checkpoint.MARKER_KEY);
+    long logBytes =
+        getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong());
+    return logBytes
+        > thresholdFactor
+            * Math.max(
+                minLogBytes,
+                replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
+  }
+
+  private long getLogOffset() {
+    return replica.getLog().getEnd().offset();
+  }
+
+  private void drawThresholdFactor() {
+    thresholdFactor = loop.getRandom().nextDouble(1, 2);
+  }
+
+  private void start() {
+    boolean canWrite = !replica.isClosed() && !replica.getRaft().isRepairing();
+    Checkpoint checkpoint = canWrite ? takeCheckpoint() : null;
+    if (checkpoint == null) {
+      finish();
+      return;
+    }
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    runningCancellation = isCancelled;
+    loop.runInBackground(
+        Platform.Pool.BULK,
+        () -> write(checkpoint, isCancelled),
+        snapshot -> {
+          if (snapshot.isPresent() && !isCancelled.get()) {
+            replica.getAppliedState().install(checkpoint, snapshot.get());
+            loop.getMeterRegistry().counter("raftgraph.checkpoints").increment();
+          }
+          snapshot.ifPresent(Snapshot::release);
+          platform.runInBackground(Platform.Pool.BULK, checkpoint.frozenState()::close);
+          finish();
+        },
+        failure -> {
+          failedCheckpoint = checkpoint;
+          if (isCancelled.get()) {
+            discardFailedCheckpoint();
+          }
+          if (failure instanceof UncheckedIOException) {
+            LOG.warn(
+                "The checkpoint of shard {} failed and will be retried: {}",
+                replica.getShard(),
+                failure.getMessage());
+            retryAtNs = loop.getNowNs() + RETRY_DELAY_NS;
+            finish();
+          } else {
+            platform.halt(failure);
+          }
+        });
+  }
+
+  private @Nullable Checkpoint takeCheckpoint() {
+    if (replica.getAppliedState().hasPendingCheckpoint()) {
+      discardFailedCheckpoint();
+      return replica.getAppliedState().takePendingCheckpoint();
+    }
+    Checkpoint checkpoint = failedCheckpoint;
+    failedCheckpoint = null;
+    return checkpoint;
+  }
+
+  private Optional<Snapshot> write(Checkpoint checkpoint, AtomicBoolean isCancelled)
+      throws IOException {
+    ShardLog log = replica.getShardLog();
+    boolean isWritten =
+        checkpoint.write(
+            platform.getFileSystem(),
+            log,
+            byteCount -> {
+              queue.throttle(byteCount);
+              return !isCancelled.get();
+            });
+    if (!isWritten) {
+      return Optional.empty();
+    }
+    Snapshot snapshot = AppliedState.mapSnapshot(platform, log, checkpoint.id());
+    for (SnapshotId id : log.getSnapshots().list()) {
+      if (id.index() < checkpoint.id().index()) {
+        log.getSnapshots().delete(id);
+      }
+    }
+    return Optional.of(snapshot);
+  }
+
+  private void finish() {
+    isQueued = false;
+    runningCancellation = null;
+    queue.release();
+    List<Runnable> callbacks = List.copyOf(cancellationCallbacks);
+    cancellationCallbacks.clear();
+    callbacks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,98 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.RaftNode;
+import io.raftgraph.raft.Role;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Moves leadership to the replica that the cluster map prefers, and away from a node that stops.
+ *
+ * <p>The receiving replica asks, because only it knows whether it is ready. A loop asks for one
+ * shard at a time, so a restarted node's load rises gradually.
+ */
+public final class LeaderBalancer {
+  private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
+  private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_REQUESTER_LAG_MS = 500;
+  private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private final EngineLoop loop;
+  private final Replicas replicas;
+  private boolean isStopping;
+
+  private LeaderBalancer(EngineLoop loop) {
+    this.loop = loop;
+    this.replicas = loop.getServices().get(Replicas.class);
+  }
+
+  static void install(EngineLoop loop) {
+    LeaderBalancer balancer = new LeaderBalancer(loop);
+    loop.getServices().add(LeaderBalancer.class, balancer);
+    loop.scheduleRepeating(REQUEST_INTERVAL_NS, balancer::requestLeadership);
+    loop.getMessenger()
+        .register(
+            LEADERSHIP_REQUEST,
+            (requester, _, shard, _) -> {
+              Replica replica = balancer.replicas.get(shard);
+              if (replica != null
+                  && replica.isLeader()
+                  && balancer.isPreferred(shard, requester, loop.getNodeId())) {
+                transferLeadership(replica, requester);
+              }
+            });
+  }
+
+  /**
+   * Transfers this loop's leaderships, and runs {@code onDone} when none is left that can be
+   * transferred.
+   */
+  public void handOver(Runnable onDone) {
+    isStopping = true;
+    continueHandover(loop.getNowNs() + HANDOVER_TIMEOUT_NS, onDone);
+  }
+
+  private void continueHandover(long deadlineNs, Runnable onDone) {
+    boolean isTransferring = false;
+    for (Replica replica : replicas.getAll()) {
+      isTransferring |= transferLeadership(replica, Configuration.NO_NODE);
+    }
+    if (isTransferring && loop.getNowNs() < deadlineNs) {
+      loop.schedule(HANDOVER_POLL_NS, () -> continueHandover(deadlineNs, onDone));
+    } else {
+      onDone.run();
+    }
+  }
+
+  private void requestLeadership() {
+    List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
+    if (!isStopping && !candidates.isEmpty()) {
+      Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
+      loop.getMessenger()
+          .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
+    }
+  }
+
+  private boolean shouldLead(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    return raft.role() == Role.FOLLOWER
+        && raft.leaderId() != Configuration.NO_NODE
+        && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
+        && isPreferred(replica.getShard(), loop.getNodeId(), raft.leaderId());
+  }
+
+  private boolean isPreferred(int shard, int candidate, int leader) {
+    List<Integer> nodes = loop.getTopology().getPlacement(shard).getNodesList();
+    return candidate != loop.getTopology().getPlacement(shard).getLeavingNode()
+        && Integer.compareUnsigned(nodes.indexOf(candidate), nodes.indexOf(leader)) < 0;
+  }
+
+  private static boolean transferLeadership(Replica replica, int targetNode) {
+    replica.proposeOpenEntry();
+    return replica.getRaft().transferLeadership(targetNode);
+  }
+}

@@ -1,0 +1,93 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.storage.NodeStorage;
+import io.raftgraph.storage.StorageHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Opens a node's storage and installs {@link Replicas} and their services on each loop. */
+public final class NodeReplicas implements StorageHost, AutoCloseable {
+  private final Node node;
+  private final NodeStorage storage;
+  private final List<Replicas> replicasByLoop = new ArrayList<>();
+
+  /** Recovers the data directory. Blocks. */
+  public NodeReplicas(Node node) {
+    this.node = node;
+    Platform platform = node.getPlatform();
+    int replicaCount = node.getControlLoop().getTopology().getClusterMap().getReplicaCount();
+    storage =
+        NodeStorage.open(
+            platform.getFileSystem(),
+            platform.getWitnessFileSystem(),
+            ShardSettings.createStorageOptions(node.getConfig().settings(), replicaCount),
+            platform.createRandom(),
+            this);
+    node.getServices().add(NodeStorage.class, storage);
+    node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
+    node.getControlLoop()
+        .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
+    for (EngineLoop loop : node.getLoops()) {
+      Replicas replicas = new Replicas(loop, storage.getLoop(loop.getIndex()));
+      replicasByLoop.add(replicas);
+      loop.getServices().add(Replicas.class, replicas);
+      LeaderNotices.install(loop);
+      LeaderBalancer.install(loop);
+      SystemValueCalls.install(loop);
+    }
+  }
+
+  /**
+   * Makes each loop open its replicas in its first cycle, so every listener must be added before
+   * this call.
+   */
+  public void start(boolean isNewCluster) {
+    node.broadcast(loop -> replicasByLoop.get(loop.getIndex()).start(isNewCluster));
+  }
+
+  @Override
+  public int getLoopCount() {
+    return node.getLoops().size();
+  }
+
+  @Override
+  public int getLoopIndex(int shard) {
+    return node.getShardLoop(shard).getIndex();
+  }
+
+  @Override
+  public void runOnLoop(int loopIndex, Runnable task) {
+    node.getLoops().get(loopIndex).execute(task);
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    node.getPlatform().runInBackground(Platform.Pool.IO, task);
+  }
+
+  @Override
+  public void wakeWalWriter() {
+    node.getPlatform().wakeWalWriter();
+  }
+
+  @Override
+  public void onDurable(int loopIndex, long position) {
+    replicasByLoop.get(loopIndex).onDurable(position);
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    node.getPlatform().halt(cause);
+  }
+
+  /** Frees files and memory, and writes nothing. The loops must have stopped. */
+  @Override
+  public void close() {
+    replicasByLoop.forEach(replicas -> replicas.getAll().forEach(Replica::freeMemory));
+    storage.close();
+  }
+}

@@ -1,0 +1,123 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.raft.RaftNode;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a leader's evaluated changes into log entries, and tracks who waits for them. */
+final class Proposer {
+  private final Replica replica;
+  private final long batchIntervalNs;
+  private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
+  private final WaiterQueue commitWaiters = new WaiterQueue();
+
+  /** Present from the application of the leader's first entry until it steps down. */
+  private @Nullable Evaluator evaluator;
+
+  private long evaluatorTerm;
+  private long nextProposalNs;
+  private boolean isTimerScheduled;
+
+  Proposer(Replica replica) {
+    this.replica = replica;
+    this.batchIntervalNs =
+        replica.getLoop().getSettings().get(ShardSettings.BATCH_INTERVAL).toNanos();
+  }
+
+  @Nullable Evaluator getEvaluator() {
+    return evaluator;
+  }
+
+  void onStateChanged() {
+    RaftNode raft = replica.getRaft();
+    if (evaluator != null && (!raft.isLeaderReady() || raft.term() != evaluatorTerm)) {
+      evaluator = null;
+      replica.getState().stopLeading();
+      commitWaiters.abortAll();
+    }
+    if (evaluator == null && raft.isLeaderReady()) {
+      evaluatorTerm = raft.term();
+      evaluator =
+          replica
+              .getState()
+              .beginLeading(
+                  replica.getLoop().getServices().get(ClusterClock.class)::getTimeMs,
+                  replica::requestFlush);
+    }
+    while (!raft.isLeader() && !writableWaiters.isEmpty()) {
+      writableWaiters.remove().onAborted();
+    }
+    requestFlushForWaiters();
+  }
+
+  void onEntryApplied(long index) {
+    commitWaiters.releaseThrough(index);
+    requestFlushForWaiters();
+  }
+
+  void awaitWritable(Waiter waiter) {
+    if (!replica.getRaft().isLeader()) {
+      waiter.onAborted();
+    } else if (isWritable() && writableWaiters.isEmpty()) {
+      waiter.onReady();
+    } else {
+      writableWaiters.add(waiter);
+    }
+  }
+
+  void awaitCommit(Waiter waiter) {
+    if (evaluator == null) {
+      waiter.onAborted();
+    } else if (getLastEvaluatedIndex() <= replica.getAppliedIndex()) {
+      waiter.onReady();
+    } else {
+      commitWaiters.add(getLastEvaluatedIndex(), Long.MAX_VALUE, waiter);
+    }
+  }
+
+  long getLastEvaluatedIndex() {
+    return replica.getRaft().lastIndex() + (hasOpenEntry() ? 1 : 0);
+  }
+
+  void flush() {
+    while (!writableWaiters.isEmpty() && isWritable()) {
+      writableWaiters.remove().onReady();
+    }
+    EngineLoop loop = replica.getLoop();
+    if (loop.getNowNs() >= nextProposalNs) {
+      proposeOpenEntry();
+    } else if (hasOpenEntry() && !isTimerScheduled) {
+      isTimerScheduled = true;
+      loop.schedule(
+          nextProposalNs - loop.getNowNs(),
+          () -> {
+            isTimerScheduled = false;
+            replica.requestFlush();
+          });
+    }
+  }
+
+  void proposeOpenEntry() {
+    if (evaluator != null && evaluator.hasOpenEntry() && replica.getRaft().isLeader()) {
+      replica.getRaft().propose(evaluator.takeEntry());
+      nextProposalNs = replica.getLoop().getNowNs() + batchIntervalNs;
+    }
+  }
+
+  private boolean hasOpenEntry() {
+    return evaluator != null && evaluator.hasOpenEntry();
+  }
+
+  private boolean isWritable() {
+    return evaluator != null && replica.getRaft().canPropose();
+  }
+
+  private void requestFlushForWaiters() {
+    if (!writableWaiters.isEmpty()) {
+      replica.requestFlush();
+    }
+  }
+}

@@ -1,0 +1,315 @@
+package io.raftgraph.engine.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.protocol.v1.RepairProgress;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.raft.RaftNode;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.SegmentLog;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard: its consensus state, its log and its applied state. Owned by one loop.
+ */
+public final class Replica {
+  private static final long READ_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Replicas replicas;
+  private final EngineLoop loop;
+  private final int shard;
+  private final ShardLog log;
+  private final ReplicaRaftHost host;
+  private final RaftNode raft;
+  private final Proposer proposer;
+  private final Checkpointer checkpointer;
+  private final WaiterQueue readWaiters = new WaiterQueue();
+  private final WaiterQueue appliedWaiters = new WaiterQueue();
+  private final Runnable flushTask = this::flush;
+  private AppliedState applied;
+  private @Nullable RepairProgress repairProgress;
+  private boolean isFlushRequested;
+  private boolean isClosed;
+
+  Replica(
+      Replicas replicas, EngineLoop loop, ShardLog log, AppliedState applied, boolean isNewGroup) {
+    this.replicas = replicas;
+    this.loop = loop;
+    this.shard = applied.getState().getShard();
+    this.log = log;
+    this.applied = applied;
+    this.host = new ReplicaRaftHost(this, replicas);
+    this.proposer = new Proposer(this);
+    this.checkpointer = new Checkpointer(this);
+    this.raft =
+        new RaftNode(
+            loop.getNodeId(),
+            ShardSettings.createRaftOptions(loop.getSettings()),
+            host,
+            loop.getRandom(),
+            host.readStoredState(isNewGroup));
+  }
+
+  public int getShard() {
+    return shard;
+  }
+
+  public boolean isMetadataGroup() {
+    return shard == loop.getTopology().getMetadataShard();
+  }
+
+  public EngineLoop getLoop() {
+    return loop;
+  }
+
+  public RaftNode getRaft() {
+    return raft;
+  }
+
+  /** Returns the applied state, which a repair may replace. */
+  public ShardState getState() {
+    return applied.getState();
+  }
+
+  public AppliedState getAppliedState() {
+    return applied;
+  }
+
+  /** Returns the committed entries. */
+  public SegmentLog getLog() {
+    return log.getSegments();
+  }
+
+  /** Returns all files of the replica. Call {@link Replicas#requestWalFlush} after a WAL append. */
+  public ShardLog getShardLog() {
+    return log;
+  }
+
+  public long getTerm() {
+    return raft.term();
+  }
+
+  public long getAppliedIndex() {
+    return applied.getIndex();
+  }
+
+  /**
+   * Returns the id that this shard's tokens name. A restore or an operator's override changes it.
+   */
+  public long getHistoryId() {
+    return loop.getTopology().getClusterMap().getHistoryId() + HistoryEpochs.getEpoch(raft.term());
+  }
+
+  /**
+   * Returns false while the replica is recovering, and after it closed. It must then answer
+   * nothing.
+   */
+  public boolean isCurrent() {
+    return raft.isCurrent();
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns whether the replica leads and has applied all entries of earlier terms. */
+  public boolean isLeader() {
+    return proposer.getEvaluator() != null;
+  }
+
+  /**
+   * Returns an upper bound on the age of the applied state, or {@link Long#MAX_VALUE} if none is
+   * known.
+   */
+  public long getLagMs() {
+    long lagNs = raft.lagNs();
+    return lagNs == Long.MAX_VALUE ? lagNs : Math.ceilDiv(lagNs, 1_000_000);
+  }
+
+  public long getLagEntries() {
+    return raft.lagEntries();
+  }
+
+  public @Nullable RepairProgress getRepairProgress() {
+    return repairProgress;
+  }
+
+  public void setRepairProgress(@Nullable RepairProgress progress) {
+    repairProgress = progress;
+  }
+
+  /**
+   * Returns the evaluator, whose open entry is proposed at the end of the cycle. Requires {@link
+   * #isLeader}.
+   */
+  public Evaluator getEvaluator() {
+    return requireNonNull(proposer.getEvaluator(), "the replica does not lead");
+  }
+
+  /**
+   * Returns the index of the open entry, or of the last entry if none is open. Requires {@link
+   * #isLeader}.
+   */
+  public long getLastEvaluatedIndex() {
+    return proposer.getLastEvaluatedIndex();
+  }
+
+  /** Proposes the open entry, if any, before the cycle ends. */
+  public void proposeOpenEntry() {
+    proposer.proposeOpenEntry();
+  }
+
+  /**
+   * Waits until the leader admits new work. Aborts if the replica does not lead. Waiters keep their
+   * order.
+   */
+  public void awaitWritable(Waiter waiter) {
+    proposer.awaitWritable(waiter);
+  }
+
+  /**
+   * Waits until everything evaluated so far is applied. After an abort, it may or may not commit.
+   */
+  public void awaitCommit(Waiter waiter) {
+    proposer.awaitCommit(waiter);
+  }
+
+  /** Like {@link #awaitReadIndex}, but aborts at once unless the replica leads. */
+  public void awaitLeaderRead(Waiter waiter) {
+    if (raft.isLeader()) {
+      awaitReadIndex(waiter);
+    } else {
+      waiter.onAborted();
+    }
+  }
+
+  /** Waits until the applied state contains every entry that committed before this call. */
+  public void awaitReadIndex(Waiter waiter) {
+    if (isCurrent()) {
+      readWaiters.add(raft.requestRead(), loop.getNowNs() + READ_TIMEOUT_NS, waiter);
+    } else {
+      waiter.onAborted();
+    }
+  }
+
+  public void awaitApplied(long index, long deadlineNs, Waiter waiter) {
+    if (isClosed) {
+      waiter.onAborted();
+    } else if (index <= applied.getIndex()) {
+      waiter.onReady();
+    } else {
+      appliedWaiters.add(index, deadlineNs, waiter);
+    }
+  }
+
+  /**
+   * Makes every replica write a snapshot at {@link #getLastEvaluatedIndex}. Requires {@link
+   * #isLeader}.
+   */
+  public void requestCheckpoint() {
+    checkpointer.request();
+  }
+
+  /**
+   * Abandons a checkpoint in progress and then runs {@code onStopped}. None starts during a repair.
+   */
+  public void cancelCheckpoint(Runnable onStopped) {
+    checkpointer.cancel(onStopped);
+  }
+
+  /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
+  public void applyCopiedEntry(LogEntry entry) {
+    applyEntry(ReplicaRaftHost.toEntry(entry));
+  }
+
+  /**
+   * Replaces the applied state during a repair. The segments must end at the index of {@code
+   * replacement}.
+   */
+  public void replaceState(AppliedState replacement) {
+    AppliedState previous = applied;
+    applied = replacement;
+    replicas.notifyListeners(listener -> listener.onStateReplaced(this));
+    checkpointer.cancel(() -> closeInBackground(previous));
+    appliedWaiters.releaseThrough(applied.getIndex());
+  }
+
+  void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      loop.runAtCycleEnd(flushTask);
+    }
+  }
+
+  private void flush() {
+    proposer.flush();
+    isFlushRequested = false;
+    raft.flush();
+  }
+
+  void tick() {
+    raft.tick();
+    if (!isClosed) {
+      readWaiters.abortExpired(loop.getNowNs());
+      appliedWaiters.abortExpired(loop.getNowNs());
+      checkpointer.tick();
+    }
+  }
+
+  void onDurable(long position) {
+    host.onDurable(position);
+  }
+
+  void applyEntry(Entry entry) {
+    LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
+    applied.apply(logEntry);
+    log.commitEntry(logEntry, getState().getLoggedTimeMs());
+    replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
+    proposer.onEntryApplied(entry.index());
+    appliedWaiters.releaseThrough(entry.index());
+  }
+
+  void onStateChanged() {
+    boolean wasLeader = isLeader();
+    proposer.onStateChanged();
+    if ((wasLeader && !isLeader()) || !isCurrent()) {
+      readWaiters.abortAll();
+    }
+    replicas.notifyListeners(listener -> listener.onRoleChanged(this));
+  }
+
+  void onReadConfirmed(long round, long readIndex) {
+    awaitApplied(
+        readIndex,
+        loop.getNowNs() + READ_TIMEOUT_NS,
+        Waiter.of(() -> readWaiters.releaseThrough(round), () -> {}));
+  }
+
+  /** Stops the replica, and runs {@code onStopped} once nothing writes its snapshots. */
+  void close(Runnable onStopped) {
+    isClosed = true;
+    raft.stop();
+    onStateChanged();
+    appliedWaiters.abortAll();
+    replicas.notifyListeners(listener -> listener.onClosed(this));
+    closeInBackground(applied);
+    checkpointer.cancel(onStopped);
+  }
+
+  /** Frees native memory after the loop has stopped. */
+  void freeMemory() {
+    checkpointer.discardFailedCheckpoint();
+    applied.close();
+  }
+
+  private void closeInBackground(AppliedState state) {
+    loop.getNode().getPlatform().runInBackground(Platform.Pool.BULK, state::close);
+  }
+}

@@ -1,0 +1,20 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.raft.Entry;
+
+/** Observes all replicas of one loop, including the metadata group's. */
+public interface ReplicaListener {
+  default void onOpened(Replica replica) {}
+
+  /** Called before the replica's state is freed. A new replica of the shard may open later. */
+  default void onClosed(Replica replica) {}
+
+  /** Called after a change of term, role, leader, configuration or {@link Replica#isLeader}. */
+  default void onRoleChanged(Replica replica) {}
+
+  /** Called after {@code entry} is applied and appended to the segments, before its waiters run. */
+  default void onEntryApplied(Replica replica, Entry entry) {}
+
+  /** Called when a repair has replaced {@link Replica#getState}, before the old state is freed. */
+  default void onStateReplaced(Replica replica) {}
+}

@@ -1,0 +1,145 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.raft.Envelope;
+import io.raftgraph.raft.HardState;
+import io.raftgraph.raft.RaftHost;
+import io.raftgraph.raft.StoredState;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.segment.LogEntry;
+import java.util.List;
+
+/** Connects a replica's {@link RaftNode} to its loop, its log and its state. */
+final class ReplicaRaftHost implements RaftHost {
+  static final MessageType RAFT_MESSAGE = new MessageType(10);
+
+  private final Replica replica;
+  private final Replicas replicas;
+  private final EngineLoop loop;
+  private final ShardLog log;
+  private long writtenPosition;
+  private long durablePosition;
+
+  ReplicaRaftHost(Replica replica, Replicas replicas) {
+    this.replica = replica;
+    this.replicas = replicas;
+    this.loop = replica.getLoop();
+    this.log = replica.getShardLog();
+  }
+
+  /** Returns what the replica's files hold, or the state of an empty disk. */
+  StoredState readStoredState(boolean isNewGroup) {
+    byte[] encoded = log.getHardState();
+    HardState hardState = isNewGroup ? HardState.NEW_GROUP : HardState.EMPTY_DISK;
+    if (encoded != null) {
+      hardState =
+          log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();
+    }
+    AppliedState applied = replica.getAppliedState();
+    List<Integer> voters = loop.getTopology().getPlacement(replica.getShard()).getNodesList();
+    Configuration configuration =
+        applied.getIndex() == 0 && voters.contains(loop.getNodeId())
+            ? Configuration.ofVoters(voters)
+            : applied.getConfiguration();
+    return new StoredState(
+        hardState,
+        applied.getIndex(),
+        applied.getTerm(),
+        configuration,
+        toEntries(log.getUncommittedEntries()));
+  }
+
+  void onDurable(long position) {
+    if (writtenPosition > durablePosition) {
+      durablePosition = position;
+      replica.getRaft().onDurable(position);
+    }
+  }
+
+  @Override
+  public long nowNs() {
+    return loop.getNowNs();
+  }
+
+  @Override
+  public void sendMessage(int nodeId, Envelope envelope) {
+    RaftMessageCodec.encode(
+        envelope, loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE));
+  }
+
+  @Override
+  public long persistEntry(Entry entry) {
+    writtenPosition = log.appendEntry(toLogEntry(entry));
+    replicas.requestWalFlush();
+    return writtenPosition;
+  }
+
+  @Override
+  public long persistHardState(HardState hardState) {
+    writtenPosition = log.appendHardState(hardState.encode());
+    replicas.requestWalFlush();
+    return writtenPosition;
+  }
+
+  @Override
+  public void requestFlush() {
+    replica.requestFlush();
+  }
+
+  @Override
+  public void scheduleFlush(long delayNs) {
+    loop.schedule(delayNs, replica::requestFlush);
+  }
+
+  @Override
+  public void loadEntries(int followerId, long fromIndex, int maxBytes) {
+    loop.runInBackground(
+        Platform.Pool.IO,
+        () -> toEntries(log.getSegments().readEntries(fromIndex, maxBytes)),
+        entries -> replica.getRaft().onEntriesLoaded(followerId, fromIndex, entries),
+        _ -> replica.getRaft().onEntriesLoaded(followerId, fromIndex, List.of()));
+  }
+
+  @Override
+  public void applyEntry(Entry entry) {
+    replica.applyEntry(entry);
+  }
+
+  @Override
+  public void onStateChanged() {
+    replica.onStateChanged();
+  }
+
+  @Override
+  public void onReadConfirmed(long round, long readIndex) {
+    replica.onReadConfirmed(round, readIndex);
+  }
+
+  @Override
+  public void onRepairRequired(int leaderId, long targetIndex, Configuration configuration) {
+    loop.getServices()
+        .get(Repairer.class)
+        .startRepair(replica, leaderId, targetIndex, configuration);
+  }
+
+  @Override
+  public void onHistoryReplaced() {
+    replicas.delete(replica);
+  }
+
+  static LogEntry toLogEntry(Entry entry) {
+    return new LogEntry(entry.index(), entry.term(), entry.type(), entry.payload());
+  }
+
+  static Entry toEntry(LogEntry entry) {
+    return new Entry(entry.index(), entry.term(), entry.type(), entry.payload());
+  }
+
+  private static List<Entry> toEntries(List<LogEntry> entries) {
+    return entries.stream().map(ReplicaRaftHost::toEntry).toList();
+  }
+}

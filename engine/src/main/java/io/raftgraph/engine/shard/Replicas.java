@@ -1,0 +1,263 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.storage.LoopStorage;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.file.CorruptFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas of one loop. Opens and deletes them as the cluster map says. */
+public final class Replicas implements Topology.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+  /** Like {@link io.raftgraph.engine.runtime.CallHandler}, for calls that need a local replica. */
+  @FunctionalInterface
+  public interface ReplicaCallHandler {
+    void onCall(Replica replica, Caller caller, WireReader request);
+  }
+
+  private final EngineLoop loop;
+  private final Topology topology;
+  private final Platform platform;
+  private final LoopStorage storage;
+  private final @Nullable Replica[] replicasByShard;
+  private final List<ReplicaListener> listeners = new ArrayList<>();
+
+  /** The shards whose files a background task is loading or deleting. */
+  private final BitSet busyShards = new BitSet();
+
+  /** Replaced on each change, so that a callback may close a replica during an iteration. */
+  private List<Replica> openReplicas = List.of();
+
+  private boolean isWalFlushRequested;
+
+  Replicas(EngineLoop loop, LoopStorage storage) {
+    this.loop = loop;
+    this.topology = loop.getTopology();
+    this.platform = loop.getNode().getPlatform();
+    this.storage = storage;
+    this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
+    loop.getMessenger()
+        .register(
+            ReplicaRaftHost.RAFT_MESSAGE,
+            (_, _, shard, body) -> {
+              Replica replica = get(shard);
+              if (replica != null) {
+                replica.getRaft().receive(RaftMessageCodec.decode(body));
+              }
+            });
+  }
+
+  public @Nullable Replica get(int shard) {
+    return replicasByShard[shard];
+  }
+
+  public List<Replica> getAll() {
+    return openReplicas;
+  }
+
+  public void addListener(ReplicaListener listener) {
+    listeners.add(listener);
+  }
+
+  /** Registers {@code handler}. A call for a shard without an open replica here is redirected. */
+  public void registerCallHandler(MessageType type, ReplicaCallHandler handler) {
+    loop.getCalls()
+        .register(
+            type,
+            (caller, request) -> {
+              Replica replica = get(caller.getShard());
+              if (replica == null) {
+                caller.redirect();
+              } else {
+                handler.onCall(replica, caller, request);
+              }
+            });
+  }
+
+  /** Hands the loop's WAL appends to the WAL writer at the end of this cycle. */
+  public void requestWalFlush() {
+    if (!isWalFlushRequested) {
+      isWalFlushRequested = true;
+      loop.runAtCycleEnd(
+          () -> {
+            isWalFlushRequested = false;
+            storage.flush();
+          });
+    }
+  }
+
+  /**
+   * Closes {@code replica}, quarantines its damaged files, and opens an empty, recovering replica.
+   */
+  public void quarantine(Replica replica, CorruptFileException cause) {
+    close(replica, () -> quarantineFiles(replica.getShard(), cause));
+  }
+
+  @Override
+  public void onMapChanged() {
+    for (int shard = 0; shard < replicasByShard.length; shard++) {
+      reconcile(shard);
+    }
+  }
+
+  @Override
+  public void onPeerDisconnected(int nodeId) {
+    openReplicas.forEach(replica -> replica.getRaft().onPeerDisconnected(nodeId));
+  }
+
+  void start(boolean isNewCluster) {
+    topology.addListener(this);
+    loop.scheduleRepeating(
+        loop.getSettings().get(ShardSettings.HEARTBEAT_INTERVAL).toNanos() / 2,
+        () -> openReplicas.forEach(Replica::tick));
+    for (int shard = 0; isNewCluster && shard < replicasByShard.length; shard++) {
+      if (isAssigned(shard)) {
+        Replica replica = open(AppliedState.createEmpty(shard, topology.getShardCount()), true);
+        if (topology.getPlacement(shard).getNodes(0) == loop.getNodeId()) {
+          replica.getRaft().campaign();
+        }
+      }
+    }
+    onMapChanged();
+    for (int shard : storage.getShardIds()) {
+      if (!isAssigned(shard)) {
+        deleteFiles(shard);
+      }
+    }
+  }
+
+  void onDurable(long position) {
+    for (Replica replica : openReplicas) {
+      replica.onDurable(position);
+    }
+  }
+
+  void notifyListeners(Consumer<ReplicaListener> notification) {
+    listeners.forEach(notification);
+  }
+
+  /**
+   * Deletes all data of {@code replica}. An empty replica follows if the map still assigns the
+   * shard here.
+   */
+  void delete(Replica replica) {
+    close(replica, () -> deleteFiles(replica.getShard()));
+  }
+
+  private boolean isAssigned(int shard) {
+    return loop.getNode().getShardLoop(shard).getIndex() == loop.getIndex()
+        && topology.getReplicaNodes(shard).contains(loop.getNodeId());
+  }
+
+  private void reconcile(int shard) {
+    Replica replica = get(shard);
+    if (replica != null && !isAssigned(shard)) {
+      delete(replica);
+    } else if (replica == null && !busyShards.get(shard) && isAssigned(shard)) {
+      load(shard);
+    }
+  }
+
+  private void load(int shard) {
+    busyShards.set(shard);
+    ShardLog log = storage.getShard(shard);
+    loop.runInBackground(
+        Platform.Pool.BULK,
+        () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
+        applied -> {
+          open(applied, false);
+          finishBackgroundWork(shard);
+        },
+        failure -> {
+          if (failure instanceof CorruptFileException corruption) {
+            quarantineFiles(shard, corruption);
+          } else {
+            platform.halt(failure);
+          }
+        });
+  }
+
+  private Replica open(AppliedState applied, boolean isNewGroup) {
+    int shard = applied.getState().getShard();
+    Replica replica = new Replica(this, loop, storage.getShard(shard), applied, isNewGroup);
+    setReplica(shard, replica);
+    notifyListeners(listener -> listener.onOpened(replica));
+    replica.getRaft().start();
+    return replica;
+  }
+
+  private void close(Replica replica, Runnable onStopped) {
+    if (!replica.isClosed()) {
+      busyShards.set(replica.getShard());
+      setReplica(replica.getShard(), null);
+      replica.close(onStopped);
+    }
+  }
+
+  private void setReplica(int shard, @Nullable Replica replica) {
+    replicasByShard[shard] = replica;
+    openReplicas =
+        Arrays.stream(replicasByShard)
+            .filter(Objects::nonNull)
+            .map(Objects::requireNonNull)
+            .toList();
+  }
+
+  private void quarantineFiles(int shard, CorruptFileException cause) {
+    if (topology.getClusterMap().getReplicaCount() == 1) {
+      platform.halt(cause);
+      return;
+    }
+    LOG.warn(
+        "Shard {} has a damaged file and will be repaired from peers: {}",
+        shard,
+        cause.getMessage());
+    loop.getMeterRegistry().counter("raftgraph.replicas.quarantined").increment();
+    ShardLog log = storage.getShard(shard);
+    modifyFiles(
+        shard,
+        log::quarantineFiles,
+        () -> {
+          log.clear();
+          requestWalFlush();
+        });
+  }
+
+  private void deleteFiles(int shard) {
+    LOG.info("Deleting the replica of shard {}", shard);
+    modifyFiles(shard, storage.removeShard(shard)::deleteFiles, () -> {});
+    requestWalFlush();
+  }
+
+  private void modifyFiles(int shard, Runnable modification, Runnable onModified) {
+    busyShards.set(shard);
+    loop.runInBackground(
+        Platform.Pool.BULK,
+        Executors.callable(modification, shard),
+        _ -> {
+          onModified.run();
+          finishBackgroundWork(shard);
+        },
+        platform::halt);
+  }
+
+  private void finishBackgroundWork(int shard) {
+    busyShards.clear(shard);
+    reconcile(shard);
+  }
+}

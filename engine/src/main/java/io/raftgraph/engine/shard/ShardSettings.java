@@ -1,0 +1,90 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.raft.RaftOptions;
+import io.raftgraph.storage.StorageOptions;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of replication and of the files of a replica. */
+public final class ShardSettings {
+  public static final Setting<Duration> HEARTBEAT_INTERVAL =
+      Setting.ofDuration(
+          "raft.heartbeat.interval", "100ms", "The period of heartbeats and retransmissions.");
+  public static final Setting<Duration> ELECTION_TIMEOUT =
+      Setting.ofDuration(
+          "raft.election.timeout",
+          "750ms",
+          "The silence after which followers elect another leader.");
+  public static final Setting<Long> TAIL_SIZE =
+      Setting.ofSize(
+          "raft.tail.size",
+          "2MiB",
+          "The applied entries per shard that a leader keeps in memory for a lagging follower.");
+  public static final Setting<Integer> MAX_REPLAY_ENTRIES =
+      Setting.ofCount(
+          "raft.replay.entries",
+          256,
+          "The entries beyond raft.tail.size that a leader resends; a follower that lacks more copies files.");
+  public static final Setting<Duration> BATCH_INTERVAL =
+      Setting.ofDuration(
+          "log.batch.interval", "0ms", "The least time between two entries of a shard.");
+  public static final Setting<Long> SEGMENT_SIZE =
+      Setting.ofSize(
+          "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");
+  public static final Setting<Long> WAL_FILE_SIZE =
+      Setting.ofSize("wal.file.size", "16MiB", "The size of one file of the write-ahead log.");
+  public static final Setting<Long> WAL_REUSE_SIZE =
+      Setting.ofSize(
+          "wal.reuse.size",
+          "64MiB",
+          "The WAL bytes after which segments are synced and WAL files are reused.");
+  public static final Setting<Long> CHECKPOINT_LOG_SIZE =
+      Setting.ofSize(
+          "checkpoint.log.size",
+          "96MiB",
+          "The least log size of a shard between checkpoints. A quarter of the snapshot's size applies if that is more.");
+  public static final Setting<Long> CHECKPOINT_RATE =
+      Setting.ofSize(
+          "checkpoint.rate",
+          "48MiB",
+          "The snapshot bytes that a node writes per second, unless checkpoints fall behind.");
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          HEARTBEAT_INTERVAL,
+          ELECTION_TIMEOUT,
+          TAIL_SIZE,
+          MAX_REPLAY_ENTRIES,
+          BATCH_INTERVAL,
+          SEGMENT_SIZE,
+          WAL_FILE_SIZE,
+          WAL_REUSE_SIZE,
+          CHECKPOINT_LOG_SIZE,
+          CHECKPOINT_RATE);
+
+  private ShardSettings() {}
+
+  static RaftOptions createRaftOptions(Settings settings) {
+    RaftOptions defaults = RaftOptions.DEFAULTS;
+    return new RaftOptions(
+        settings.get(HEARTBEAT_INTERVAL).toNanos(),
+        settings.get(ELECTION_TIMEOUT).toNanos(),
+        defaults.diskStallTimeoutNs(),
+        defaults.commitDelayNs(),
+        defaults.maxMessageBytes(),
+        defaults.maxInFlightBytes(),
+        defaults.maxUnappliedBytes(),
+        settings.get(TAIL_SIZE),
+        settings.get(MAX_REPLAY_ENTRIES));
+  }
+
+  public static StorageOptions createStorageOptions(Settings settings, int replicaCount) {
+    return new StorageOptions(
+        settings.get(WAL_FILE_SIZE),
+        settings.get(WAL_REUSE_SIZE),
+        settings.get(SEGMENT_SIZE),
+        replicaCount > 1);
+  }
+}

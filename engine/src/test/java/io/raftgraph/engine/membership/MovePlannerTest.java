@@ -1,0 +1,123 @@
+package io.raftgraph.engine.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.ShardPlacement;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MovePlannerTest {
+  @ParameterizedTest
+  @CsvSource({"3, 64", "6, 64", "30, 64", "300, 1024"})
+  void newClusterIsEvenAndSpansAllRacks(int nodeCount, int shardCount) {
+    assertEvenAcrossRacks(createMap(nodeCount, shardCount));
+  }
+
+  @Test
+  void rebalanceSpreadsReplicasAndLeadersOverAddedNodes() {
+    MapEditor map = new MapEditor(createMap(3, 64));
+    for (int nodeId = 4; nodeId <= 6; nodeId++) {
+      MembershipChanges.applyChange(
+          map, MembershipChange.newBuilder().setAddNode(createNode(nodeId)).build());
+    }
+    map.setRebalancing(true);
+
+    ClusterMap result = completeAllMoves(map.build(), Set.of());
+
+    assertThat(result.getRebalancing()).isFalse();
+    assertEvenAcrossRacks(result);
+  }
+
+  @Test
+  void replicasOfDeadNodeAreRebuiltInItsRack() {
+    MapEditor result = new MapEditor(completeAllMoves(createMap(6, 64), Set.of(1)));
+
+    assertThat(result.getReplicaCount(1)).isZero();
+    assertThat(result.getReplicaCount(4)).isEqualTo(64);
+  }
+
+  @Test
+  void replicasOfDeadRackAreNotMoved() {
+    ClusterMap map = createMap(6, 64);
+
+    assertThat(completeAllMoves(map, Set.of(1, 4))).isEqualTo(map);
+  }
+
+  @Test
+  void drainOfLastNodeOfRackIsRefused() {
+    MapEditor map = new MapEditor(createMap(4, 8));
+
+    assertThatThrownBy(
+            () ->
+                MembershipChanges.applyChange(
+                    map, MembershipChange.newBuilder().setDrainNode(2).build()))
+        .hasMessageContaining("first add a node to rack 'rack-2'");
+  }
+
+  @Test
+  void removalOfNodeWithReplicasIsRefused() {
+    MapEditor map = new MapEditor(createMap(6, 8));
+
+    assertThatThrownBy(
+            () ->
+                MembershipChanges.applyChange(
+                    map, MembershipChange.newBuilder().setRemoveNode(2).build()))
+        .hasMessageContaining("drain it first");
+  }
+
+  private static ClusterMap completeAllMoves(ClusterMap initial, Set<Integer> deadNodes) {
+    MapEditor map = new MapEditor(initial);
+    new MovePlanner(map, nodeId -> !deadNodes.contains(nodeId), deadNodes::contains).planMoves();
+    for (int shard = 0; shard < map.getPlacements().size(); shard++) {
+      ShardPlacement placement = map.getPlacements().get(shard);
+      if (placement.getJoiningNode() != 0) {
+        map.setPlacement(
+            shard, ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)));
+      }
+    }
+    return map.build().equals(initial) ? initial : completeAllMoves(map.build(), deadNodes);
+  }
+
+  private static void assertEvenAcrossRacks(ClusterMap clusterMap) {
+    MapEditor map = new MapEditor(clusterMap);
+    for (ShardPlacement placement : map.getPlacements()) {
+      assertThat(
+              placement.getNodesList().stream()
+                  .map(nodeId -> map.getNode(nodeId).getRack())
+                  .distinct())
+          .hasSize(3);
+    }
+    int leadersPerNode = map.getShardCount() / map.getNodes().size();
+    int replicasPerNode = 3 * map.getShardCount() / map.getNodes().size();
+    for (NodeInfo node : map.getNodes()) {
+      assertThat(map.getLeaderCount(node.getId())).isBetween(leadersPerNode, leadersPerNode + 1);
+      assertThat(map.getReplicaCount(node.getId())).isBetween(replicasPerNode, replicasPerNode + 1);
+    }
+  }
+
+  private static ClusterMap createMap(int nodeCount, int shardCount) {
+    return Placement.createMap(
+        IntStream.rangeClosed(1, nodeCount).mapToObj(MovePlannerTest::createNode).toList(),
+        shardCount,
+        3,
+        new Random(1));
+  }
+
+  private static NodeInfo createNode(int nodeId) {
+    return NodeInfo.newBuilder()
+        .setId(nodeId)
+        .setRack("rack-" + nodeId % 3)
+        .setGrpcAddress("host" + nodeId + ":1")
+        .setPeerAddress("host" + nodeId + ":2")
+        .build();
+  }
+}
