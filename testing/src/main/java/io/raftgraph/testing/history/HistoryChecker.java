@@ -1,0 +1,59 @@
+package io.raftgraph.testing.history;
+
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Checks the history of a {@link Workload} against all promises that clients can observe. */
+public final class HistoryChecker {
+  private record TimedCheck(long timeNs, Runnable check) {}
+
+  private HistoryChecker() {}
+
+  /**
+   * Throws the first {@link PromiseViolation} that it finds.
+   *
+   * @param changesByShard each shard's changes from sequence 1 on, read after all writes and their
+   *     mirrors have settled. They are checked too, not trusted
+   */
+  public static void checkHistory(History history, List<List<Change>> changesByShard) {
+    List<Operation> operations = history.getOperations();
+    operations.forEach(HistoryChecker::checkErrorCode);
+    CommittedLog log = new CommittedLog(changesByShard);
+    WriteChecker writes = new WriteChecker(log, operations);
+    writes.checkWrites();
+    EdgeChecker edges = new EdgeChecker(log);
+    edges.checkEdges();
+
+    List<ShardTimeline> timelines =
+        changesByShard.stream().map(changes -> new ShardTimeline(changes, writes, edges)).toList();
+    LinearizabilityChecker order = new LinearizabilityChecker(log, timelines, writes, edges);
+    List<TimedCheck> checks = new ArrayList<>();
+    for (Operation operation : operations) {
+      checks.add(new TimedCheck(operation.endNs(), () -> order.checkOperation(operation)));
+    }
+    for (StreamRecord stream : history.getStreams()) {
+      StreamChecker checker =
+          new StreamChecker(log, timelines.get(stream.getRequest().getShard()), stream);
+      for (StreamRecord.Delivery delivery : stream.getDeliveries()) {
+        checks.add(new TimedCheck(delivery.timeNs(), () -> checker.checkDelivery(delivery)));
+      }
+    }
+    checks.sort(Comparator.comparingLong(TimedCheck::timeNs));
+    checks.forEach(timedCheck -> timedCheck.check().run());
+  }
+
+  private static void checkErrorCode(Operation operation) {
+    if (operation.result() instanceof ErrorDetail error
+        && !Errors.isTransient(error.getCode())
+        && !operation.isAmbiguous()
+        && !error.equals(History.NO_RESPONSE)
+        && error.getCode() != ErrorCode.CONDITION_FAILED) {
+      throw new PromiseViolation("errors", "a valid request was refused as final:", operation);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.raftgraph.testing.history;
+
+import com.google.protobuf.Message;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Generates random writes and reads of a few contended elements, for an empty cluster. Thread-safe.
+ *
+ * <p>Each put stores its own identity and increments a counter, so that every value that a client
+ * sees can be traced to one mutation, and a lost or repeated effect changes a later value.
+ */
+public final class Workload {
+  static final String WRITER_PROPERTY = "writer";
+  static final String COUNT_PROPERTY = "count";
+
+  private static final String EDGE_LABEL = "transfer";
+
+  private final RandomGenerator random;
+  private final int timeoutMs;
+  private final List<VertexId> vertices = new ArrayList<>();
+  private final Map<VertexId, Long> observedVersions = new HashMap<>();
+  private String bookmark = "";
+  private int writeCount;
+
+  public Workload(RandomGenerator random, int vertexCount, int timeoutMs) {
+    this.random = random;
+    this.timeoutMs = timeoutMs;
+    for (int i = 0; i < vertexCount; i++) {
+      vertices.add(Elements.createVertexId("account", "a" + i));
+    }
+  }
+
+  static String formatWriter(String requestId, int mutationIndex) {
+    return requestId + "/" + mutationIndex;
+  }
+
+  /** Returns a {@link WriteRequest}, a {@link GetRequest} or a {@link TraverseRequest}. */
+  public synchronized Message createRequest() {
+    int choice = random.nextInt(10);
+    if (choice < 5) {
+      return createWrite();
+    }
+    GetRequest.Builder get = GetRequest.newBuilder().setTimeoutMs(timeoutMs);
+    if (random.nextBoolean()) {
+      get.setConsistency(Consistency.FOLLOWER).setBookmark(random.nextInt(3) == 0 ? bookmark : "");
+      if (random.nextInt(3) == 0) {
+        get.setMaxLagMs(random.nextInt(1, 500));
+      }
+    }
+    if (choice < 7) {
+      return createTraversal(
+          get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
+    }
+    if (choice < 9) {
+      return get.setVertex(pickVertex()).build();
+    }
+    get.getEdgeBuilder().setSource(pickVertex()).setLabel(EDGE_LABEL).setTarget(pickVertex());
+    return get.build();
+  }
+
+  /** Learns versions and bookmarks for later requests from a completed operation. */
+  public synchronized void observeOperation(Operation operation) {
+    if (operation.result() instanceof WriteResponse response) {
+      bookmark = response.getBookmark();
+    } else if (operation.result() instanceof GetResponse response
+        && operation.request() instanceof GetRequest request) {
+      observedVersions.put(request.getVertex(), response.getVersion());
+    }
+  }
+
+  /** Returns a put of each vertex. */
+  public synchronized List<Message> createWritesOfAllVertices() {
+    List<Message> requests = new ArrayList<>();
+    for (VertexId vertex : vertices) {
+      WriteRequest.Builder write = beginWrite();
+      addPutVertex(write, vertex);
+      requests.add(write.build());
+    }
+    return requests;
+  }
+
+  /** Returns reads that together cover every vertex and both halves of every edge. */
+  public List<Message> createReadsOfAllElements(Consistency consistency) {
+    List<Message> requests = new ArrayList<>();
+    GetRequest.Builder get =
+        GetRequest.newBuilder().setTimeoutMs(timeoutMs).setConsistency(consistency);
+    for (VertexId vertex : vertices) {
+      requests.add(get.setVertex(vertex).build());
+      requests.add(createTraversal(get, vertex, Direction.OUT));
+      requests.add(createTraversal(get, vertex, Direction.IN));
+    }
+    return requests;
+  }
+
+  private WriteRequest createWrite() {
+    WriteRequest.Builder write = beginWrite();
+    int choice = random.nextInt(40);
+    if (choice == 0) {
+      write.addMutations(Mutations.deleteVertex(pickVertex()));
+    } else if (choice < 6) {
+      VertexId vertex = pickVertex();
+      addPutVertex(write, vertex).setExpectedVersion(observedVersions.getOrDefault(vertex, 0L));
+    } else {
+      // Distinct deciding vertices keep the mutations of a request on distinct elements.
+      int first = random.nextInt(vertices.size());
+      int mutationCount = choice < 30 ? 1 : Math.min(3, vertices.size());
+      for (int i = 0; i < mutationCount; i++) {
+        addMutation(write, vertices.get((first + i) % vertices.size()));
+      }
+    }
+    return write.build();
+  }
+
+  private WriteRequest.Builder beginWrite() {
+    return WriteRequest.newBuilder().setRequestId("w" + ++writeCount).setTimeoutMs(timeoutMs);
+  }
+
+  private void addMutation(WriteRequest.Builder write, VertexId vertex) {
+    int choice = random.nextInt(10);
+    if (choice < 3) {
+      addPutVertex(write, vertex);
+    } else if (choice < 5) {
+      write.addMutations(Mutations.deleteEdge(vertex, EDGE_LABEL, pickVertex(), ""));
+    } else {
+      List<Property> properties = createProperties(write);
+      write
+          .addMutationsBuilder()
+          .getPutEdgeBuilder()
+          .setSource(vertex)
+          .setLabel(EDGE_LABEL)
+          .setTarget(pickVertex())
+          .setTimestampMs(random.nextInt(8))
+          .addAllProperties(properties)
+          .addIncrements(Elements.createProperty(COUNT_PROPERTY, 1L));
+    }
+  }
+
+  private PutVertex.Builder addPutVertex(WriteRequest.Builder write, VertexId vertex) {
+    List<Property> properties = createProperties(write);
+    return write
+        .addMutationsBuilder()
+        .getPutVertexBuilder()
+        .setVertex(vertex)
+        .addAllProperties(properties)
+        .addIncrements(Elements.createProperty(COUNT_PROPERTY, 1L));
+  }
+
+  private List<Property> createProperties(WriteRequest.Builder write) {
+    String writer = formatWriter(write.getRequestId(), write.getMutationsCount());
+    int paddingLength = random.nextInt(random.nextInt(20) == 0 ? 600 : 8);
+    return List.of(
+        Elements.createProperty("padding", "x".repeat(paddingLength)),
+        Elements.createProperty(WRITER_PROPERTY, writer));
+  }
+
+  private static TraverseRequest createTraversal(
+      GetRequest.Builder options, VertexId start, Direction direction) {
+    TraverseRequest.Builder traversal =
+        TraverseRequest.newBuilder()
+            .addStart(start)
+            .setResult(TraverseRequest.Result.EDGES)
+            .setConsistency(options.getConsistency())
+            .setBookmark(options.getBookmark())
+            .setTimeoutMs(options.getTimeoutMs());
+    traversal.addStepsBuilder().setDirection(direction);
+    if (options.hasMaxLagMs()) {
+      traversal.setMaxLagMs(options.getMaxLagMs());
+    }
+    return traversal.build();
+  }
+
+  private VertexId pickVertex() {
+    return vertices.get(random.nextInt(vertices.size()));
+  }
+}
