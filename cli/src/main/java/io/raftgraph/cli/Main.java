@@ -7,7 +7,10 @@ import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
 import io.raftgraph.cli.request.CallCommand;
+import io.raftgraph.cli.request.FindPathsCommand;
 import io.raftgraph.cli.request.GetCommand;
+import io.raftgraph.cli.request.ScanCommand;
+import io.raftgraph.cli.request.SubgraphCommand;
 import io.raftgraph.cli.request.TraverseCommand;
 import io.raftgraph.cli.request.WriteCommand;
 import io.raftgraph.client.Elements;
@@ -49,6 +52,9 @@ public final class Main {
           WriteCommand.class,
           GetCommand.class,
           TraverseCommand.class,
+          FindPathsCommand.class,
+          SubgraphCommand.class,
+          ScanCommand.class,
           CallCommand.class,
           AdminCommand.class,
           SettingsCommand.class);

@@ -3,17 +3,13 @@ package io.raftgraph.cli.request;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,17 +28,15 @@ import picocli.CommandLine.Parameters;
       "Windows, filters and aggregates of properties need --json or --file."
     })
 public final class TraverseCommand implements Callable<Integer> {
-  private static final Pattern STEP =
-      Pattern.compile("(?i)(out|in|both)(?::([^:]*)(?::(\\d{1,9}))?)?");
-
   @Parameters(paramLabel = "LABEL:KEY", description = "The start vertices.")
   List<VertexId> start = new ArrayList<>();
 
   @Option(
       names = "--step",
       paramLabel = "STEP",
-      description = "out|in|both[:LABEL,...[:LIMIT]]. LIMIT keeps the newest edges of each vertex.")
-  List<String> steps = new ArrayList<>();
+      converter = StepConverter.class,
+      description = StepConverter.DESCRIPTION)
+  List<Step> steps = new ArrayList<>();
 
   @Option(
       names = "--result",
@@ -63,7 +57,7 @@ public final class TraverseCommand implements Callable<Integer> {
     TraverseRequest.Builder request =
         json.readRequest(TraverseRequest.newBuilder().setExcludeStart(excludeStart))
             .addAllStart(start);
-    steps.forEach(step -> request.addSteps(parseStep(step)));
+    request.addAllSteps(steps);
     if (request.getStartCount() == 0) {
       throw output.createUsageError(
           "give LABEL:KEY and --step, or a request with --json or --file");
@@ -76,23 +70,5 @@ public final class TraverseCommand implements Callable<Integer> {
       output.printMessage(client.traverse(request.build()));
     }
     return 0;
-  }
-
-  private Step parseStep(String text) {
-    Matcher matcher = STEP.matcher(text);
-    if (!matcher.matches()) {
-      throw output.createUsageError(
-          "--step must be out|in|both[:LABEL,...[:LIMIT]], but is '" + text + "'");
-    }
-    Step.Builder step =
-        Step.newBuilder()
-            .setDirection(Direction.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)));
-    if (matcher.group(2) != null && !matcher.group(2).isEmpty()) {
-      step.addAllLabels(List.of(matcher.group(2).split(",")));
-    }
-    if (matcher.group(3) != null) {
-      step.setLimit(Integer.parseInt(matcher.group(3)));
-    }
-    return step.build();
   }
 }

@@ -1,0 +1,96 @@
+package io.raftgraph.cli.request;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph find-paths}. */
+@Command(
+    name = "find-paths",
+    description = "Find the shortest paths to a vertex, or cycles.",
+    footer = {
+      "",
+      "Example:",
+      "  raftgraph find-paths account:a1 --cycle --step out:transfer --max-hops 4 --rising-timestamps",
+      "",
+      "Windows, filters and until need --json or --file."
+    })
+public final class FindPathsCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
+  @Nullable VertexId start;
+
+  @Option(
+      names = "--target",
+      paramLabel = "LABEL:KEY",
+      description = "The vertex at which a path ends.")
+  @Nullable VertexId target;
+
+  @Option(names = "--cycle", description = "Find paths that return to the start.")
+  boolean isCycle;
+
+  @Option(
+      names = "--step",
+      paramLabel = "STEP",
+      converter = StepConverter.class,
+      description = StepConverter.DESCRIPTION)
+  Step step = Step.getDefaultInstance();
+
+  @Option(
+      names = "--max-hops",
+      paramLabel = "N",
+      description = "The maximum length of a path. Required.")
+  int maxHops;
+
+  @Option(
+      names = "--max-paths",
+      paramLabel = "N",
+      description = "The number of paths to find. Default: 1.")
+  int maxPaths;
+
+  @Option(
+      names = "--rising-timestamps",
+      description = "Each edge must be later than the one before it.")
+  boolean hasRisingTimestamps;
+
+  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
+  @Mixin JsonRequestOptions json = new JsonRequestOptions();
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    FindPathsRequest.Builder request =
+        json.readRequest(
+                FindPathsRequest.newBuilder()
+                    .setCycle(isCycle)
+                    .setMaxHops(maxHops)
+                    .setMaxPaths(maxPaths)
+                    .setRisingTimestamps(hasRisingTimestamps))
+            .mergeStep(step);
+    if (start != null) {
+      request.setStart(start);
+    }
+    if (target != null) {
+      request.setTarget(target);
+    }
+    if (!request.hasStart() || request.getMaxHops() < 1) {
+      throw output.createUsageError(
+          "give LABEL:KEY and --max-hops, or a request with --json or --file");
+    }
+    consistency.applyTo(request);
+    try (RaftGraphClient client = connection.connect()) {
+      output.printMessage(client.findPaths(request.build()));
+    }
+    return 0;
+  }
+}

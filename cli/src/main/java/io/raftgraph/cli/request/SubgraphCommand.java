@@ -1,0 +1,74 @@
+package io.raftgraph.cli.request;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph subgraph}. */
+@Command(
+    name = "subgraph",
+    description = "Read the vertices and edges around a vertex.",
+    footer = {
+      "",
+      "Example:",
+      "  raftgraph subgraph account:a1 --step both::50 --max-hops 2 --max-vertices 200"
+    })
+public final class SubgraphCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
+  @Nullable VertexId start;
+
+  @Option(
+      names = "--step",
+      paramLabel = "STEP",
+      converter = StepConverter.class,
+      description = StepConverter.DESCRIPTION)
+  Step step = Step.getDefaultInstance();
+
+  @Option(
+      names = "--max-hops",
+      paramLabel = "N",
+      description = "The maximum distance from the start. Required.")
+  int maxHops;
+
+  @Option(
+      names = "--max-vertices",
+      paramLabel = "N",
+      description = "Keep only the nearest N vertices.")
+  @Nullable Integer maxVertices;
+
+  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
+  @Mixin JsonRequestOptions json = new JsonRequestOptions();
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    SubgraphRequest.Builder request =
+        json.readRequest(SubgraphRequest.newBuilder().setMaxHops(maxHops)).mergeStep(step);
+    if (start != null) {
+      request.setStart(start);
+    }
+    if (maxVertices != null) {
+      request.setMaxVertices(maxVertices);
+    }
+    if (!request.hasStart() || request.getMaxHops() < 1) {
+      throw output.createUsageError(
+          "give LABEL:KEY and --max-hops, or a request with --json or --file");
+    }
+    consistency.applyTo(request);
+    try (RaftGraphClient client = connection.connect()) {
+      output.printMessage(client.getSubgraph(request.build()));
+    }
+    return 0;
+  }
+}
