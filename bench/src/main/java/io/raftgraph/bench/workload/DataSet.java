@@ -14,8 +14,8 @@ public final class DataSet {
   public static final long END_TIME_MS = 1_750_000_000_000L;
 
   private static final long SPAN_MS = Duration.ofDays(30).toMillis();
-  private static final double MIN_SCALE = 0.00001;
-  private static final double MAX_SCALE = 4;
+  public static final double MIN_SCALE = 0.00001;
+  public static final double MAX_SCALE = 4;
 
   private final long seed;
   private final double scale;

@@ -1,0 +1,101 @@
+package io.raftgraph.bench.check;
+
+import io.raftgraph.bench.workload.RiskCheck;
+import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Workload;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/** Checks every recorded answer against the model, on all cores. */
+public final class AnswerChecker {
+  /** The list versions and combinations that may be tried for one answer. */
+  public static final int DEFAULT_STEP_BUDGET = 1_000_000;
+
+  private static final int ROWS_PER_TASK = 512;
+
+  /**
+   * Counts of traversal answers.
+   *
+   * @param undecidedCount the answers whose search exhausted its budget: neither right nor wrong
+   */
+  public record Result(long correctCount, long wrongCount, long undecidedCount) {}
+
+  private final Workload workload;
+  private final GraphModel model;
+  private final int stepBudget;
+  private final Violations violations;
+  private final LongAdder correctCount = new LongAdder();
+  private final LongAdder wrongCount = new LongAdder();
+  private final LongAdder undecidedCount = new LongAdder();
+
+  public AnswerChecker(
+      Workload workload, WriteHistory history, int stepBudget, Violations violations) {
+    this.workload = workload;
+    this.stepBudget = stepBudget;
+    this.violations = violations;
+    model = new GraphModel(workload, history);
+  }
+
+  /** Returns the counts of all answers that this checker has examined. */
+  public Result checkAnswers(AnswerLog log) {
+    // The costly rows are adjacent, around an outage, so the workers take small ranges in turn.
+    AtomicInteger nextRow = new AtomicInteger();
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(_ -> new Worker().checkRows(log, nextRow));
+    return new Result(correctCount.sum(), wrongCount.sum(), undecidedCount.sum());
+  }
+
+  private final class Worker {
+    private final OneHopMatcher oneHop = new OneHopMatcher(model);
+    private final TwoHopMatcher sharedDevices = TwoHopMatcher.createForSharedDevices(model);
+    private final TwoHopMatcher transfers = TwoHopMatcher.createForTransfers(model);
+    private final CycleMatcher cycles = new CycleMatcher(model);
+    private final RecordedAnswer answer = new RecordedAnswer();
+
+    void checkRows(AnswerLog log, AtomicInteger nextRow) {
+      for (int first; (first = nextRow.getAndAdd(ROWS_PER_TASK)) < log.getRowCount(); ) {
+        for (int row = first; row < Math.min(first + ROWS_PER_TASK, log.getRowCount()); row++) {
+          checkRow(log, row);
+        }
+      }
+    }
+
+    private void checkRow(AnswerLog log, int row) {
+      RiskCheck check = workload.getRiskCheck(log.getPayment(row));
+      for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
+        if (!log.readAnswer(row, queryIndex, answer)) {
+          continue;
+        }
+        answer.remainingSteps = stepBudget;
+        RiskQuery query = check.getQuery(queryIndex);
+        if (matchAnswer(check, query)) {
+          correctCount.increment();
+        } else if (answer.isBudgetExhausted()) {
+          undecidedCount.increment();
+        } else {
+          wrongCount.increment();
+          violations.addViolation(
+              "payment "
+                  + log.getPayment(row)
+                  + " got a wrong answer to "
+                  + query
+                  + " of "
+                  + check);
+        }
+      }
+    }
+
+    private boolean matchAnswer(RiskCheck check, RiskQuery query) {
+      return switch (query) {
+        case RECENT_PAYMENTS -> oneHop.matchRecentPayments(answer, check.card());
+        case TRANSFER_TOTALS ->
+            oneHop.matchTransferTotals(answer, check.account(), check.windowStartMs());
+        case SHARED_DEVICES -> sharedDevices.matchAnswer(answer, check.account());
+        case TWO_HOP_TRANSFERS -> transfers.matchAnswer(answer, check.account());
+        case TRANSFER_CYCLE -> cycles.matchAnswer(answer, check.account());
+      };
+    }
+  }
+}

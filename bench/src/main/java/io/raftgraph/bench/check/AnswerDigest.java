@@ -1,0 +1,64 @@
+package io.raftgraph.bench.check;
+
+import io.raftgraph.bench.workload.RiskQuery;
+import java.util.Arrays;
+
+/**
+ * The 20 bytes that are kept of one traversal's answer: a hash of its content, and 128 bits of
+ * evidence that guide the checker's search. For a vertex set the evidence is a Bloom filter, and
+ * for a cycle it holds the hash of each edge. Reusable; not thread-safe.
+ */
+public final class AnswerDigest {
+  static final int EVIDENCE_LENGTH = 4;
+  private static final int HOP_COUNT_INDEX = RiskQuery.MAX_CYCLE_HOPS;
+
+  int hash;
+  final int[] evidence = new int[EVIDENCE_LENGTH];
+
+  public AnswerDigest clear() {
+    hash = 0;
+    Arrays.fill(evidence, 0);
+    return this;
+  }
+
+  /** Adds the next element of an ordered answer: an edge's hash or an aggregate. */
+  public void addListElement(long element) {
+    hash = (int) Digests.combineHashes(hash, element);
+  }
+
+  /** Adds a vertex of an unordered answer. */
+  public void addVertex(long vertexHash) {
+    hash += (int) vertexHash;
+    evidence[(int) (vertexHash >>> 62)] |= getFilterBit(vertexHash);
+  }
+
+  /** Adds the next edge of the cycle that a search found. */
+  public void addCycleEdge(long edgeHash) {
+    int hopCount = evidence[HOP_COUNT_INDEX]++;
+    if (hopCount < RiskQuery.MAX_CYCLE_HOPS) {
+      evidence[hopCount] = (int) edgeHash;
+    }
+  }
+
+  /** Completes the digest. */
+  public AnswerDigest setTruncated(boolean truncated) {
+    hash = (hash << 1) | (truncated ? 1 : 0);
+    return this;
+  }
+
+  boolean isTruncated() {
+    return (hash & 1) != 0;
+  }
+
+  boolean mayContainVertex(long vertexHash) {
+    return (evidence[(int) (vertexHash >>> 62)] & getFilterBit(vertexHash)) != 0;
+  }
+
+  int getCycleHopCount() {
+    return evidence[HOP_COUNT_INDEX];
+  }
+
+  private static int getFilterBit(long vertexHash) {
+    return 1 << ((int) (vertexHash >>> 57) & 31);
+  }
+}

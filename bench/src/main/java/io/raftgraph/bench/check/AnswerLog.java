@@ -1,0 +1,65 @@
+package io.raftgraph.bench.check;
+
+import io.raftgraph.bench.workload.RiskCheck;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * The answers of one run's risk checks, in 100 bytes per check. Each row has one writing thread.
+ * Times are positive ticks of the run's clock.
+ */
+public final class AnswerLog {
+  private static final int ANSWER_LENGTH = 2 + AnswerDigest.EVIDENCE_LENGTH;
+  private static final int ROW_LENGTH = 1 + RiskCheck.QUERY_COUNT * ANSWER_LENGTH;
+
+  /** Arrays of this size are never copied by the garbage collector. */
+  private static final int ROWS_PER_CHUNK = 1 << 20;
+
+  private final int rowCount;
+  private final IntUnaryOperator paymentOfRow;
+  private final int[][] chunks;
+
+  public AnswerLog(int rowCount, IntUnaryOperator paymentOfRow) {
+    this.rowCount = rowCount;
+    this.paymentOfRow = paymentOfRow;
+    chunks =
+        new int[Math.ceilDiv(rowCount, ROWS_PER_CHUNK)]
+            [Math.min(rowCount, ROWS_PER_CHUNK) * ROW_LENGTH];
+  }
+
+  public void recordAnswer(
+      int row, int queryIndex, int sendTick, int receiveTick, AnswerDigest digest) {
+    int[] chunk = chunks[row / ROWS_PER_CHUNK];
+    int offset = getAnswerOffset(row, queryIndex);
+    chunk[getRowOffset(row)] = sendTick;
+    chunk[offset] = receiveTick;
+    chunk[offset + 1] = digest.hash;
+    System.arraycopy(digest.evidence, 0, chunk, offset + 2, AnswerDigest.EVIDENCE_LENGTH);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  int getPayment(int row) {
+    return paymentOfRow.applyAsInt(row);
+  }
+
+  /** Copies an answer into {@code target}. Returns false if the query was not answered. */
+  boolean readAnswer(int row, int queryIndex, RecordedAnswer target) {
+    int[] chunk = chunks[row / ROWS_PER_CHUNK];
+    int offset = getAnswerOffset(row, queryIndex);
+    target.sendTick = chunk[getRowOffset(row)];
+    target.receiveTick = chunk[offset];
+    target.digest.hash = chunk[offset + 1];
+    System.arraycopy(chunk, offset + 2, target.digest.evidence, 0, AnswerDigest.EVIDENCE_LENGTH);
+    return target.receiveTick != 0;
+  }
+
+  private static int getRowOffset(int row) {
+    return row % ROWS_PER_CHUNK * ROW_LENGTH;
+  }
+
+  private static int getAnswerOffset(int row, int queryIndex) {
+    return getRowOffset(row) + 1 + queryIndex * ANSWER_LENGTH;
+  }
+}

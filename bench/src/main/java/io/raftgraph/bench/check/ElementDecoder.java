@@ -1,0 +1,111 @@
+package io.raftgraph.bench.check;
+
+import com.google.protobuf.CodedInputStream;
+import io.raftgraph.bench.workload.Keys;
+import io.raftgraph.bench.workload.PropertyNames;
+import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireReader;
+
+/** Hashes encoded vertices, edges and properties without creating objects. Not thread-safe. */
+final class ElementDecoder {
+  final WireReader reader = new WireReader();
+
+  // Parts of the elements that were read last.
+  long sourceHash;
+  long targetHash;
+  long edgeKey;
+  long propertyValue;
+  long lastPayment;
+
+  /** Reads the length of a nested message, and returns the position of its end. */
+  int readMessageEnd() {
+    return reader.readVarint32() + reader.position();
+  }
+
+  long readVertex() {
+    int labelHash = 0;
+    long key = 0;
+    for (int end = readMessageEnd(); reader.position() < end; ) {
+      int tag = reader.readVarint32();
+      switch (tag >>> 3) {
+        case VertexId.LABEL_FIELD_NUMBER -> labelHash = readTextHash();
+        case VertexId.KEY_FIELD_NUMBER -> key = readKey();
+        default -> reader.skipField(tag);
+      }
+    }
+    return Digests.hashVertex(labelHash, key);
+  }
+
+  long readEdge() {
+    int labelHash = 0;
+    long timestampMs = 0;
+    long propertiesHash = 0;
+    sourceHash = 0;
+    targetHash = 0;
+    edgeKey = 0;
+    for (int end = readMessageEnd(); reader.position() < end; ) {
+      int tag = reader.readVarint32();
+      switch (tag >>> 3) {
+        case Edge.SOURCE_FIELD_NUMBER -> sourceHash = readVertex();
+        case Edge.LABEL_FIELD_NUMBER -> labelHash = readTextHash();
+        case Edge.TARGET_FIELD_NUMBER -> targetHash = readVertex();
+        case Edge.KEY_FIELD_NUMBER -> edgeKey = readKey();
+        case Edge.TIMESTAMP_MS_FIELD_NUMBER -> timestampMs = reader.readVarint();
+        case Edge.PROPERTIES_FIELD_NUMBER -> propertiesHash += readProperty();
+        default -> reader.skipField(tag);
+      }
+    }
+    return Digests.hashEdge(sourceHash, labelHash, targetHash, edgeKey, timestampMs)
+        + propertiesHash;
+  }
+
+  long readPropertyMap() {
+    long hash = 0;
+    lastPayment = Workload.NO_PAYMENT;
+    for (int end = readMessageEnd(); reader.position() < end; ) {
+      reader.readVarint32();
+      hash += readProperty();
+    }
+    return hash;
+  }
+
+  long readProperty() {
+    int nameHash = 0;
+    propertyValue = Long.MIN_VALUE;
+    for (int end = readMessageEnd(); reader.position() < end; ) {
+      int tag = reader.readVarint32();
+      switch (tag >>> 3) {
+        case Property.NAME_FIELD_NUMBER -> nameHash = readTextHash();
+        case Property.STRING_VALUE_FIELD_NUMBER -> propertyValue = readTextHash();
+        case Property.INTEGER_VALUE_FIELD_NUMBER ->
+            propertyValue = CodedInputStream.decodeZigZag64(reader.readVarint());
+        default -> reader.skipField(tag);
+      }
+    }
+    if (nameHash == PropertyNames.LAST_PAYMENT.hashCode()) {
+      lastPayment = propertyValue;
+    }
+    return Digests.combineHashes(nameHash, propertyValue);
+  }
+
+  /** Returns the {@link String#hashCode} of ASCII text. */
+  private int readTextHash() {
+    int length = reader.readVarint32();
+    int offset = reader.skip(length);
+    byte[] bytes = reader.array();
+    int hash = 0;
+    for (int i = 0; i < length; i++) {
+      hash = 31 * hash + bytes[offset + i];
+    }
+    return hash;
+  }
+
+  private long readKey() {
+    int length = reader.readVarint32();
+    int offset = reader.skip(length);
+    return length == Keys.LENGTH ? Keys.parseKey(reader.array(), offset) : 0;
+  }
+}

@@ -1,0 +1,57 @@
+package io.raftgraph.bench.check;
+
+import io.raftgraph.bench.workload.EdgeLabel;
+import io.raftgraph.bench.workload.Keys;
+import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.VertexLabel;
+
+/** Searches for a version of one edge list that gives a recorded answer. Not thread-safe. */
+final class OneHopMatcher {
+  private final GraphModel model;
+  private final EdgeSelection payments;
+  private final EdgeSelection transfers;
+  private final AnswerDigest expected = new AnswerDigest();
+
+  OneHopMatcher(GraphModel model) {
+    this.model = model;
+    payments = new EdgeSelection(model.keys(), VertexLabel.MERCHANT, RiskQuery.PAYMENT_LIMIT);
+    transfers = new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.TOTALS_LIMIT);
+  }
+
+  boolean matchRecentPayments(RecordedAnswer answer, int card) {
+    return answer.findVersion(
+        model.cardPayments(),
+        card,
+        Long.MIN_VALUE,
+        payments,
+        () -> hashPayments(card) == answer.digest.hash);
+  }
+
+  boolean matchTransferTotals(RecordedAnswer answer, int account, long fromMs) {
+    return answer.findVersion(
+        model.accountTransfers(),
+        account,
+        fromMs,
+        transfers,
+        () -> hashTotals() == answer.digest.hash);
+  }
+
+  private int hashPayments(int card) {
+    expected.clear();
+    for (int i = 0; i < payments.getCount(); i++) {
+      expected.addListElement(payments.hashPayment(EdgeLabel.PAID, card, i));
+    }
+    return expected.setTruncated(payments.isTruncated()).hash;
+  }
+
+  private int hashTotals() {
+    long sum = 0;
+    for (int i = 0; i < transfers.getCount(); i++) {
+      sum += Keys.getAmount(model.keys().getEdgeKey(transfers.edgeIds[i]));
+    }
+    expected.clear();
+    expected.addListElement(transfers.getCount());
+    expected.addListElement(sum);
+    return expected.setTruncated(transfers.isTruncated()).hash;
+  }
+}

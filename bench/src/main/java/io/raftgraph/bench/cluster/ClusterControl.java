@@ -1,0 +1,30 @@
+package io.raftgraph.bench.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** A running cluster whose node processes the benchmark may kill and restart. */
+public interface ClusterControl extends Closeable {
+  /** Starts clusters. */
+  interface Launcher {
+    /** Returns when every shard of a new, empty cluster has a leader. */
+    ClusterControl startCluster(ClusterShape shape) throws IOException, InterruptedException;
+  }
+
+  List<String> getGrpcAddresses();
+
+  /** Sends SIGKILL to all of {@code nodeIds}, and waits for their exit. */
+  void killNodes(List<Integer> nodeIds) throws IOException, InterruptedException;
+
+  /** Starts {@code nodeIds} on their existing data, and returns when they answer. */
+  void restartNodes(List<Integer> nodeIds) throws IOException, InterruptedException;
+
+  /** Changes settings of a node from its next start on. */
+  void updateSettings(int nodeId, Map<String, String> changes);
+
+  /** Stops the nodes and deletes their data. */
+  @Override
+  void close() throws IOException;
+}

@@ -1,0 +1,42 @@
+package io.raftgraph.bench.cluster;
+
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.StatusResponse;
+
+/** Reads what the benchmarks need from a cluster's status. */
+public final class ClusterStatuses {
+  /**
+   * The replicas of a loaded cluster report at slightly different times, so they never look equal.
+   */
+  private static final long MAX_CURRENT_LAG_ENTRIES = 200;
+
+  private ClusterStatuses() {}
+
+  /** Returns whether every shard has a leader and all its replicas follow the live log. */
+  public static boolean isFullyReplicated(StatusResponse status) {
+    return status.getShardsList().stream()
+        .allMatch(
+            shard ->
+                shard.getLeader() != 0
+                    && shard.getReplicasList().stream().allMatch(ClusterStatuses::isCurrent));
+  }
+
+  /** Returns the highest applied sequence of each shard. */
+  public static long[] getLastSequences(StatusResponse status) {
+    return status.getShardsList().stream()
+        .mapToLong(
+            shard ->
+                shard.getReplicasList().stream()
+                    .mapToLong(ReplicaStatus::getSequence)
+                    .max()
+                    .orElse(0))
+        .toArray();
+  }
+
+  private static boolean isCurrent(ReplicaStatus replica) {
+    return (replica.getRole() == ReplicaStatus.Role.LEADER
+            || replica.getRole() == ReplicaStatus.Role.FOLLOWER)
+        && !replica.hasRepair()
+        && replica.getLagEntries() <= MAX_CURRENT_LAG_ENTRIES;
+  }
+}

@@ -1,0 +1,39 @@
+package io.raftgraph.bench.cluster;
+
+import io.raftgraph.protocol.v1.NodeStatus;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Sums the growth of the nodes' counters over a series of status samples. */
+public final class NodeCounters {
+  public static final String CPU_TIME_NS = "process.cpu.time";
+  public static final String PEER_MESSAGES = "raftgraph.peer.messages";
+  public static final String PEER_BATCHES = "raftgraph.peer.batches";
+  public static final String FSYNCS = "raftgraph.wal.fsyncs";
+
+  private final Map<Integer, Map<String, Double>> latestByNode = new HashMap<>();
+  private final Map<String, Double> totals = new TreeMap<>();
+
+  /** The first sample of a node is its baseline. */
+  public void addSample(StatusResponse status) {
+    for (NodeStatus node : status.getNodesList()) {
+      Map<String, Double> current = node.getCountersMap();
+      Map<String, Double> previous =
+          current.isEmpty() ? null : latestByNode.put(node.getId(), current);
+      if (previous != null) {
+        boolean restarted =
+            current.getOrDefault(CPU_TIME_NS, 0.0) < previous.getOrDefault(CPU_TIME_NS, 0.0);
+        current.forEach(
+            (name, value) ->
+                totals.merge(
+                    name, value - (restarted ? 0 : previous.getOrDefault(name, 0.0)), Double::sum));
+      }
+    }
+  }
+
+  public Map<String, Double> getTotals() {
+    return totals;
+  }
+}

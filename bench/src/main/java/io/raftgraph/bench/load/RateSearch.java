@@ -1,0 +1,43 @@
+package io.raftgraph.bench.load;
+
+import java.io.IOException;
+
+/** Finds the highest rate that passes a trial, by doubling or halving and then bisection. */
+public final class RateSearch {
+  public static final int MIN_RATE = 50;
+  private static final double TOLERANCE = 1.1;
+
+  /** One measurement at a fixed rate. */
+  public interface Trial {
+    boolean passesAt(int rate) throws InterruptedException, IOException;
+  }
+
+  private RateSearch() {}
+
+  /**
+   * Returns a passing rate within 10% of a failing one, or 0 if none down to {@link #MIN_RATE}
+   * passes.
+   */
+  public static int findMaxRate(int initialRate, Trial trial)
+      throws InterruptedException, IOException {
+    int passingRate = 0;
+    int failingRate = Integer.MAX_VALUE;
+    int rate = initialRate;
+    while (rate >= MIN_RATE && failingRate > passingRate * TOLERANCE) {
+      if (trial.passesAt(rate)) {
+        passingRate = rate;
+      } else {
+        failingRate = rate;
+      }
+      if (passingRate == 0) {
+        rate /= 2;
+      } else {
+        rate =
+            failingRate == Integer.MAX_VALUE
+                ? 2 * rate
+                : (int) Math.sqrt((double) passingRate * failingRate);
+      }
+    }
+    return passingRate;
+  }
+}

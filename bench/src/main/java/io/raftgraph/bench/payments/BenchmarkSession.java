@@ -1,0 +1,185 @@
+package io.raftgraph.bench.payments;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.bench.check.WriteHistory;
+import io.raftgraph.bench.cluster.BulkLoader;
+import io.raftgraph.bench.cluster.ClientGroup;
+import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.cluster.ClusterShape;
+import io.raftgraph.bench.cluster.CpuPlan;
+import io.raftgraph.bench.load.LatencySeries;
+import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster, its data set and the clients of any number of consecutive {@link PaymentRun}s. */
+public final class BenchmarkSession implements Closeable {
+  private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
+  private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
+  private static final int MAX_DEFAULT_THREADS = 7;
+
+  private final SessionOptions options;
+  private final Consumer<String> progress;
+  private final Workload workload;
+  private final WriteHistory history = new WriteHistory();
+  private final CpuPlan cpuPlan;
+  private final @Nullable ClusterControl control;
+  private final Supplier<ClientBuilder> clientBuilders;
+  private final Map<String, ClientGroup> clientGroups = new HashMap<>();
+
+  /** Starts the cluster, unless it is external. {@code progress} receives lines for the user. */
+  public BenchmarkSession(SessionOptions options, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    this.options = options;
+    this.progress = progress;
+    progress.accept("Seed " + options.seed());
+    workload = new Workload(new DataSet(options.seed(), options.scale()));
+    switch (options.cluster()) {
+      case SessionOptions.Launched cluster -> {
+        cpuPlan = CpuPlan.create(cluster.nodeCount(), cluster.coresPerNode());
+        progress.accept(
+            "Starting %d nodes, %s"
+                .formatted(
+                    cluster.nodeCount(),
+                    cpuPlan.getCoresPerNode() == 0
+                        ? "not pinned"
+                        : "each pinned to " + cpuPlan.getCoresPerNode() + " cores"));
+        control =
+            cluster
+                .launcher()
+                .startCluster(
+                    new ClusterShape(
+                        cluster.nodeCount(), cluster.shardCount(), cpuPlan.getNodeCpuLists()));
+        List<String> addresses = control.getGrpcAddresses();
+        clientBuilders = () -> RaftGraphClient.newBuilder(addresses);
+      }
+      case SessionOptions.External cluster -> {
+        cpuPlan = CpuPlan.create(1, 0);
+        control = null;
+        clientBuilders = cluster.clientBuilders();
+      }
+    }
+  }
+
+  /** Writes this generator's share of the data set. */
+  public void loadDataSet() {
+    long edgeCount = workload.getDataSet().getTotalEdgeCount() / options.generator().count();
+    progress.accept("Loading %,d edges".formatted(edgeCount));
+    long startNs = System.nanoTime();
+    createLoader().loadDataSet(workload.getDataSet());
+    double seconds = (System.nanoTime() - startNs) / 1e9;
+    progress.accept("Loaded in %.1f s: %,.0f edges/s".formatted(seconds, edgeCount / seconds));
+  }
+
+  public BulkLoader createLoader() {
+    return new BulkLoader(
+        getClients("loader", 1, 1, LOAD_TIMEOUT).getFirst(),
+        options.generator(),
+        getRequestThreadCount());
+  }
+
+  /** Subscribes the consumers and starts the load. The caller must finish the run. */
+  public PaymentRun startRun(Schedule schedule) throws IOException, InterruptedException {
+    return new PaymentRun(this, schedule, null);
+  }
+
+  /** Returns a client for status and other requests outside the measured load. */
+  public RaftGraphClient getAdminClient() {
+    return getClients("admin", 1, 1, LatencySeries.FAILURE_LATENCY).getFirst();
+  }
+
+  /** Returns one client per request thread. */
+  public List<RaftGraphClient> getRequestClients() {
+    return getClients(
+        "request", getRequestThreadCount(), getRequestThreadCount(), LatencySeries.FAILURE_LATENCY);
+  }
+
+  public ClusterControl getControl() {
+    return requireNonNull(
+        control, "the nodes of an external cluster cannot be killed or restarted");
+  }
+
+  /** Returns the ids of the nodes in the rack that the seed selects for failure. */
+  public List<Integer> listNodesOfFailingRack() {
+    List<NodeInfo> nodes = getAdminClient().getTopology().getNodes();
+    String rack = nodes.get(Math.floorMod(options.seed(), nodes.size())).getRack();
+    return nodes.stream().filter(node -> node.getRack().equals(rack)).map(NodeInfo::getId).toList();
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public WriteHistory getHistory() {
+    return history;
+  }
+
+  public CpuPlan getCpuPlan() {
+    return cpuPlan;
+  }
+
+  public SessionOptions getOptions() {
+    return options;
+  }
+
+  public void reportProgress(String line) {
+    progress.accept(line);
+  }
+
+  @Override
+  public void close() throws IOException {
+    clientGroups.values().forEach(ClientGroup::close);
+    if (control != null) {
+      control.close();
+    }
+  }
+
+  /** Returns the clients of this generator's consumer sets, of which there is at least one. */
+  List<RaftGraphClient> getConsumerClients() {
+    int setCount = Math.max(1, options.generator().getSize(options.consumerSetCount()));
+    return getClients(
+        "consumer",
+        setCount * options.consumersPerSet(),
+        Math.max(1, getThreadCount() - getRequestThreadCount()),
+        LatencySeries.FAILURE_LATENCY);
+  }
+
+  private List<RaftGraphClient> getClients(
+      String purpose, int clientCount, int threadCount, Duration timeout) {
+    return clientGroups
+        .computeIfAbsent(
+            purpose,
+            _ ->
+                new ClientGroup(
+                    clientBuilders
+                        .get()
+                        .setTimeout(timeout)
+                        .setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES),
+                    clientCount,
+                    threadCount))
+        .getClients();
+  }
+
+  private int getRequestThreadCount() {
+    return Math.ceilDiv(getThreadCount(), 2);
+  }
+
+  private int getThreadCount() {
+    return options.threadCount() > 0
+        ? options.threadCount()
+        : Math.min(MAX_DEFAULT_THREADS, cpuPlan.getGeneratorCoreCount());
+  }
+}

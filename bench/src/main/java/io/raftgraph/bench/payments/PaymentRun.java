@@ -1,0 +1,199 @@
+package io.raftgraph.bench.payments;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.bench.check.AnswerChecker;
+import io.raftgraph.bench.check.Violations;
+import io.raftgraph.bench.check.WriteChecker;
+import io.raftgraph.bench.cluster.ClusterStatuses;
+import io.raftgraph.bench.cluster.NodeCounters;
+import io.raftgraph.bench.cluster.RaftGraphTarget;
+import io.raftgraph.bench.load.LatencySeries;
+import io.raftgraph.bench.load.PaymentLoad;
+import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Payments and consumers in progress. One thread waits for points in time, injects faults and
+ * finishes the run.
+ */
+public final class PaymentRun {
+  /** The bound on the difference between the wall clocks of the generators' machines. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMillis(250);
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The measurements of a finished run. */
+  public record Result(
+      PaymentLoad load,
+      LatencySeries deliveryLatencies,
+      AnswerChecker.Result answers,
+      Violations violations,
+      Map<String, Double> nodeCounters,
+      Duration generatorCpuTime,
+      Duration measuredTime) {}
+
+  private final BenchmarkSession session;
+  private final Schedule schedule;
+  private final Violations violations = new Violations();
+  private final NodeCounters counters = new NodeCounters();
+  private final PaymentLoad load;
+  private final ConsumerFleet consumers;
+  private @Nullable Duration initialCpuTime;
+  private boolean stopsOnFailure;
+
+  /** Starts the warm-up at {@code startTime}, or as soon as possible if that is null. */
+  PaymentRun(BenchmarkSession session, Schedule schedule, @Nullable Instant startTime)
+      throws IOException, InterruptedException {
+    this.session = session;
+    this.schedule = schedule;
+    Workload workload = session.getWorkload();
+    load =
+        new PaymentLoad(
+            workload,
+            schedule,
+            session.getOptions().generator(),
+            MAX_CLOCK_SKEW,
+            session.getHistory());
+    consumers = new ConsumerFleet(session, schedule, load, violations);
+    List<RaftGraphTarget> targets =
+        session.getRequestClients().stream()
+            .map(client -> new RaftGraphTarget(client, workload.getDataSet().getKeys(), violations))
+            .toList();
+    Duration delay = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
+    if (delay.isNegative()) {
+      throw new IllegalArgumentException(
+          "the start time "
+              + startTime
+              + " passed before the generator was ready; choose a later one");
+    }
+    session.getCpuPlan().pinGenerator();
+    session.reportProgress(
+        "Running %,d payments/s for %d s after the warm-up"
+            .formatted(schedule.getRate(), schedule.getDuration().toSeconds()));
+    schedule.startClock(delay);
+    load.start(targets);
+  }
+
+  public Schedule getSchedule() {
+    return schedule;
+  }
+
+  /** Ends the load as soon as the run can no longer meet the latency limits. */
+  public void enableStopOnFailure() {
+    stopsOnFailure = true;
+  }
+
+  /** Ends the load before the end of its schedule. */
+  public void stopLoad() {
+    load.getDriver().stop();
+  }
+
+  /**
+   * Waits until {@code time} of the measured period. Returns false, and earlier, if the load was
+   * stopped.
+   */
+  public boolean waitUntil(Duration time) throws InterruptedException {
+    if (initialCpuTime == null) {
+      Thread.sleep(schedule.getMeasuredTime().negated());
+      initialCpuTime = getProcessCpuTime();
+      sampleStatus();
+    }
+    while (!load.getDriver().isStopped() && schedule.getMeasuredTime().compareTo(time) < 0) {
+      Thread.sleep(
+          Collections.min(List.of(SAMPLE_INTERVAL, time.minus(schedule.getMeasuredTime()))));
+      sampleStatus();
+      if (stopsOnFailure && !load.listFailedLimits(0).isEmpty()) {
+        stopLoad();
+      }
+    }
+    return !load.getDriver().isStopped();
+  }
+
+  /** Fetches the status and accumulates its counters. Returns empty if the request failed. */
+  public Optional<StatusResponse> sampleStatus() {
+    try {
+      StatusResponse status = session.getAdminClient().getStatus();
+      counters.addSample(status);
+      return Optional.of(status);
+    } catch (RaftGraphException failure) {
+      session.reportProgress("A status request failed: " + failure.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Waits for the end of the load and of the streams, and checks all that was recorded. */
+  public Result finish() throws IOException, InterruptedException {
+    waitUntil(schedule.getDuration());
+    load.getDriver().awaitCompletion();
+    Duration measuredTime = schedule.getMeasuredTime();
+    Duration cpuTime = getProcessCpuTime().minus(requireNonNull(initialCpuTime));
+    sampleStatus();
+    Map<String, Double> nodeCounters = new TreeMap<>(counters.getTotals());
+    drainStreams();
+    consumers.finish();
+    session.getCpuPlan().unpinGenerator();
+    session.reportProgress("Checking answers and streams");
+    new WriteChecker(session.getWorkload(), session.getHistory(), violations).checkWrites();
+    AnswerChecker checker =
+        new AnswerChecker(
+            session.getWorkload(),
+            session.getHistory(),
+            AnswerChecker.DEFAULT_STEP_BUDGET,
+            violations);
+    return new Result(
+        load,
+        consumers.getDeliveryLatencies(),
+        checker.checkAnswers(load.getAnswers()),
+        violations,
+        nodeCounters,
+        cpuTime,
+        measuredTime);
+  }
+
+  /** Waits until the shards have stopped changing and every consumer has reached their ends. */
+  private void drainStreams() throws InterruptedException {
+    // Writes of other generators, and those with an unknown outcome, may still take effect.
+    boolean allWritesEnded =
+        session.getOptions().generator().count() == 1
+            && !load.getFailures().containsKey(ErrorCode.OUTCOME_UNKNOWN);
+    long idlePeriodNs = allWritesEnded ? 0 : LatencySeries.FAILURE_LATENCY.toNanos();
+    long deadlineNs = schedule.getElapsedNs() + DRAIN_TIMEOUT.toNanos();
+    long[] previousSequences = new long[0];
+    long idleSinceNs = 0;
+    while (schedule.getElapsedNs() < deadlineNs) {
+      long[] sequences = ClusterStatuses.getLastSequences(session.getAdminClient().getStatus());
+      if (!Arrays.equals(sequences, previousSequences)) {
+        previousSequences = sequences;
+        idleSinceNs = schedule.getElapsedNs();
+      } else if (schedule.getElapsedNs() - idleSinceNs >= idlePeriodNs
+          && consumers.countUndeliveredChanges(sequences) == 0) {
+        return;
+      }
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+    violations.addViolation(
+        "%d changes were undelivered %d s after the run"
+            .formatted(
+                consumers.countUndeliveredChanges(previousSequences), DRAIN_TIMEOUT.toSeconds()));
+  }
+
+  private static Duration getProcessCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+}

@@ -1,0 +1,168 @@
+package io.raftgraph.bench.payments;
+
+import io.raftgraph.bench.load.RateSearch;
+import io.raftgraph.bench.load.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the payments benchmark at a fixed rate, or searches for the rated load. */
+public final class PaymentsBenchmark {
+  private static final Duration PROBE_WARM_UP = Duration.ofSeconds(3);
+  private static final Duration MAX_PROBE_DURATION = Duration.ofSeconds(10);
+
+  /** The rates of the full runs of a search, relative to the highest rate that passed a probe. */
+  private static final double[] CONFIRMATION_FACTORS = {0.95, 0.8, 0.62, 0.4, 0.2};
+
+  /**
+   * What one run does.
+   *
+   * @param restartsRack requires a launched cluster
+   * @param loadsData false if an external cluster holds the data set already
+   * @param historyFile for an external cluster: holds the writes of the earlier runs on its data
+   * @param startTime the common start of the warm-up of several generators
+   */
+  public record Plan(
+      Duration warmUp,
+      Duration duration,
+      boolean restartsRack,
+      boolean loadsData,
+      @Nullable Path historyFile,
+      @Nullable Instant startTime) {}
+
+  private final SessionOptions options;
+  private final Plan plan;
+  private final Consumer<String> progress;
+  private final List<PaymentsReport> searchReports = new ArrayList<>();
+
+  public PaymentsBenchmark(SessionOptions options, Plan plan, Consumer<String> progress) {
+    this.options = options;
+    this.plan = plan;
+    this.progress = progress;
+  }
+
+  public PaymentsReport runAtRate(int rate) throws IOException, InterruptedException {
+    Schedule schedule = new Schedule(rate, plan.warmUp(), plan.duration());
+    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+      prepareData(session);
+      return completeRun(
+          session, new PaymentRun(session, schedule, plan.startTime()), plan.restartsRack());
+    }
+  }
+
+  /**
+   * Estimates the capacity with short probes, then lowers the rate until a full run passes. Returns
+   * the report of the last run. A violation in any run ends the search.
+   */
+  public PaymentsReport findMaxRate(int initialRate) throws IOException, InterruptedException {
+    boolean external = options.cluster() instanceof SessionOptions.External;
+    int capacity;
+    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+      prepareData(session);
+      capacity = probeCapacity(session, initialRate);
+      if (external) {
+        confirmRate(capacity, rate -> runFullTrial(session, rate));
+      }
+    }
+    if (!external) {
+      confirmRate(capacity, this::runFullTrialOnNewCluster);
+    }
+    return searchReports
+        .getLast()
+        .withTrials(
+            searchReports.stream()
+                .map(
+                    report ->
+                        new PaymentsReport.Trial(
+                            report.paymentsPerSecond(),
+                            report.setup().durationSeconds(),
+                            report.failedLimits()))
+                .toList());
+  }
+
+  /** A probe is too short to absorb a failover, so the rack is down throughout instead. */
+  private int probeCapacity(BenchmarkSession session, int initialRate)
+      throws IOException, InterruptedException {
+    if (plan.restartsRack()) {
+      session.getControl().killNodes(session.listNodesOfFailingRack());
+    }
+    Duration duration = Collections.min(List.of(plan.duration(), MAX_PROBE_DURATION));
+    return RateSearch.findMaxRate(
+        initialRate,
+        rate ->
+            !hasViolation()
+                && runTrial(
+                    session,
+                    new Schedule(
+                        rate, searchReports.isEmpty() ? plan.warmUp() : PROBE_WARM_UP, duration),
+                    false));
+  }
+
+  private void confirmRate(int capacity, RateSearch.Trial trial)
+      throws IOException, InterruptedException {
+    for (double factor : CONFIRMATION_FACTORS) {
+      if (capacity == 0 || hasViolation() || trial.passesAt((int) (capacity * factor))) {
+        return;
+      }
+    }
+  }
+
+  private boolean hasViolation() {
+    return searchReports.stream().anyMatch(report -> report.violationCount() > 0);
+  }
+
+  private boolean runFullTrialOnNewCluster(int rate) throws IOException, InterruptedException {
+    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+      prepareData(session);
+      return runFullTrial(session, rate);
+    }
+  }
+
+  private boolean runFullTrial(BenchmarkSession session, int rate)
+      throws IOException, InterruptedException {
+    return runTrial(
+        session, new Schedule(rate, plan.warmUp(), plan.duration()), plan.restartsRack());
+  }
+
+  private boolean runTrial(BenchmarkSession session, Schedule schedule, boolean restartsRack)
+      throws IOException, InterruptedException {
+    PaymentRun run = session.startRun(schedule);
+    run.enableStopOnFailure();
+    PaymentsReport report = completeRun(session, run, restartsRack);
+    searchReports.add(report);
+    progress.accept(
+        "%,d payments/s %s (write p99 %.1f ms, check p99.9 %.1f ms)"
+            .formatted(
+                schedule.getRate(),
+                report.passed() ? "passed" : "failed " + report.failedLimits(),
+                report.latency().write().p99Ms(),
+                report.latency().check().p999Ms()));
+    return report.passed();
+  }
+
+  private void prepareData(BenchmarkSession session) throws IOException {
+    if (plan.loadsData()) {
+      session.loadDataSet();
+    } else if (plan.historyFile() != null && Files.exists(plan.historyFile())) {
+      session.getHistory().loadFile(plan.historyFile());
+    }
+  }
+
+  private PaymentsReport completeRun(BenchmarkSession session, PaymentRun run, boolean restartsRack)
+      throws IOException, InterruptedException {
+    RackRestart restart = restartsRack ? RackRestart.runScenario(session, run) : null;
+    PaymentRun.Result result = run.finish();
+    if (plan.historyFile() != null) {
+      session.getHistory().saveFile(plan.historyFile());
+    }
+    return PaymentsReport.create(
+        session, run.getSchedule(), result, restart == null ? null : restart.createReport(result));
+  }
+}

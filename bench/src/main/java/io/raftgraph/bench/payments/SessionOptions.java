@@ -1,0 +1,41 @@
+package io.raftgraph.bench.payments;
+
+import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.load.Partition;
+import io.raftgraph.client.ClientBuilder;
+import java.util.function.Supplier;
+
+/**
+ * The cluster, data and clients of a {@link BenchmarkSession}.
+ *
+ * @param generator this process's share of the data set, the payments and the consumer sets
+ * @param threadCount the generator's I/O threads; 0 selects a number from its cores
+ * @param consumerSetCount the number of sets of consumers that each cover all shards
+ */
+public record SessionOptions(
+    Cluster cluster,
+    long seed,
+    double scale,
+    Partition generator,
+    int threadCount,
+    int consumerSetCount,
+    int consumersPerSet) {
+
+  /** Where the cluster comes from. */
+  public sealed interface Cluster {}
+
+  /** A cluster that the session starts on this machine. {@code coresPerNode} 0 pins nothing. */
+  public record Launched(
+      ClusterControl.Launcher launcher, int nodeCount, int shardCount, int coresPerNode)
+      implements Cluster {}
+
+  /** A running cluster, which {@code clientBuilders} connect to. */
+  public record External(Supplier<ClientBuilder> clientBuilders) implements Cluster {}
+
+  public SessionOptions {
+    if (consumerSetCount < 1 || consumersPerSet < 1) {
+      throw new IllegalArgumentException(
+          "consumerSetCount and consumersPerSet must be at least 1: the checker needs every shard's stream");
+    }
+  }
+}

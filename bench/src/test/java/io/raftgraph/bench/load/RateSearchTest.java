@@ -1,0 +1,27 @@
+package io.raftgraph.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RateSearchTest {
+  @ParameterizedTest
+  @ValueSource(ints = {7_000, 25_000, 130_000})
+  void findsTheCapacityWithinTenPercentInFewTrials(int capacity) throws Exception {
+    List<Integer> rates = new ArrayList<>();
+
+    int found = RateSearch.findMaxRate(25_000, rate -> rates.add(rate) && rate <= capacity);
+
+    assertThat(found).isBetween((int) (capacity / 1.1), capacity);
+    assertThat(rates).hasSizeLessThanOrEqualTo(7);
+  }
+
+  @Test
+  void returnsZeroIfNoRatePasses() throws Exception {
+    assertThat(RateSearch.findMaxRate(25_000, _ -> false)).isZero();
+  }
+}

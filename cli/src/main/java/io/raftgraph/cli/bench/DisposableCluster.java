@@ -1,0 +1,59 @@
+package io.raftgraph.cli.bench;
+
+import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.cli.cluster.Directories;
+import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.PortRange;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster whose data is deleted when it is closed, or when the JVM exits before that. */
+final class DisposableCluster implements ClusterControl {
+  private final LocalCluster cluster;
+  private final PortRange ports;
+  private final @Nullable Path temporaryDirectory;
+  private boolean closed;
+
+  DisposableCluster(LocalCluster cluster, PortRange ports, @Nullable Path temporaryDirectory) {
+    this.cluster = cluster;
+    this.ports = ports;
+    this.temporaryDirectory = temporaryDirectory;
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  @Override
+  public List<String> getGrpcAddresses() {
+    return cluster.getGrpcAddresses();
+  }
+
+  @Override
+  public void killNodes(List<Integer> nodeIds) {
+    cluster.killNodes(nodeIds);
+  }
+
+  @Override
+  public void restartNodes(List<Integer> nodeIds) {
+    cluster.startNodes(nodeIds);
+  }
+
+  @Override
+  public void updateSettings(int nodeId, Map<String, String> changes) {
+    cluster.updateSettings(nodeId, changes);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (ports) {
+      cluster.destroy();
+      if (temporaryDirectory != null) {
+        Directories.deleteTree(temporaryDirectory);
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.raftgraph.cli.bench;
+
+import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.cluster.ClusterShape;
+import io.raftgraph.cli.cluster.ClusterOptions;
+import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a benchmark that starts its own cluster, and the launcher that they configure. */
+public final class LauncherOptions implements ClusterControl.Launcher {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Where clusters are created; their logs stay there. Default: a temporary directory.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The nodes' first port. Default: a free range.")
+  @Nullable Integer basePort;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A node setting. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "A JVM option for the nodes. Repeatable.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Override
+  public ClusterControl startCluster(ClusterShape shape) throws IOException {
+    Path clusterDirectory =
+        directory == null
+            ? Files.createTempDirectory("raftgraph-")
+            : Files.createTempDirectory(Files.createDirectories(directory), "cluster-");
+    PortRange ports = PortRange.reserve();
+    ClusterOptions options =
+        new ClusterOptions()
+            .setNodeCount(shape.nodeCount())
+            .setShardCount(shape.shardCount())
+            .setBasePort(basePort == null ? ports.getBasePort() : basePort)
+            .addJvmOptions(jvmOptions);
+    settings.forEach(options::putSetting);
+    for (int i = 0; i < shape.cpuLists().size(); i++) {
+      options.setCpuList(i + 1, shape.cpuLists().get(i));
+    }
+    try {
+      return new DisposableCluster(
+          LocalCluster.create(clusterDirectory, options),
+          ports,
+          directory == null ? clusterDirectory : null);
+    } catch (RuntimeException failure) {
+      ports.close();
+      throw failure;
+    }
+  }
+}

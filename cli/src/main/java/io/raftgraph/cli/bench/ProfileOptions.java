@@ -1,0 +1,141 @@
+package io.raftgraph.cli.bench;
+
+import io.raftgraph.bench.load.Partition;
+import io.raftgraph.bench.payments.Profile;
+import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.cli.CredentialOptions;
+import io.raftgraph.cli.cluster.ClusterOptions;
+import io.raftgraph.server.config.HostPort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The profile of a benchmark, and the options that override parts of it. */
+public final class ProfileOptions {
+  private static final int CONSUMER_SET_COUNT = 5;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "smoke|box|fleet",
+      description = "The size of the cluster, data and run. Default: box.")
+  Profile profile = Profile.BOX;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "The seed of the data and the traffic. Default: a new one.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "The size of the data; 1 is 600 million edges.")
+  @Nullable Double scale;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes to start.")
+  @Nullable Integer nodeCount;
+
+  @Option(names = "--shards", paramLabel = "N", description = "The number of shards. Default: 64.")
+  int shardCount = ClusterOptions.DEFAULT_SHARD_COUNT;
+
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description = "Cores to pin each node to; 0 pins nothing.")
+  @Nullable Integer coresPerNode;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "The generator's I/O threads. Default: its cores, at most 7.")
+  int threadCount;
+
+  @Option(
+      names = "--consumers",
+      paramLabel = "N",
+      description = "The number of consumers, in five sets. Default: 300.")
+  int consumerCount = 300;
+
+  @Option(
+      names = "--variant",
+      paramLabel = "full-fanout",
+      description = "Every consumer follows all shards.")
+  @Nullable String variant;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Uses this running cluster instead of starting one.")
+  List<HostPort> addresses = new ArrayList<>();
+
+  @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "With --address: the number of processes that share the work. Default: 1.")
+  int generatorCount = 1;
+
+  @Option(
+      names = "--generator-index",
+      paramLabel = "N",
+      description = "This process's number among them, from 0.")
+  int generatorIndex;
+
+  @Mixin LauncherOptions launcher = new LauncherOptions();
+  @Mixin CredentialOptions credentials = new CredentialOptions();
+
+  public Profile getProfile() {
+    return profile;
+  }
+
+  boolean usesExternalCluster() {
+    return !addresses.isEmpty();
+  }
+
+  /** Validates the options, and reports a usage error through {@code output}. */
+  public SessionOptions createSessionOptions(ReportOptions output) {
+    output.requireUsage(
+        usesExternalCluster() || profile != Profile.FLEET, "--profile fleet requires --address");
+    output.requireUsage(
+        generatorCount == 1 || (usesExternalCluster() && seed != null),
+        "--generators requires --address and --seed");
+    output.requireUsage(
+        variant == null || variant.equals("full-fanout"), "--variant must be full-fanout");
+    output.requireUsage(consumerCount >= 1, "--consumers must be at least 1");
+    output.requireUsage(
+        generatorIndex >= 0 && generatorIndex < generatorCount,
+        "--generator-index must be from 0 to --generators minus 1");
+    double dataScale = Objects.requireNonNullElse(scale, profile.scale);
+    output.requireUsage(
+        dataScale >= DataSet.MIN_SCALE && dataScale <= DataSet.MAX_SCALE,
+        "--scale must be from %.5f to %.0f".formatted(DataSet.MIN_SCALE, DataSet.MAX_SCALE));
+    int setCount = variant != null ? consumerCount : Math.min(CONSUMER_SET_COUNT, consumerCount);
+    return new SessionOptions(
+        createCluster(output),
+        seed != null ? seed : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
+        dataScale,
+        new Partition(generatorIndex, generatorCount),
+        threadCount,
+        setCount,
+        Math.ceilDiv(consumerCount, setCount));
+  }
+
+  private SessionOptions.Cluster createCluster(ReportOptions output) {
+    if (usesExternalCluster()) {
+      List<String> targets = addresses.stream().map(HostPort::toString).toList();
+      return new SessionOptions.External(
+          () -> credentials.loadCredentials().createClientBuilder(targets));
+    }
+    int nodes = Objects.requireNonNullElse(nodeCount, profile.nodeCount);
+    int cores = Objects.requireNonNullElse(coresPerNode, profile.coresPerNode);
+    output.requireUsage(
+        nodes >= 3 && shardCount >= 1 && cores >= 0,
+        "--nodes must be at least 3, --shards at least 1 and --cores at least 0");
+    return new SessionOptions.Launched(launcher, nodes, shardCount, cores);
+  }
+}

@@ -1,0 +1,156 @@
+package io.raftgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClientRoutingTest {
+  private static final VertexId VERTEX = FakeNodes.findVertexInShard(0);
+  private static final GetRequest GET = GetRequest.newBuilder().setVertex(VERTEX).build();
+
+  @AutoClose private FakeNodes nodes;
+  private RaftGraphClient client;
+
+  @BeforeEach
+  void connectClient() throws IOException {
+    nodes = new FakeNodes();
+    client = nodes.connectClient(builder -> builder);
+  }
+
+  @Test
+  void sendsEachRequestToTheLeaderOfItsShard() {
+    for (int shard = 0; shard < 3; shard++) {
+      VertexId vertex = FakeNodes.findVertexInShard(shard);
+      assertThat(client.get(vertex).getVersion()).isEqualTo(shard + 1L);
+      assertThat(
+              client
+                  .write(Mutations.deleteEdge(vertex, "paid", VERTEX, ""))
+                  .getResults(0)
+                  .getVersion())
+          .isEqualTo(shard + 1L);
+    }
+  }
+
+  @Test
+  void batchesConcurrentRequestsAndMatchesReorderedResults() throws Exception {
+    List<CompletableFuture<GetResponse>> responses =
+        client
+            .getExecutor()
+            .submit(
+                () ->
+                    IntStream.range(0, 500)
+                        .mapToObj(
+                            index ->
+                                client.getAsync(
+                                    GetRequest.newBuilder()
+                                        .setVertex(Elements.createVertexId("account", "k" + index))
+                                        .build()))
+                        .toList())
+            .get();
+
+    for (int index = 0; index < responses.size(); index++) {
+      assertThat(responses.get(index).get().getProperties(0).getStringValue())
+          .isEqualTo("k" + index);
+    }
+    nodes.forEachNode(node -> assertThat(node.batches).hasSizeLessThan(3));
+  }
+
+  @Test
+  void spreadsFollowerReadsOverTheReplicas() {
+    GetRequest request = GET.toBuilder().setConsistency(Consistency.FOLLOWER).build();
+
+    assertThat(Stream.generate(() -> client.get(request).getVersion()).limit(100))
+        .contains(1L, 2L, 3L);
+  }
+
+  @Test
+  void followsALeaderChangeThatAResponseAnnounces() {
+    nodes.setLeader(0, 3);
+
+    await().until(() -> client.get(VERTEX).getVersion() == 3);
+  }
+
+  @Test
+  void resendsToAnotherReplicaWhenTheLeaderCrashes() {
+    CompletableFuture<GetResponse> response = sendUnansweredGet();
+
+    nodes.getNode(1).crash();
+
+    assertThat(response.join().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void resendsToTheNewLeaderWhenTheOldOneIsCutOffFromItsPeers() {
+    CompletableFuture<GetResponse> response = sendUnansweredGet();
+
+    nodes.setLeader(0, 3);
+
+    assertThat(response.join().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void avoidsAPausedNodeUntilItResumes() {
+    client.get(VERTEX);
+
+    nodes.getNode(1).paused = true;
+    assertThat(client.get(VERTEX).getVersion()).isEqualTo(2);
+
+    nodes.getNode(1).paused = false;
+    await().atMost(Duration.ofSeconds(30)).until(() -> client.get(VERTEX).getVersion() == 1);
+  }
+
+  @Test
+  void connectsAndCallsAnyRpcWhileOtherSeedNodesAreDown() {
+    nodes.getNode(1).paused = true;
+    nodes.getNode(2).crash();
+
+    assertThat(nodes.connectClient(builder -> builder).getStatus().getNodes(0).getId())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void connectFailsIfNoNodeIsReachable() {
+    nodes.forEachNode(FakeNode::crash);
+
+    assertThatThrownBy(() -> nodes.connectClient(builder -> builder))
+        .hasMessageStartingWith("UNAVAILABLE: no answer from 127.0.0.1:");
+  }
+
+  @Test
+  void sendsTheTokenAndReportsItsRefusal() {
+    nodes.forEachNode(node -> node.requiredAuthorization = "Bearer secret");
+
+    assertThat(nodes.connectClient(builder -> builder.setToken("secret")).get(VERTEX).getVersion())
+        .isEqualTo(1);
+    assertThatThrownBy(() -> nodes.connectClient(builder -> builder.setToken("other")))
+        .hasMessageStartingWith("UNAUTHENTICATED");
+    assertThatThrownBy(() -> client.get(VERTEX)).hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
+  @Test
+  void refusesABlockingCallOnTheIoThread() {
+    assertThatThrownBy(() -> client.getExecutor().submit(() -> client.get(VERTEX)).get())
+        .hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  private CompletableFuture<GetResponse> sendUnansweredGet() {
+    nodes.getNode(1).responder = call -> null;
+    CompletableFuture<GetResponse> response = client.getAsync(GET);
+    await().until(() -> !nodes.getCalls().isEmpty());
+    return response;
+  }
+}
