@@ -1,5 +1,12 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.cli.membership.AddNodeCommand;
+import io.raftgraph.cli.membership.DrainCommand;
+import io.raftgraph.cli.membership.RebalanceCommand;
+import io.raftgraph.cli.membership.RemoveNodeCommand;
+import io.raftgraph.cli.membership.ReplaceNodeCommand;
+import io.raftgraph.cli.membership.SafeToStopCommand;
+import io.raftgraph.cli.membership.TransferLeaderCommand;
 import picocli.CommandLine.Command;
 
 /** {@code raftgraph admin}. */
@@ -8,5 +15,12 @@ import picocli.CommandLine.Command;
     description = "Create, secure and change a cluster.",
     subcommands = {
       InitCommand.class,
+      AddNodeCommand.class,
+      DrainCommand.class,
+      RemoveNodeCommand.class,
+      ReplaceNodeCommand.class,
+      RebalanceCommand.class,
+      TransferLeaderCommand.class,
+      SafeToStopCommand.class,
     })
 public final class AdminCommand {}

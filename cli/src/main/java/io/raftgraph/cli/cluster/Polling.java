@@ -5,13 +5,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Waits for conditions in other processes. */
-final class Polling {
+public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(25);
 
   private Polling() {}
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
-  static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+  public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
     long startNs = System.nanoTime();
     while (!condition.getAsBoolean()) {
       long elapsedNs = System.nanoTime() - startNs;

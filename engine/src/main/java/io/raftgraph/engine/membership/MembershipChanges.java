@@ -75,11 +75,7 @@ final class MembershipChanges {
 
   private static void removeNode(MapEditor map, int nodeId) {
     check(
-        map.getPlacements().stream()
-            .noneMatch(
-                placement ->
-                    placement.getNodesList().contains(nodeId)
-                        || placement.getJoiningNode() == nodeId),
+        !Placement.holdsReplica(map.build(), nodeId),
         "node " + nodeId + " still holds replicas; drain it first");
     map.removeNode(nodeId);
   }

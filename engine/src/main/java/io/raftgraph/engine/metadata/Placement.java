@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Computes the placement of a new cluster. */
 public final class Placement {
@@ -72,6 +73,17 @@ public final class Placement {
             ErrorCode.INVALID_ARGUMENT, "two nodes have the id " + node.getId());
       }
     }
+  }
+
+  /**
+   * Returns whether {@code nodeId} holds or is receiving a replica of a shard or of the metadata
+   * group.
+   */
+  public static boolean holdsReplica(ClusterMap map, int nodeId) {
+    return Stream.concat(map.getShardsList().stream(), Stream.of(map.getMetadataGroup()))
+        .anyMatch(
+            placement ->
+                placement.getNodesList().contains(nodeId) || placement.getJoiningNode() == nodeId);
   }
 
   private static void checkRange(String name, int value, int maxValue) {

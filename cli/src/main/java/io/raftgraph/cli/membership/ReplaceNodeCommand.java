@@ -1,0 +1,43 @@
+package io.raftgraph.cli.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.server.config.HostPort;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code raftgraph admin replace-node}. */
+@Command(
+    name = "replace-node",
+    description = "Replace a node by a running, empty one with the same or a new id.")
+public final class ReplaceNodeCommand extends MembershipCommand {
+  @Option(
+      names = "--node",
+      required = true,
+      paramLabel = "ID",
+      description = "The node to replace.")
+  int nodeId;
+
+  @Option(
+      names = "--with",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "The gRPC address of the new node.")
+  @Nullable HostPort replacementAddress;
+
+  @Override
+  String changeCluster(RaftGraphClient client) {
+    NodeInfo replacement = describeNode(requireNonNull(replacementAddress));
+    if (replacement.getId() == nodeId) {
+      submitChange(client, MembershipChange.newBuilder().setUpdateNode(replacement));
+      return "Node " + nodeId + " has its new addresses, and rebuilds its replicas from its peers.";
+    }
+    submitChange(client, MembershipChange.newBuilder().setAddNode(replacement));
+    removeNode(client, nodeId);
+    return "Replaced node " + nodeId + " by node " + replacement.getId() + ".";
+  }
+}

@@ -1,0 +1,50 @@
+package io.raftgraph.cli.membership;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.MembershipServiceGrpc;
+import io.raftgraph.protocol.v1.SafeToStopRequest;
+import io.raftgraph.protocol.v1.SafeToStopResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code raftgraph admin safe-to-stop}. */
+@Command(
+    name = "safe-to-stop",
+    description = "Exit with 0 if every shard keeps a caught-up majority without the given nodes.")
+public final class SafeToStopCommand implements Callable<Integer> {
+  @Option(
+      names = "--node",
+      required = true,
+      split = ",",
+      paramLabel = "ID",
+      description = "The nodes to be stopped.")
+  List<Integer> nodeIds = new ArrayList<>();
+
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    try (RaftGraphClient client = connection.connect()) {
+      SafeToStopResponse response =
+          client.call(
+              MembershipServiceGrpc.getCheckSafeToStopMethod(),
+              SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
+      output.printMessage(
+          response,
+          () ->
+              response.getSafe()
+                  ? "Safe to stop."
+                  : "Not safe to stop: the shards "
+                      + response.getShardsAtRiskList()
+                      + " would lack a majority.");
+      return response.getSafe() ? 0 : 1;
+    }
+  }
+}
