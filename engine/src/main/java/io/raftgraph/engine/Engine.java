@@ -34,6 +34,11 @@ public final class Engine implements AutoCloseable {
   private Engine(NodeConfig config, Platform platform, MetadataImage image, boolean isNewCluster) {
     node = new Node(config, platform, image.clusterMap());
     replicas = new NodeReplicas(node);
+    if (isNewCluster) {
+      // In this order, a node that restarts with the map also remembers that it is a founder.
+      replicas.recordFounding();
+      image.store(platform.getFileSystem(), config.nodeId());
+    }
     ControlPlane.install(node, image);
     for (EngineLoop loop : node.getLoops()) {
       ClusterClock.install(loop);
@@ -56,7 +61,7 @@ public final class Engine implements AutoCloseable {
    * repeated for one {@code map} and node. Blocks.
    */
   public static Engine create(NodeConfig config, Platform platform, ClusterMap map) {
-    return new Engine(config, platform, storeMap(config, platform, map), true);
+    return new Engine(config, platform, MetadataImage.of(map), true);
   }
 
   /**

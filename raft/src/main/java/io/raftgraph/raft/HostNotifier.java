@@ -43,6 +43,9 @@ final class HostNotifier {
     }
     if (!stopped) {
       state.lag.onApplied(state.log.appliedIndex());
+      if (state.isFounding() && state.log.appliedIndex() > 0) {
+        state.endFounding();
+      }
       state.log.evictEntries(roles.getReplicatedIndex(), state.options.maxTailBytes());
       state.reads.reportConfirmation(state.host);
     }

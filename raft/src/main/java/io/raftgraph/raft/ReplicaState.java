@@ -33,7 +33,8 @@ final class ReplicaState {
     hardState = stored.hardState();
     if (hardState.term() < log.lastTerm()) {
       // Copied segments can be durable before the term that they carry.
-      hardState = new HardState(log.lastTerm(), Configuration.NO_NODE, hardState.recovering());
+      hardState =
+          new HardState(log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), false);
     }
     renewIncarnation();
   }
@@ -64,11 +65,19 @@ final class ReplicaState {
   }
 
   void persistVote(long term, int votedFor) {
-    persistHardState(new HardState(term, votedFor, hardState.recovering()));
+    persistHardState(new HardState(term, votedFor, hardState.recovering(), isFounding()));
   }
 
   void persistRecovering(boolean recovering) {
-    persistHardState(new HardState(term(), votedFor(), recovering));
+    persistHardState(new HardState(term(), votedFor(), recovering, isFounding()));
+  }
+
+  boolean isFounding() {
+    return hardState.founding();
+  }
+
+  void endFounding() {
+    persistHardState(new HardState(term(), votedFor(), hardState.recovering(), false));
   }
 
   boolean isHardStateDurable() {

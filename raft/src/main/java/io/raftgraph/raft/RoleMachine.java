@@ -277,6 +277,9 @@ final class RoleMachine {
   }
 
   private boolean canCampaign() {
-    return state.configuration().isVoter(state.nodeId) && recovery.canVote() && !repairing;
+    return state.configuration().isVoter(state.nodeId)
+        && (state.log.lastIndex() > 0 || state.isFounding())
+        && recovery.canVote()
+        && !repairing;
   }
 }

@@ -2,6 +2,8 @@ package io.raftgraph.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,5 +98,22 @@ class RecoveryTest {
     cluster.runFor(500);
     assertThat(cluster.getNode(1).role()).isEqualTo(Role.LEARNER);
     assertThat(cluster.disks.get(1).appliedEntries).endsWith(entry);
+  }
+
+  @Test
+  void groupThatLostEveryDiskDoesNotRestartEmpty() {
+    List.of(1, 2, 3).forEach(cluster::startWithEmptyDisk);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getLeaderIds()).isEmpty();
+  }
+
+  @Test
+  void foundersRecoverFromPowerLossBeforeFirstElection() {
+    TestCluster created = new TestCluster(3, RaftOptions.DEFAULTS, 1);
+    new TreeMap<>(created.disks).forEach(created::startWithoutWitness);
+    created.runFor(1500);
+
+    assertThat(created.getLeaderIds()).hasSize(1);
   }
 }

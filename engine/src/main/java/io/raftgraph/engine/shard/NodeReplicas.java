@@ -3,6 +3,9 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.raft.HardState;
+import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.StorageHost;
 import java.util.ArrayList;
@@ -38,6 +41,24 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
       LeaderNotices.install(loop);
       LeaderBalancer.install(loop);
       SystemValueCalls.install(loop);
+    }
+  }
+
+  /**
+   * Durably marks this node's replicas as founders of their groups. Blocks; call it before any loop
+   * runs.
+   */
+  public void recordFounding() {
+    Topology topology = node.getControlLoop().getTopology();
+    for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
+      if (topology.getReplicaNodes(shard).contains(node.getConfig().nodeId())) {
+        LoopStorage loopStorage = storage.getLoop(getLoopIndex(shard));
+        loopStorage.getShard(shard).appendHardState(HardState.NEW_GROUP.encode());
+        loopStorage.flush();
+      }
+    }
+    while (storage.getWal().writeBatch()) {
+      storage.getWal().syncBatch();
     }
   }
 

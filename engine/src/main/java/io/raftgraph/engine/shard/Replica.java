@@ -38,8 +38,7 @@ public final class Replica {
   private boolean isFlushRequested;
   private boolean isClosed;
 
-  Replica(
-      Replicas replicas, EngineLoop loop, ShardLog log, AppliedState applied, boolean isNewGroup) {
+  Replica(Replicas replicas, EngineLoop loop, ShardLog log, AppliedState applied) {
     this.replicas = replicas;
     this.loop = loop;
     this.shard = applied.getState().getShard();
@@ -54,7 +53,7 @@ public final class Replica {
             ShardSettings.createRaftOptions(loop.getSettings()),
             host,
             loop.getRandom(),
-            host.readStoredState(isNewGroup));
+            host.readStoredState());
   }
 
   public int getShard() {

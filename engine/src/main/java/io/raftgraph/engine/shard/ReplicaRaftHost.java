@@ -32,9 +32,9 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   /** Returns what the replica's files hold, or the state of an empty disk. */
-  StoredState readStoredState(boolean isNewGroup) {
+  StoredState readStoredState() {
     byte[] encoded = log.getHardState();
-    HardState hardState = isNewGroup ? HardState.NEW_GROUP : HardState.EMPTY_DISK;
+    HardState hardState = HardState.EMPTY_DISK;
     if (encoded != null) {
       hardState =
           log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();

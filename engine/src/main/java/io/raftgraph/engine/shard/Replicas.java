@@ -127,7 +127,7 @@ public final class Replicas implements Topology.Listener {
         () -> openReplicas.forEach(Replica::tick));
     for (int shard = 0; isNewCluster && shard < replicasByShard.length; shard++) {
       if (isAssigned(shard)) {
-        Replica replica = open(AppliedState.createEmpty(shard, topology.getShardCount()), true);
+        Replica replica = open(AppliedState.createEmpty(shard, topology.getShardCount()));
         if (topology.getPlacement(shard).getNodes(0) == loop.getNodeId()) {
           replica.getRaft().campaign();
         }
@@ -180,7 +180,7 @@ public final class Replicas implements Topology.Listener {
         Platform.Pool.BULK,
         () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
         applied -> {
-          open(applied, false);
+          open(applied);
           finishBackgroundWork(shard);
         },
         failure -> {
@@ -192,9 +192,9 @@ public final class Replicas implements Topology.Listener {
         });
   }
 
-  private Replica open(AppliedState applied, boolean isNewGroup) {
+  private Replica open(AppliedState applied) {
     int shard = applied.getState().getShard();
-    Replica replica = new Replica(this, loop, storage.getShard(shard), applied, isNewGroup);
+    Replica replica = new Replica(this, loop, storage.getShard(shard), applied);
     setReplica(shard, replica);
     notifyListeners(listener -> listener.onOpened(replica));
     replica.getRaft().start();
