@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bench;
 
+import io.raftgraph.cli.bench.operations.OperationsCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the benchmarks. */
@@ -9,5 +10,6 @@ import picocli.CommandLine.Command;
     subcommands = {
       PaymentsCommand.class,
       LoadCommand.class,
+      OperationsCommand.class,
     })
 public final class BenchCommand {}

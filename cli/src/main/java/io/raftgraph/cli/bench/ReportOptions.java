@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.raftgraph.cli.OutputOptions;
 import java.io.PrintWriter;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,15 @@ public final class ReportOptions {
       output.getWriter().println(tree);
     } else {
       tree.forEachEntry((name, value) -> printField("", name, value));
+    }
+  }
+
+  /** Prints {@code report} as one line of JSON, or otherwise {@code text}. */
+  public void printReport(Object report, Supplier<String> text) {
+    if (output.isJson()) {
+      printReport(report);
+    } else {
+      output.getWriter().println(text.get());
     }
   }
 

@@ -1,0 +1,145 @@
+package io.raftgraph.cli.bench.operations;
+
+import com.google.protobuf.Message;
+import io.raftgraph.bench.load.LatencySummary;
+import io.raftgraph.bench.payments.BenchmarkSession;
+import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.cli.bench.ProfileOptions;
+import io.raftgraph.cli.bench.ReportOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Times each operation with one request in flight, on an otherwise idle cluster. */
+@Command(
+    name = "operations",
+    description = "Times every operation through the Java client, gRPC, HTTP and the CLI.")
+public final class OperationsCommand implements Callable<Integer> {
+  /** {@code error} is the failure that ended the measurement, whose own latency is included. */
+  private record Timing(
+      String operation,
+      ClientInterfaces.Kind client,
+      LatencySummary latency,
+      @Nullable String error) {}
+
+  @Option(
+      names = "--supernode-edges",
+      paramLabel = "N",
+      description = "The degree of the vertex that the super_ operations use. Default: 5000000.")
+  int supernodeDegree = 5_000_000;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "D",
+      description = "The time for one operation through one interface. Default: 400ms.")
+  Duration duration = Duration.ofMillis(400);
+
+  @Option(
+      names = "--interface",
+      paramLabel = "java|grpc|http|cli",
+      split = ",",
+      description = "The interfaces to time. Default: all.")
+  List<ClientInterfaces.Kind> kinds = List.of(ClientInterfaces.Kind.values());
+
+  @Option(
+      names = "--executable",
+      paramLabel = "FILE",
+      description = "The CLI to time. Default: bin/raftgraph.")
+  Path executable = Path.of("bin/raftgraph");
+
+  @Mixin ProfileOptions profile = new ProfileOptions();
+  @Mixin ReportOptions output = new ReportOptions();
+
+  private final List<Timing> timings = new ArrayList<>();
+  private int requestCount;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    SessionOptions options = profile.createSessionOptions(output);
+    output.requireUsage(
+        options.cluster() instanceof SessionOptions.Launched,
+        "--address is not supported: this benchmark starts its own cluster");
+    output.requireUsage(supernodeDegree >= 1, "--supernode-edges must be at least 1");
+    output.requireUsage(
+        !kinds.contains(ClientInterfaces.Kind.CLI) || Files.isExecutable(executable),
+        "--executable must name the raftgraph script");
+    try (BenchmarkSession session = new BenchmarkSession(options, output::printProgress);
+        ClientInterfaces interfaces = new ClientInterfaces(session.getAdminClient(), executable)) {
+      OperationCatalog catalog = new OperationCatalog(session.getWorkload(), supernodeDegree);
+      session.loadDataSet();
+      session.getCpuPlan().pinGenerator();
+      timeOperations(interfaces, catalog.listDataSetOperations());
+      output.printProgress("Loading a vertex with %,d edges".formatted(supernodeDegree));
+      catalog.loadSupernode(session.createLoader());
+      timeOperations(interfaces, catalog.listSupernodeOperations());
+    }
+    output.printReport(
+        Map.of("seed", options.seed(), "scale", options.scale(), "timings", timings),
+        this::formatTable);
+    return 0;
+  }
+
+  private void timeOperations(
+      ClientInterfaces interfaces, Map<String, IntFunction<Message>> operations)
+      throws InterruptedException {
+    for (Map.Entry<String, IntFunction<Message>> operation : operations.entrySet()) {
+      for (ClientInterfaces.Kind kind : kinds) {
+        if (kind != ClientInterfaces.Kind.CLI) {
+          // Warms up the JIT compilers. A CLI process is always cold.
+          timeOperation(interfaces, kind, operation);
+        }
+        Timing timing = timeOperation(interfaces, kind, operation);
+        timings.add(timing);
+        if (timing.error() != null) {
+          output.printProgress(
+              timing.operation() + " through " + kind + " failed: " + timing.error());
+        }
+      }
+    }
+  }
+
+  private Timing timeOperation(
+      ClientInterfaces interfaces,
+      ClientInterfaces.Kind kind,
+      Map.Entry<String, IntFunction<Message>> operation)
+      throws InterruptedException {
+    Histogram latencies = new Histogram(2);
+    String error = null;
+    long endNs = System.nanoTime() + duration.toNanos();
+    do {
+      Message request = operation.getValue().apply(requestCount++);
+      long startNs = System.nanoTime();
+      try {
+        interfaces.sendRequest(kind, request);
+      } catch (IOException | RuntimeException failure) {
+        error = failure.toString();
+      }
+      latencies.recordValue((System.nanoTime() - startNs) / 1000);
+    } while (error == null && System.nanoTime() < endNs);
+    return new Timing(operation.getKey(), kind, LatencySummary.fromMicroseconds(latencies), error);
+  }
+
+  private String formatTable() {
+    StringBuilder table = new StringBuilder("p50 ms (! failed)");
+    kinds.forEach(kind -> table.append("%9s ".formatted(kind)));
+    for (Timing timing : timings) {
+      if (timing.client() == kinds.getFirst()) {
+        table.append("%n%-17s".formatted(timing.operation()));
+      }
+      table.append(
+          "%9.2f%s".formatted(timing.latency().p50Ms(), timing.error() == null ? " " : "!"));
+    }
+    return table.toString();
+  }
+}
