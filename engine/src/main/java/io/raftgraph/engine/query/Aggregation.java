@@ -1,0 +1,123 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.traversal.Aggregator;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.protocol.v1.AggregateRequest;
+import io.raftgraph.protocol.v1.Aggregates;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Computes the AGGREGATES of a traversal. The shards aggregate where they can. An instance serves
+ * the other cases, in which the coordinator needs each edge's neighbor or identity.
+ */
+final class Aggregation {
+  private static final int TOTAL_GROUP = 0;
+
+  private final QueryExecution execution;
+  private final AggregateRequest request;
+  private final Hop hop;
+  private final EdgeDeduplicator deduplicator;
+  private final SliceTable neighbors;
+
+  /** The group of a neighbor is its index + 1. */
+  private final Aggregator aggregator;
+
+  Aggregation(
+      QueryExecution execution, AggregateRequest request, Hop hop, EdgeDeduplicator deduplicator) {
+    this.execution = execution;
+    this.request = request;
+    this.hop = hop;
+    this.deduplicator = deduplicator;
+    this.neighbors = execution.getBudget().acquireTable();
+    this.aggregator = createAggregator(execution, request);
+  }
+
+  static boolean canRunOnShards(TraverseRequest request, Step lastStep) {
+    return !needsNeighbors(request.getAggregates())
+        && !request.getExcludeStart()
+        && !lastStep.hasVertexFilter();
+  }
+
+  static List<String> getPropertyNames(AggregateRequest request) {
+    return Stream.of(request.getSumList(), request.getMinList(), request.getMaxList())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Runs the last step, merges the partial aggregates of {@code vertices}, and responds. */
+  static void aggregateOnShards(
+      QueryExecution execution, AggregateRequest request, Step step, SliceTable vertices) {
+    Expansion.of(step, new ExpandOutput.PartialAggregates(request), false)
+        .expand(execution, vertices, hop -> mergePartials(execution, request, hop));
+  }
+
+  void addEdge(int vertexIndex, EdgeListReader edge) {
+    if (deduplicator.addEdge(hop.vertices().get(vertexIndex), edge)) {
+      aggregator.addEdge(TOTAL_GROUP, edge);
+    }
+    if (!needsNeighbors(request)) {
+      return;
+    }
+    int neighborIndex = neighbors.intern(edge.getNeighbor());
+    if (request.getGroupByNeighbor()) {
+      long oldBytes = aggregator.getMemoryBytes();
+      aggregator.addEdge(neighborIndex + 1, edge);
+      execution.getBudget().addMemory(aggregator.getMemoryBytes() - oldBytes);
+    }
+  }
+
+  void respond() {
+    WireWriter response = execution.getResponse();
+    writeTotal(aggregator, request, neighbors.size(), response);
+    execution.forEachIndex(
+        request.getGroupByNeighbor() ? neighbors.size() : 0,
+        index -> {
+          int start = response.beginDelimitedField(TraverseResponse.GROUPS_FIELD_NUMBER);
+          neighbors.get(index).writeField(response, Aggregates.VERTEX_FIELD_NUMBER);
+          aggregator.writeResult(index + 1, response);
+          response.endDelimited(start);
+        },
+        execution::respond);
+  }
+
+  private static void mergePartials(QueryExecution execution, AggregateRequest request, Hop hop) {
+    Aggregator aggregator = createAggregator(execution, request);
+    execution.forEachIndex(
+        hop.vertices().size(),
+        index ->
+            aggregator.mergePartial(EdgeListReader.getPartialAggregate(hop.edgeLists().get(index))),
+        () -> {
+          writeTotal(aggregator, request, 0, execution.getResponse());
+          execution.respond();
+        });
+  }
+
+  private static void writeTotal(
+      Aggregator aggregator, AggregateRequest request, int neighborCount, WireWriter response) {
+    int start = response.beginDelimitedField(TraverseResponse.AGGREGATES_FIELD_NUMBER);
+    aggregator.writeResult(TOTAL_GROUP, response);
+    if (request.getCountVertices()) {
+      response.writeVarintField(Aggregates.COUNT_VERTICES_FIELD_NUMBER, neighborCount);
+    }
+    response.endDelimited(start);
+  }
+
+  private static boolean needsNeighbors(AggregateRequest request) {
+    return request.getCountVertices() || request.getGroupByNeighbor();
+  }
+
+  private static Aggregator createAggregator(QueryExecution execution, AggregateRequest request) {
+    WireWriter parameters = execution.getBudget().acquireWriter();
+    Aggregator.writeParameters(request, parameters);
+    Aggregator aggregator = new Aggregator();
+    aggregator.configure(new WireReader(parameters.array(), 0, parameters.size()));
+    return aggregator;
+  }
+}

@@ -1,0 +1,25 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/** Recognizes an edge that a step with direction BOTH selects from both of its ends. */
+interface EdgeDeduplicator {
+  /** Returns a deduplicator, which needs no memory unless {@code mayRepeat} is true. */
+  static EdgeDeduplicator create(QueryBudget budget, boolean mayRepeat) {
+    if (!mayRepeat) {
+      return (_, _) -> true;
+    }
+    SliceTable identities = budget.acquireTable();
+    WireWriter identity = budget.acquireWriter();
+    Slice view = new Slice();
+    return (vertex, edge) -> {
+      edge.writeIdentity(vertex, identity.clear());
+      return identities.add(view.wrap(identity));
+    };
+  }
+
+  /** Returns whether the current edge of {@code vertex} is seen for the first time. */
+  boolean addEdge(Slice vertex, EdgeListReader edge);
+}

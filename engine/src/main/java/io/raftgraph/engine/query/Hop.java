@@ -1,0 +1,49 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.traversal.EdgeListReader;
+import java.util.function.BooleanSupplier;
+
+/** The result of an {@link Expansion}: the selected edges of each of {@code vertices}. */
+record Hop(SliceTable vertices, Records edgeLists) {
+  interface EdgeVisitor {
+    /**
+     * Visits the current edge of {@code edge}, which belongs to the vertex at {@code vertexIndex}.
+     */
+    void visitEdge(int vertexIndex, EdgeListReader edge);
+  }
+
+  /** Returns whether a limit dropped a match, or {@code max_degree} skipped a vertex. */
+  boolean isTruncated() {
+    for (int index = 0; index < vertices.size(); index++) {
+      if (EdgeListReader.getStatus(edgeLists.get(index)) != EdgeListReader.COMPLETE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
+  void forEachEdge(QueryExecution execution, EdgeVisitor visitor, Runnable next) {
+    execution.repeat(
+        new BooleanSupplier() {
+          private final EdgeListReader edge = new EdgeListReader();
+          private int vertexIndex = -1;
+
+          @Override
+          public boolean getAsBoolean() {
+            if (edge.next()) {
+              visitor.visitEdge(vertexIndex, edge);
+            } else if (++vertexIndex < vertices.size()) {
+              edge.open(edgeLists.get(vertexIndex));
+            }
+            return vertexIndex < vertices.size();
+          }
+        },
+        next);
+  }
+
+  void releaseBuffers(QueryBudget budget) {
+    budget.releaseTable(vertices);
+    budget.releaseWriter(edgeLists.getBuffer());
+  }
+}

@@ -1,0 +1,243 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a {@link FindPathsRequest} by a breadth-first search over simple paths.
+ *
+ * <p>If any one shortest path will do, a path is dropped when its end was already reached with no
+ * more hops and no later timestamp, because every continuation of it also continues the other path.
+ * The value of a vertex in the tree's table is then its earliest arrival. Otherwise all paths are
+ * enumerated, within the request's budget. Either way a vertex is expanded at most once per hop.
+ */
+final class PathSearch {
+  private final QueryExecution execution;
+  private final FindPathsRequest request;
+  private final PathTree tree;
+
+  /** The vertex at which a path ends; null for {@code until}. */
+  private final @Nullable Slice target;
+
+  private final boolean isCycle;
+  private final boolean prunesPaths;
+
+  /** The paths of {@link #hopCount} hops that may be extended. */
+  private List<PathTree.Node> paths = List.of(PathTree.ROOT);
+
+  private int hopCount;
+  private int foundCount;
+
+  private PathSearch(QueryExecution execution, FindPathsRequest request) {
+    this.execution = execution;
+    this.request = request;
+    this.tree = new PathTree(execution, request.getStart());
+    this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
+    VertexId targetId = isCycle ? request.getStart() : request.getTarget();
+    this.target = request.hasUntil() ? null : Slice.of(targetId.toByteArray());
+    // An undirected cycle must not return over its first edge, so its continuations depend on it.
+    boolean isUndirectedCycle =
+        isCycle
+            && request.getStep().getDirection() == Direction.BOTH
+            && !request.getRisingTimestamps();
+    this.prunesPaths =
+        request.getMaxPaths() <= 1
+            && request.getMinHops() <= 1
+            && !request.hasMaxDurationMs()
+            && !isUndirectedCycle;
+  }
+
+  static void start(QueryExecution execution, FindPathsRequest request) {
+    QueryValidator.validate(request);
+    new PathSearch(execution, request).startHop();
+  }
+
+  private void startHop() {
+    if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
+      respond();
+      return;
+    }
+    boolean needsOnlyTarget =
+        hopCount + 1 == request.getMaxHops() && !request.getStep().hasVertexFilter();
+    ExpandOutput output =
+        new ExpandOutput.Edges(
+            Projection.selectNamedOrAll(request.getEdgePropertiesList()),
+            needsOnlyTarget ? target : null);
+    Expansion expansion =
+        Expansion.of(request.getStep(), output, request.getRisingTimestamps() && hopCount > 0);
+    collectEnds(ends -> expansion.expand(execution, ends, this::extendPaths));
+  }
+
+  /**
+   * Drops the paths that a path of the same hop superseded, and collects the distinct ends of the
+   * others. An end's value is the lowest timestamp that continues a rising path.
+   */
+  private void collectEnds(Consumer<SliceTable> next) {
+    SliceTable ends = execution.getBudget().acquireTable();
+    List<PathTree.Node> candidates = takePaths();
+    execution.forEachIndex(
+        candidates.size(),
+        pathIndex -> {
+          PathTree.Node path = candidates.get(pathIndex);
+          if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getArrival(path)) {
+            return;
+          }
+          paths.add(path);
+          int oldSize = ends.size();
+          int index = ends.intern(getEnd(path));
+          long fromMs = path.lastTimestampMs() + 1;
+          ends.setValue(index, index == oldSize ? fromMs : Math.min(fromMs, ends.getValue(index)));
+        },
+        () -> next.accept(ends));
+  }
+
+  private void extendPaths(Hop hop) {
+    hopCount++;
+    Iterator<PathTree.Node> parents = takePaths().iterator();
+    execution.repeat(
+        new BooleanSupplier() {
+          private final EdgeListReader edge = new EdgeListReader();
+          private PathTree.Node parent = PathTree.ROOT;
+
+          @Override
+          public boolean getAsBoolean() {
+            if (edge.next()) {
+              extendPath(parent, edge);
+              return !hasFoundEnough();
+            }
+            if (!parents.hasNext()) {
+              return false;
+            }
+            parent = parents.next();
+            edge.open(hop.edgeLists().get(hop.vertices().indexOf(getEnd(parent))));
+            return true;
+          }
+        },
+        () -> finishHop(hop));
+  }
+
+  private void extendPath(PathTree.Node parent, EdgeListReader edge) {
+    if (!prunesPaths) {
+      execution.getBudget().addExaminedEdges(1);
+    }
+    if (hopCount > 1 && !continuesInTime(parent, edge.getTimestampMs())) {
+      return;
+    }
+    SliceTable vertices = tree.getVertices();
+    int oldSize = vertices.size();
+    int neighborIndex = vertices.intern(edge.getNeighbor());
+    if (edge.getNeighbor().equals(target)) {
+      if (hopCount >= request.getMinHops()
+          && !(isCycle && hopCount == 2 && tree.isLastEdge(parent, edge))) {
+        writePath(tree.extendPath(parent, edge, neighborIndex));
+      }
+    } else if (!prunesPaths) {
+      if (!parent.containsVertex(neighborIndex)) {
+        paths.add(tree.extendPath(parent, edge, neighborIndex));
+      }
+    } else if (neighborIndex == oldSize
+        || edge.getTimestampMs() < vertices.getValue(neighborIndex)) {
+      paths.add(tree.extendPath(parent, edge, neighborIndex));
+      vertices.setValue(neighborIndex, getArrival(paths.getLast()));
+    }
+  }
+
+  private boolean continuesInTime(PathTree.Node path, long timestampMs) {
+    return !request.getRisingTimestamps()
+        || (timestampMs > path.lastTimestampMs()
+            && (!request.hasMaxDurationMs()
+                || Long.compareUnsigned(
+                        timestampMs - path.firstTimestampMs(), request.getMaxDurationMs())
+                    <= 0));
+  }
+
+  private void finishHop(Hop hop) {
+    hop.releaseBuffers(execution.getBudget());
+    if (request.hasUntil() && hopCount >= request.getMinHops()) {
+      collectEnds(
+          ends ->
+              VertexLookup.filterVertices(
+                  execution, ends, request.getUntil(), results -> endPaths(ends, results)));
+    } else {
+      startHop();
+    }
+  }
+
+  /** Returns the paths whose end satisfies {@code until}, and continues with the others. */
+  private void endPaths(SliceTable ends, Records filterResults) {
+    List<PathTree.Node> candidates = takePaths();
+    execution.forEachIndex(
+        candidates.size(),
+        index -> {
+          PathTree.Node path = candidates.get(index);
+          if (filterResults.get(ends.indexOf(getEnd(path))).isEmpty()) {
+            paths.add(path);
+          } else if (!hasFoundEnough()) {
+            writePath(path);
+          }
+        },
+        () -> {
+          execution.getBudget().releaseTable(ends);
+          execution.getBudget().releaseWriter(filterResults.getBuffer());
+          startHop();
+        });
+  }
+
+  /**
+   * Returns the time by which paths to one vertex are compared; the lowest value if all are equal.
+   */
+  private long getArrival(PathTree.Node path) {
+    return request.getRisingTimestamps() && path.parent() != null
+        ? path.lastTimestampMs()
+        : Long.MIN_VALUE;
+  }
+
+  private Slice getEnd(PathTree.Node path) {
+    return tree.getVertices().get(path.vertexIndex());
+  }
+
+  private List<PathTree.Node> takePaths() {
+    List<PathTree.Node> taken = paths;
+    paths = new ArrayList<>();
+    return taken;
+  }
+
+  private boolean hasFoundEnough() {
+    return foundCount >= Math.max(1, request.getMaxPaths());
+  }
+
+  private void writePath(PathTree.Node path) {
+    WireWriter response = execution.getResponse();
+    int start = response.beginDelimitedField(FindPathsResponse.PATHS_FIELD_NUMBER);
+    tree.writePath(path, response);
+    response.endDelimited(start);
+    foundCount++;
+  }
+
+  private void respond() {
+    FindPathsResponse.Outcome outcome = FindPathsResponse.Outcome.FOUND;
+    if (foundCount == 0) {
+      outcome =
+          execution.isTruncated()
+              ? FindPathsResponse.Outcome.UNKNOWN
+              : FindPathsResponse.Outcome.NOT_FOUND;
+    }
+    execution
+        .getResponse()
+        .writeVarintField(FindPathsResponse.OUTCOME_FIELD_NUMBER, outcome.getNumber());
+    execution.respond();
+  }
+}

@@ -1,0 +1,88 @@
+package io.raftgraph.engine.query;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** Installs the read endpoints and their shard-side handlers. */
+public final class Queries {
+  static final Setting<Duration> TIMEOUT =
+      Setting.ofDuration("query.timeout", "5s", "The timeout of a read without timeout_ms.");
+  static final Setting<Integer> MAX_EDGES_EXAMINED =
+      Setting.ofCount(
+          "query.max_edges_examined", 10_000_000, "The edges that one read may examine.");
+  static final Setting<Long> MAX_MEMORY =
+      Setting.ofSize(
+          "query.max_memory", "32MiB", "The size of one read's intermediate results and response.");
+  static final Setting<Long> LOOP_MEMORY =
+      Setting.ofSize(
+          "query.loop_memory", "64MiB", "Per event loop: the memory of all reads in progress.");
+  static final Setting<Integer> SLICE_EDGES =
+      Setting.ofCount(
+          "query.slice_edges",
+          1024,
+          "The edges that a read processes before it yields the event loop.");
+
+  /** How a LEADER read confirms that the replicas that answered it were the leaders. */
+  enum LeaderConfirmation {
+    /** Each leader runs a ReadIndex round before it answers. */
+    READ_INDEX,
+    /** See {@link TermCollector}. */
+    COORDINATOR
+  }
+
+  static final Setting<LeaderConfirmation> LEADER_CONFIRMATION =
+      Setting.ofEnum(
+          "query.leader_confirmation",
+          LeaderConfirmation.READ_INDEX,
+          "Who confirms leadership for a leader read: the coordinator, once per request, or each leader by read_index.");
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          TIMEOUT, MAX_EDGES_EXAMINED, MAX_MEMORY, LOOP_MEMORY, SLICE_EDGES, LEADER_CONFIRMATION);
+
+  private Queries() {}
+
+  public static void install(Node node) {
+    TermReporter termReporter =
+        new TermReporter(node.getLoops().getFirst().getTopology().getShardCount());
+    for (EngineLoop loop : node.getLoops()) {
+      termReporter.register(loop);
+      QueryResources resources = new QueryResources(loop);
+      new ShardReadHandler(resources).register();
+      registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
+      registerEndpoint(resources, TraverseRequest.class, ReadOptions::from, Traversal::start);
+      registerEndpoint(resources, FindPathsRequest.class, ReadOptions::from, PathSearch::start);
+      registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
+      registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);
+    }
+  }
+
+  private static <T extends MessageLite> void registerEndpoint(
+      QueryResources resources,
+      Class<T> requestType,
+      Function<T, ReadOptions> getOptions,
+      BiConsumer<QueryExecution, T> plan) {
+    resources
+        .loop
+        .getEndpoints()
+        .register(
+            requestType,
+            (request, context) ->
+                QueryExecution.start(
+                    resources,
+                    getOptions.apply(request),
+                    context,
+                    execution -> plan.accept(execution, request)));
+  }
+}

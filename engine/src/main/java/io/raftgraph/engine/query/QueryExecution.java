@@ -1,0 +1,245 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read request on its coordinating loop: its deadline, its slicing and its response.
+ *
+ * <p>All of a request's code runs inside {@link #run}, so it reports a failure by throwing {@link
+ * RaftGraphException}.
+ */
+final class QueryExecution {
+  /** The delimited claims that {@code collector} must confirm in or after {@code round}. */
+  record LeaderClaims(TermCollector collector, long round, WireWriter encoded) {}
+
+  private final QueryResources resources;
+  private final Consumer<QueryExecution> plan;
+  private final @Nullable LeaderClaims claims;
+  private final RequestContext context;
+  private final ReadOptions options;
+  private final @Nullable Bookmark bookmark;
+  private final long deadlineNs;
+  private final QueryBudget budget;
+  private final WireWriter response;
+  private final ShardReadReport shardReads = new ShardReadReport();
+  private final @Nullable QueryProfiler profiler;
+  private long messageCount;
+  private boolean isTruncated;
+  private boolean isFinished;
+
+  private QueryExecution(
+      QueryResources resources,
+      ReadOptions options,
+      RequestContext context,
+      Consumer<QueryExecution> plan,
+      long deadlineNs,
+      @Nullable TermCollector termCollector) {
+    this.resources = resources;
+    this.context = context;
+    this.options = options;
+    this.plan = plan;
+    this.bookmark = options.decodeBookmark(resources.loop.getTopology());
+    this.deadlineNs = deadlineNs;
+    this.budget = new QueryBudget(resources, options.maxEdgesExamined());
+    this.response = budget.acquireWriter();
+    this.claims =
+        termCollector == null
+            ? null
+            : new LeaderClaims(termCollector, termCollector.getNextRound(), budget.acquireWriter());
+    this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
+  }
+
+  /** Runs {@code plan}, which ends by calling {@link #respond}. It may be run a second time. */
+  static void start(
+      QueryResources resources,
+      ReadOptions options,
+      RequestContext context,
+      Consumer<QueryExecution> plan) {
+    long timeoutNs =
+        options.timeoutMs() == 0
+            ? resources.defaultTimeoutNs
+            : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
+    TermCollector termCollector =
+        options.consistency() == Consistency.LEADER ? resources.termCollector : null;
+    new QueryExecution(
+            resources, options, context, plan, resources.loop.getNowNs() + timeoutNs, termCollector)
+        .runPlan();
+  }
+
+  /** Returns the leaders' claims, or null if the request does not accept claims. */
+  @Nullable LeaderClaims getClaims() {
+    return claims;
+  }
+
+  QueryResources getResources() {
+    return resources;
+  }
+
+  ReadOptions getOptions() {
+    return options;
+  }
+
+  /** Returns the index that a replica of {@code shard} must have applied for a follower read. */
+  long getBookmarkIndex(int shard) {
+    return bookmark == null ? 0 : bookmark.getIndex(shard);
+  }
+
+  long getDeadlineNs() {
+    return deadlineNs;
+  }
+
+  QueryBudget getBudget() {
+    return budget;
+  }
+
+  ShardReadReport getShardReads() {
+    return shardReads;
+  }
+
+  /** Returns the writer of the encoded response's fields. */
+  WireWriter getResponse() {
+    return response;
+  }
+
+  /** Returns whether the request was answered. Its buffers then belong to other requests. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  void markTruncated() {
+    isTruncated = true;
+  }
+
+  void countMessage() {
+    messageCount++;
+  }
+
+  void beginStep(int vertexCount) {
+    if (profiler != null) {
+      profiler.addSample(vertexCount, budget.getExaminedEdgeCount(), messageCount);
+    }
+  }
+
+  /** Runs the next part of the request, or fails the request if it is cancelled or timed out. */
+  void run(Runnable part) {
+    try {
+      if (context.isCancelled()) {
+        throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the client cancelled the request");
+      }
+      checkDeadline(resources.loop, deadlineNs);
+      part.run();
+    } catch (RaftGraphException e) {
+      fail(e.getDetail());
+    }
+  }
+
+  static void checkDeadline(EngineLoop loop, long deadlineNs) {
+    if (loop.getNowNs() > deadlineNs) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          "the read did not finish within timeout_ms; raise it, or narrow the request");
+    }
+  }
+
+  /** Calls {@code iteration} until it returns false, in slices, and then runs {@code next}. */
+  void repeat(BooleanSupplier iteration, Runnable next) {
+    boolean hasMore = true;
+    for (int count = resources.sliceEdgeCount;
+        hasMore && count > 0 && response.size() <= resources.maxQueryBytes;
+        count--) {
+      hasMore = iteration.getAsBoolean();
+    }
+    budget.checkMemory();
+    if (hasMore) {
+      resources.scheduler.scheduleSlice(() -> run(() -> repeat(iteration, next)));
+    } else {
+      next.run();
+    }
+  }
+
+  /**
+   * Calls {@code action} for each index below {@code count}, in slices, and then runs {@code next}.
+   */
+  void forEachIndex(int count, IntConsumer action, Runnable next) {
+    repeat(
+        new BooleanSupplier() {
+          private int index;
+
+          @Override
+          public boolean getAsBoolean() {
+            if (index < count) {
+              action.accept(index++);
+            }
+            return index < count;
+          }
+        },
+        next);
+  }
+
+  /** Adds the fields that all read responses share, and answers the request. */
+  void respond() {
+    if (isTruncated) {
+      response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
+    }
+    shardReads.writeFields(response);
+    if (budget.getExaminedEdgeCount() > 0) {
+      response.writeVarintField(
+          TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER, budget.getExaminedEdgeCount());
+    }
+    if (profiler != null) {
+      profiler.addSample(0, budget.getExaminedEdgeCount(), messageCount);
+      response
+          .writeDelimitedTag(TraverseResponse.PROFILE_FIELD_NUMBER)
+          .writeMessage(profiler.createProfile());
+    }
+    if (claims == null) {
+      sendResponse();
+    } else {
+      claims.collector().confirmClaims(this, claims.round(), claims.encoded());
+    }
+  }
+
+  void sendResponse() {
+    isFinished = true;
+    context.respond(response.array(), 0, response.size());
+    budget.releaseAll();
+  }
+
+  void restartWithReadIndex() {
+    isFinished = true;
+    budget.releaseAll();
+    new QueryExecution(resources, options, context, plan, deadlineNs, null).runPlan();
+  }
+
+  void fail(ErrorDetail error) {
+    if (claims != null && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
+      // The value that an aggregate refused may come from a deposed leader.
+      restartWithReadIndex();
+      return;
+    }
+    isFinished = true;
+    budget.releaseAll();
+    context.fail(error);
+  }
+
+  private void runPlan() {
+    run(() -> plan.accept(this));
+  }
+}

@@ -1,0 +1,37 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+
+/**
+ * Bounds the memory of all reads on one loop, as coordinator and as shard. The last quarter is
+ * reserved for small reads, so that large ones cannot cause their refusal.
+ */
+final class QueryMemory {
+  private static final long SMALL_READ_BYTES = 64 << 10;
+
+  private final long maxBytes;
+  private long usedBytes;
+
+  QueryMemory(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /**
+   * Changes one read's reservation from {@code oldBytes} to {@code newBytes}, and returns the
+   * latter.
+   *
+   * @throws RaftGraphException with OVERLOADED if it cannot grow; the old reservation then remains
+   */
+  long resizeReservation(long oldBytes, long newBytes) {
+    long newUsedBytes = usedBytes - oldBytes + newBytes;
+    long allowedBytes = newBytes <= SMALL_READ_BYTES ? maxBytes : maxBytes - maxBytes / 4;
+    if (newBytes > oldBytes && newUsedBytes > allowedBytes) {
+      throw new RaftGraphException(
+          ErrorCode.OVERLOADED,
+          "concurrent reads exhaust query.loop_memory (" + maxBytes + " bytes); retry later");
+    }
+    usedBytes = newUsedBytes;
+    return newBytes;
+  }
+}

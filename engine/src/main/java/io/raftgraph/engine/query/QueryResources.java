@@ -1,0 +1,45 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Settings;
+import org.jspecify.annotations.Nullable;
+
+/** What the reads of one event loop share. Owned by that loop. */
+final class QueryResources {
+  /** Buffers are indexed by int. */
+  private static final long MAX_QUERY_BYTES = 512 << 20;
+
+  final EngineLoop loop;
+  final long defaultTimeoutNs;
+  final int maxEdgeCount;
+  final int maxQueryBytes;
+  final int sliceEdgeCount;
+  final QueryMemory memory;
+  final SliceScheduler scheduler;
+  final BufferPool buffers = new BufferPool();
+
+  /** Null if leaders confirm their leadership by themselves. */
+  final @Nullable TermCollector termCollector;
+
+  /** Scratch space of {@link Scatter}, by shard; all null between its uses. */
+  final Scatter.@Nullable Partition[] partitionsByShard;
+
+  QueryResources(EngineLoop loop) {
+    Settings settings = loop.getSettings();
+    this.loop = loop;
+    this.defaultTimeoutNs = settings.get(Queries.TIMEOUT).toNanos();
+    this.maxEdgeCount = settings.get(Queries.MAX_EDGES_EXAMINED);
+    this.sliceEdgeCount = settings.get(Queries.SLICE_EDGES);
+    long loopBytes = settings.get(Queries.LOOP_MEMORY);
+    // A read that runs alone must reach its own limit first, so that its error is not retried.
+    this.maxQueryBytes =
+        (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
+    this.memory = new QueryMemory(loopBytes);
+    this.scheduler = new SliceScheduler(loop);
+    this.termCollector =
+        settings.get(Queries.LEADER_CONFIRMATION) == Queries.LeaderConfirmation.COORDINATOR
+            ? new TermCollector(loop)
+            : null;
+    this.partitionsByShard = new Scatter.Partition[loop.getTopology().getShardCount()];
+  }
+}

@@ -1,0 +1,96 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that all read requests share. The numbers are unsigned.
+ *
+ * @param maxLagMs {@link #UNBOUNDED_LAG} if the request has none
+ */
+record ReadOptions(
+    Consistency consistency,
+    long maxLagMs,
+    String bookmark,
+    int timeoutMs,
+    boolean profile,
+    long maxEdgesExamined) {
+  static final long UNBOUNDED_LAG = -1;
+
+  ReadOptions {
+    QueryValidator.require(
+        consistency != Consistency.UNRECOGNIZED, "consistency", "must be LEADER or FOLLOWER");
+  }
+
+  /** Returns the bookmark, or null if there is none, or throws INVALID_ARGUMENT. */
+  @Nullable Bookmark decodeBookmark(Topology topology) {
+    if (bookmark.isEmpty()) {
+      return null;
+    }
+    Bookmark decoded = Bookmark.decode(bookmark);
+    QueryValidator.require(
+        decoded.historyId() == topology.getClusterMap().getHistoryId(),
+        "bookmark",
+        "comes from another cluster, or from before a restore; leave it out");
+    return decoded;
+  }
+
+  static ReadOptions from(GetRequest request) {
+    long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG;
+    return new ReadOptions(
+        request.getConsistency(),
+        maxLagMs,
+        request.getBookmark(),
+        request.getTimeoutMs(),
+        false,
+        0);
+  }
+
+  static ReadOptions from(ScanVerticesRequest request) {
+    long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG;
+    return new ReadOptions(
+        request.getConsistency(),
+        maxLagMs,
+        request.getBookmark(),
+        request.getTimeoutMs(),
+        false,
+        0);
+  }
+
+  static ReadOptions from(TraverseRequest request) {
+    return new ReadOptions(
+        request.getConsistency(),
+        request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG,
+        request.getBookmark(),
+        request.getTimeoutMs(),
+        request.getProfile(),
+        request.getMaxEdgesExamined());
+  }
+
+  static ReadOptions from(FindPathsRequest request) {
+    return new ReadOptions(
+        request.getConsistency(),
+        request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG,
+        request.getBookmark(),
+        request.getTimeoutMs(),
+        request.getProfile(),
+        request.getMaxEdgesExamined());
+  }
+
+  static ReadOptions from(SubgraphRequest request) {
+    return new ReadOptions(
+        request.getConsistency(),
+        request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG,
+        request.getBookmark(),
+        request.getTimeoutMs(),
+        request.getProfile(),
+        request.getMaxEdgesExamined());
+  }
+}

@@ -1,0 +1,225 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the calls of {@link Scatter}: waits until the replica satisfies the requested consistency,
+ * and runs a {@link LocalRead} on it.
+ */
+final class ShardReadHandler {
+  static final MessageType READ = new MessageType(80);
+  static final MessageType BULK_READ = new MessageType(81, true);
+
+  private static final int LEADER_READ = 0;
+  private static final int FOLLOWER_READ = 1;
+
+  /**
+   * A leader read whose reply may carry a claim for {@link TermCollector} instead of being
+   * confirmed.
+   */
+  private static final int CLAIMED_LEADER_READ = 2;
+
+  /** After this time a replica that is behind a bookmark lets another replica try. */
+  private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** One attempt of a call, from its arrival to its answer. */
+  private final class Task implements Waiter {
+    private final Replica replica;
+    private final Caller caller;
+    private final long deadlineNs;
+    private final long maxLagMs;
+    private final byte[] request;
+    private boolean isLeaderRead;
+    private boolean claimsLeadership;
+    private long lagEntries;
+    private long lagMs;
+    private long appliedIndex;
+    private long term;
+    private long reservedBytes;
+
+    Task(Replica replica, Caller caller, long deadlineNs, long maxLagMs, WireReader request) {
+      this.replica = replica;
+      this.caller = caller;
+      this.deadlineNs = deadlineNs;
+      this.maxLagMs = maxLagMs;
+      this.request = request.readRaw(request.remaining());
+    }
+
+    void awaitLeaderRead() {
+      isLeaderRead = true;
+      replica.awaitLeaderRead(this);
+    }
+
+    void readWithClaim() {
+      claimsLeadership = true;
+      beginRead();
+    }
+
+    @Override
+    public void onReady() {
+      lagEntries = isLeaderRead ? 0 : replica.getLagEntries();
+      lagMs = isLeaderRead ? 0 : replica.getLagMs();
+      if (!replica.isCurrent()) {
+        caller.redirect();
+      } else if (Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
+        beginRead();
+      } else if (replica.isLeader()) {
+        awaitLeaderRead();
+      } else {
+        refuseAsStale("is within max_lag_ms " + maxLagMs);
+      }
+    }
+
+    @Override
+    public void onAborted() {
+      if (isLeaderRead) {
+        caller.redirect();
+      } else {
+        refuseAsStale("has reached the bookmark");
+      }
+    }
+
+    private void refuseAsStale(String requirement) {
+      caller.redirect(
+          Errors.createDetail(
+              ErrorCode.REPLICA_TOO_STALE,
+              "no reachable replica of shard "
+                  + replica.getShard()
+                  + " "
+                  + requirement
+                  + "; retry later"));
+    }
+
+    private void beginRead() {
+      appliedIndex = replica.getAppliedIndex();
+      term = replica.getTerm();
+      LocalRead read = idleRead == null ? new LocalRead() : idleRead;
+      try {
+        read.begin(request);
+      } catch (RaftGraphException e) {
+        caller.fail(e.getDetail());
+        return;
+      }
+      idleRead = null;
+      runSlice(read, replica.getState().getGraph());
+    }
+
+    private void runSlice(LocalRead read, GraphStore store) {
+      try {
+        QueryExecution.checkDeadline(loop, deadlineNs);
+        if (!read.runSlice(store, resources.sliceEdgeCount)) {
+          reservedBytes =
+              resources.memory.resizeReservation(
+                  reservedBytes, request.length + read.getMemoryBytes());
+          resources.scheduler.scheduleSlice(() -> resumeRead(read, store));
+          return;
+        }
+        sendReply(read);
+      } catch (RaftGraphException e) {
+        caller.fail(e.getDetail());
+      }
+      closeRead(read);
+    }
+
+    private void resumeRead(LocalRead read, GraphStore store) {
+      if (replicas.get(replica.getShard()) == replica
+          && replica.isCurrent()
+          && replica.getState().getGraph() == store
+          && !(claimsLeadership
+              && (replica.getTerm() != term || !TermCollector.canClaimLeadership(replica)))) {
+        runSlice(read, store);
+      } else {
+        caller.redirect();
+        closeRead(read);
+      }
+    }
+
+    private void sendReply(LocalRead read) {
+      WireWriter reply =
+          caller.reply().writeVarint(appliedIndex).writeVarint(lagEntries).writeVarint(lagMs);
+      int claimStart = reply.beginDelimited();
+      if (claimsLeadership) {
+        TermCollector.writeClaim(replica, reply);
+      }
+      reply.endDelimited(claimStart);
+      reply
+          .writeVarint(read.getExaminedEdgeCount())
+          .writeBoolean(read.hasExceededEdgeLimit())
+          .writeRaw(read.getOutput().array(), 0, read.getOutput().size());
+    }
+
+    private void closeRead(LocalRead read) {
+      reservedBytes = resources.memory.resizeReservation(reservedBytes, 0);
+      read.close();
+      idleRead = read;
+    }
+  }
+
+  private final QueryResources resources;
+  private final EngineLoop loop;
+  private final Replicas replicas;
+
+  /** Reused by all reads that finish in one slice. */
+  private @Nullable LocalRead idleRead;
+
+  ShardReadHandler(QueryResources resources) {
+    this.resources = resources;
+    this.loop = resources.loop;
+    this.replicas = loop.getServices().get(Replicas.class);
+  }
+
+  static void writeRequestHeader(QueryExecution execution, int shard, WireWriter output) {
+    long remainingNs = execution.getDeadlineNs() - execution.getResources().loop.getNowNs();
+    output.writeVarint(Math.max(0, remainingNs));
+    if (execution.getOptions().consistency() == Consistency.LEADER) {
+      output.writeByte(execution.getClaims() == null ? LEADER_READ : CLAIMED_LEADER_READ);
+    } else {
+      output
+          .writeByte(FOLLOWER_READ)
+          .writeVarint(execution.getBookmarkIndex(shard))
+          .writeLong(execution.getOptions().maxLagMs());
+    }
+  }
+
+  void register() {
+    replicas.registerCallHandler(READ, this::onCall);
+    replicas.registerCallHandler(BULK_READ, this::onCall);
+  }
+
+  private void onCall(Replica replica, Caller caller, WireReader request) {
+    long remainingNs = request.readVarint();
+    long deadlineNs = loop.getNowNs() + remainingNs;
+    int mode = request.readByte();
+    if (mode != FOLLOWER_READ) {
+      Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
+      if (mode == CLAIMED_LEADER_READ && TermCollector.canClaimLeadership(replica)) {
+        task.readWithClaim();
+      } else {
+        task.awaitLeaderRead();
+      }
+    } else if (replica.isCurrent()) {
+      long bookmarkIndex = request.readVarint();
+      Task task = new Task(replica, caller, deadlineNs, request.readLong(), request);
+      // A quarter of the remaining time leaves enough for the other replicas.
+      long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
+      replica.awaitApplied(bookmarkIndex, loop.getNowNs() + timeoutNs, task);
+    } else {
+      caller.redirect();
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+
+/**
+ * Distinct byte strings, indexed in insertion order, each with a long value. It holds no object per
+ * entry.
+ */
+final class SliceTable {
+  /** The value of a new entry. */
+  static final long INITIAL_VALUE = Long.MIN_VALUE;
+
+  private static final int INITIAL_SLOT_COUNT = 32;
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
+
+  private final WireWriter bytes = new WireWriter();
+  private final Slice view = new Slice();
+
+  /** Open addressing over the first {@link #slotCount} elements: an entry's index + 1, or 0. */
+  private int[] slots = new int[INITIAL_SLOT_COUNT];
+
+  private int slotCount = INITIAL_SLOT_COUNT;
+
+  /** Two per entry: the upper half of its hash combined with its end offset, and its value. */
+  private long[] entries = new long[INITIAL_SLOT_COUNT];
+
+  private int size;
+
+  SliceTable clear() {
+    bytes.clear();
+    size = 0;
+    resetSlots(INITIAL_SLOT_COUNT);
+    return this;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long getMemoryBytes() {
+    return bytes.size() + (long) size * ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** Returns a view of an entry that is valid until the next call of this method. */
+  Slice get(int index) {
+    int start = getStartOffset(index);
+    return view.wrap(bytes.array(), start, getStartOffset(index + 1) - start);
+  }
+
+  /** Returns the shard of the vertex whose id is the entry at {@code index}. */
+  int getShard(int index, int shardCount) {
+    return ShardRouting.getShard(entries[2 * index], shardCount);
+  }
+
+  long getValue(int index) {
+    return entries[2 * index + 1];
+  }
+
+  void setValue(int index, long value) {
+    entries[2 * index + 1] = value;
+  }
+
+  /** Returns the index of {@code key}, or -1. */
+  int indexOf(Slice key) {
+    return slots[findSlot(key, hashKey(key))] - 1;
+  }
+
+  /** Adds {@code key}, and returns whether it was absent. */
+  boolean add(Slice key) {
+    int oldSize = size;
+    return intern(key) == oldSize;
+  }
+
+  /** Returns the index of {@code key}, after adding it if it was absent. */
+  int intern(Slice key) {
+    int hash = hashKey(key);
+    int slot = findSlot(key, hash);
+    if (slots[slot] != 0) {
+      return slots[slot] - 1;
+    }
+    if (2 * size == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entries.length);
+    }
+    key.writeTo(bytes);
+    entries[2 * size] = ((long) hash << Integer.SIZE) | bytes.size();
+    setValue(size, INITIAL_VALUE);
+    slots[slot] = ++size;
+    if (2 * size > slotCount) {
+      growSlots();
+    }
+    return size - 1;
+  }
+
+  private static int hashKey(Slice key) {
+    return (int)
+        (ShardRouting.hashVertex(key.array(), key.offset(), key.length()) >>> Integer.SIZE);
+  }
+
+  private int getHash(int index) {
+    return (int) (entries[2 * index] >>> Integer.SIZE);
+  }
+
+  private int getStartOffset(int index) {
+    return index == 0 ? 0 : (int) entries[2 * (index - 1)];
+  }
+
+  private int findSlot(Slice key, int hash) {
+    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
+      int index = slots[slot] - 1;
+      if (index < 0 || (getHash(index) == hash && hasKey(index, key))) {
+        return slot;
+      }
+    }
+  }
+
+  private boolean hasKey(int index, Slice key) {
+    return Arrays.equals(
+        bytes.array(),
+        getStartOffset(index),
+        getStartOffset(index + 1),
+        key.array(),
+        key.offset(),
+        key.end());
+  }
+
+  private void growSlots() {
+    resetSlots(4 * slotCount);
+    for (int index = 0; index < size; index++) {
+      int slot = getHash(index) & (slotCount - 1);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slotCount - 1);
+      }
+      slots[slot] = index + 1;
+    }
+  }
+
+  private void resetSlots(int newSlotCount) {
+    slotCount = newSlotCount;
+    if (slotCount > slots.length) {
+      slots = new int[slotCount];
+    } else {
+      Arrays.fill(slots, 0, slotCount, 0);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.SubgraphResponse;
+
+/** Answers a {@link SubgraphRequest} by a breadth-first search that expands each vertex once. */
+final class SubgraphSearch {
+  private final QueryExecution execution;
+  private final SubgraphRequest request;
+  private final Expansion expansion;
+  private final SliceTable vertices;
+  private final EdgeDeduplicator deduplicator;
+  private final long maxVertexCount;
+  private int hopCount;
+
+  private SubgraphSearch(QueryExecution execution, SubgraphRequest request) {
+    this.execution = execution;
+    this.request = request;
+    ExpandOutput output =
+        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+    this.expansion = Expansion.of(request.getStep(), output, false);
+    this.vertices = VertexLookup.createTable(execution, request.getStart());
+    this.deduplicator =
+        EdgeDeduplicator.create(
+            execution.getBudget(), request.getStep().getDirection() == Direction.BOTH);
+    this.maxVertexCount =
+        request.hasMaxVertices()
+            ? Integer.toUnsignedLong(request.getMaxVertices())
+            : Long.MAX_VALUE;
+  }
+
+  static void start(QueryExecution execution, SubgraphRequest request) {
+    QueryValidator.validate(request);
+    new SubgraphSearch(execution, request)
+        .expandFrontier(VertexLookup.createTable(execution, request.getStart()));
+  }
+
+  private void expandFrontier(SliceTable frontier) {
+    if (frontier.size() > 0 && hopCount++ < request.getMaxHops()) {
+      expansion.expand(execution, frontier, this::addEdges);
+    } else {
+      VertexLookup.respondWithVertices(
+          execution,
+          vertices,
+          request.getIncludeVertexProperties(),
+          request.getVertexPropertiesList());
+    }
+  }
+
+  private void addEdges(Hop hop) {
+    SliceTable frontier = execution.getBudget().acquireTable();
+    hop.forEachEdge(
+        execution,
+        (vertexIndex, edge) -> addEdge(hop.vertices().get(vertexIndex), edge, frontier),
+        () -> {
+          hop.releaseBuffers(execution.getBudget());
+          expandFrontier(frontier);
+        });
+  }
+
+  private void addEdge(Slice vertex, EdgeListReader edge, SliceTable frontier) {
+    if (vertices.size() == maxVertexCount && vertices.indexOf(edge.getNeighbor()) < 0) {
+      execution.markTruncated();
+      return;
+    }
+    if (vertices.add(edge.getNeighbor())) {
+      frontier.add(edge.getNeighbor());
+    }
+    if (deduplicator.addEdge(vertex, edge)) {
+      edge.writeEdgeField(vertex, SubgraphResponse.EDGES_FIELD_NUMBER, execution.getResponse());
+    }
+  }
+}

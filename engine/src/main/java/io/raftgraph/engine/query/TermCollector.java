@@ -1,0 +1,230 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Confirms leadership on the coordinator. A leader answers a read at once, with a claim: its term
+ * and its voters. The claim holds if a majority of those voters, the leader included, was current
+ * and in that term at some time after the request began, because then no newer leader existed when
+ * it began.
+ *
+ * <p>The terms are probed while the request runs. One probe per node serves all shards and all
+ * requests of this loop that began before it was sent. Rounds order requests and probes, so safety
+ * depends on no clock. Owned by one loop.
+ */
+final class TermCollector {
+  /** A probe is repeated after one interval, and a confirmation fails after two. */
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The probes to one node. At most one is in flight, so batches grow with the load. */
+  private static final class Peer {
+    final int nodeId;
+    final long[] terms;
+    long requiredRound;
+    long sentRound;
+    long sentTimeNs;
+    long reportedRound;
+    boolean isAwaitingReport;
+    boolean isQueued;
+
+    Peer(int nodeId, int shardCount) {
+      this.nodeId = nodeId;
+      this.terms = new long[shardCount];
+    }
+  }
+
+  /** A finished request, with the claims that are not confirmed yet. */
+  private record Confirmation(
+      QueryExecution execution, long round, WireReader claims, long startNs) {}
+
+  private final EngineLoop loop;
+
+  /** Distinguishes reports for an earlier start of this node. */
+  private final long incarnation;
+
+  private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
+  private final List<Peer> queuedPeers = new ArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final WireReader claim = new WireReader();
+  private long nextRound = 1;
+  private boolean isCheckScheduled;
+
+  TermCollector(EngineLoop loop) {
+    this.loop = loop;
+    this.incarnation = loop.getRandom().nextLong();
+    loop.getMessenger()
+        .register(TermReporter.REPORT, (senderNode, _, _, report) -> onReport(senderNode, report));
+  }
+
+  /**
+   * Returns whether {@code replica} may answer with a claim. A new leader, and one whose voters are
+   * changing, use ReadIndex instead.
+   */
+  static boolean canClaimLeadership(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    return raft.isLeaderReady()
+        && raft.isCurrent()
+        && replica.getAppliedIndex() >= Math.max(raft.commitIndex(), raft.configuration().index());
+  }
+
+  /** Writes the shard, the term, the required number of confirmations, and the other voters. */
+  static void writeClaim(Replica replica, WireWriter output) {
+    Configuration configuration = replica.getRaft().configuration();
+    int leader = replica.getLoop().getNodeId();
+    output.writeVarint(replica.getShard()).writeVarint(replica.getTerm());
+    output.writeVarint(configuration.quorumSize() - (configuration.isVoter(leader) ? 1L : 0L));
+    for (int index = 0; index < configuration.voters().size(); index++) {
+      int voter = configuration.voters().get(index);
+      if (voter != leader) {
+        output.writeVarint(voter);
+      }
+    }
+  }
+
+  /** Returns the first round whose probes are sent after this call. */
+  long getNextRound() {
+    return nextRound;
+  }
+
+  /**
+   * Probes the presumed followers of {@code shard}, unless that happened in or after {@code round}.
+   */
+  void probeFollowers(int shard, long round) {
+    ShardPlacement placement = loop.getTopology().getPlacement(shard);
+    int leader = loop.getTopology().getLeader(shard);
+    for (int index = 0; index < placement.getNodesCount(); index++) {
+      if (placement.getNodes(index) != leader) {
+        requestProbe(getPeer(placement.getNodes(index)), round);
+      }
+    }
+  }
+
+  /**
+   * Sends the response of {@code execution} once its delimited {@code claims} are confirmed, or
+   * restarts it with ReadIndex if one cannot be.
+   */
+  void confirmClaims(QueryExecution execution, long round, WireWriter claims) {
+    WireReader reader = new WireReader(claims.array(), 0, claims.size());
+    checkClaims(new Confirmation(execution, round, reader, loop.getNowNs()));
+  }
+
+  private void checkClaims(Confirmation confirmation) {
+    WireReader claims = confirmation.claims();
+    while (claims.hasRemaining()) {
+      int length = claim.wrap(claims.array(), claims.position(), claims.remaining()).readVarint32();
+      int shard = claim.wrap(claims.array(), claim.position(), length).readVarint32();
+      long term = claim.readVarint();
+      int missingCount = claim.readVarint32();
+      boolean isDeposed = false;
+      while (claim.hasRemaining()) {
+        Peer voter = getPeer(claim.readVarint32());
+        requestProbe(voter, confirmation.round());
+        isDeposed |= voter.terms[shard] > term;
+        if (voter.reportedRound >= confirmation.round() && voter.terms[shard] == term) {
+          missingCount--;
+        }
+      }
+      if (missingCount > 0) {
+        waitOrRestart(confirmation, isDeposed);
+        return;
+      }
+      claims.skip(claim.position() - claims.position());
+    }
+    confirmation.execution().sendResponse();
+  }
+
+  private void waitOrRestart(Confirmation confirmation, boolean isDeposed) {
+    if (isDeposed || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
+      confirmation.execution().restartWithReadIndex();
+    } else {
+      confirmations.add(confirmation);
+      scheduleCheck();
+    }
+  }
+
+  private void checkConfirmations() {
+    for (int count = confirmations.size(); count > 0; count--) {
+      checkClaims(confirmations.remove());
+    }
+  }
+
+  private Peer getPeer(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    if (peer == null) {
+      peer = new Peer(nodeId, loop.getTopology().getShardCount());
+      peers.put(nodeId, peer);
+    }
+    return peer;
+  }
+
+  private void requestProbe(Peer peer, long round) {
+    peer.requiredRound = Math.max(peer.requiredRound, round);
+    if (peer.requiredRound > peer.reportedRound && !peer.isAwaitingReport && !peer.isQueued) {
+      if (queuedPeers.isEmpty()) {
+        loop.runAtCycleEnd(this::sendProbes);
+      }
+      peer.isQueued = true;
+      queuedPeers.add(peer);
+    }
+  }
+
+  private void sendProbes() {
+    for (Peer peer : queuedPeers) {
+      peer.isQueued = false;
+      peer.isAwaitingReport = true;
+      peer.sentRound = nextRound;
+      peer.sentTimeNs = loop.getNowNs();
+      loop.getMessenger()
+          .sendToLoop(peer.nodeId, loop.getIndex(), TermReporter.PROBE)
+          .writeLong(incarnation)
+          .writeVarint(nextRound);
+    }
+    queuedPeers.clear();
+    nextRound++;
+  }
+
+  private void onReport(int senderNode, WireReader report) {
+    Peer peer = getPeer(senderNode);
+    long reportIncarnation = report.readLong();
+    long round = report.readVarint();
+    if (reportIncarnation != incarnation || round <= peer.reportedRound) {
+      return;
+    }
+    peer.reportedRound = round;
+    peer.isAwaitingReport &= round < peer.sentRound;
+    Arrays.fill(peer.terms, 0);
+    while (report.hasRemaining()) {
+      peer.terms[report.readVarint32()] = report.readVarint();
+    }
+    requestProbe(peer, peer.requiredRound);
+    checkConfirmations();
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      loop.schedule(CHECK_INTERVAL_NS, this::checkTimeouts);
+    }
+  }
+
+  private void checkTimeouts() {
+    isCheckScheduled = false;
+    for (Peer peer : peers.values()) {
+      peer.isAwaitingReport &= loop.getNowNs() - peer.sentTimeNs < CHECK_INTERVAL_NS;
+      requestProbe(peer, peer.requiredRound);
+    }
+    checkConfirmations();
+  }
+}

@@ -1,0 +1,189 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseRequest.Result;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Answers a {@link TraverseRequest}: one {@link Expansion} per step, then the result's operator.
+ */
+final class Traversal {
+  private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
+
+  private final QueryExecution execution;
+  private final TraverseRequest request;
+  private final SliceTable startVertices;
+
+  /** All completed hops; kept only for {@link Result#PATHS}. */
+  private final List<Hop> hops = new ArrayList<>();
+
+  private int stepIndex;
+
+  private Traversal(QueryExecution execution, TraverseRequest request) {
+    this.execution = execution;
+    this.request = request;
+    this.startVertices = execution.getBudget().acquireTable();
+  }
+
+  static void start(QueryExecution execution, TraverseRequest request) {
+    QueryValidator.validate(request);
+    new Traversal(execution, request).expandStart();
+  }
+
+  private void expandStart() {
+    for (int index = 0; index < request.getStartCount(); index++) {
+      int startIndex = startVertices.intern(Slice.of(request.getStart(index).toByteArray()));
+      // For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
+      startVertices.setValue(startIndex, 1L << startIndex);
+    }
+    if (request.getPageSize() != 0) {
+      EdgePage.read(execution, request, startVertices, selectOutput(), this::onHopComplete);
+    } else {
+      expandStep(startVertices);
+    }
+  }
+
+  private void expandStep(SliceTable vertices) {
+    Step step = request.getSteps(stepIndex);
+    if (isLastStep()
+        && request.getResult() == Result.AGGREGATES
+        && !mayRepeatEdges(vertices)
+        && Aggregation.canRunOnShards(request, step)) {
+      Aggregation.aggregateOnShards(execution, request.getAggregates(), step, vertices);
+    } else {
+      Expansion.of(step, selectOutput(), false).expand(execution, vertices, this::onHopComplete);
+    }
+  }
+
+  private ExpandOutput selectOutput() {
+    Result result = request.getResult();
+    if (result == Result.PATHS || (result == Result.EDGES && isLastStep())) {
+      return new ExpandOutput.Edges(
+          Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+    }
+    return result == Result.AGGREGATES && isLastStep()
+        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()), null)
+        : NEIGHBORS;
+  }
+
+  private void onHopComplete(Hop hop) {
+    if (request.getResult() == Result.PATHS) {
+      hops.add(hop);
+    }
+    if (isLastStep()) {
+      writeResult(hop);
+      return;
+    }
+    collectNeighbors(
+        hop,
+        neighbors -> {
+          if (hops.isEmpty() && stepIndex > 0) {
+            hop.releaseBuffers(execution.getBudget());
+          }
+          stepIndex++;
+          expandStep(neighbors);
+        });
+  }
+
+  private void writeResult(Hop hop) {
+    switch (request.getResult()) {
+      case VERTICES -> collectNeighbors(hop, this::respondWithVertices);
+      case COMMON_VERTICES -> collectNeighbors(hop, this::respondWithCommonVertices);
+      case EDGES -> respondWithEdges(hop);
+      case PATHS -> new PathEnumeration(execution, hops, this::isExcluded).start();
+      case AGGREGATES -> {
+        Aggregation aggregation =
+            new Aggregation(execution, request.getAggregates(), hop, createDeduplicator(hop));
+        forEachEdge(hop, aggregation::addEdge, aggregation::respond);
+      }
+      case UNRECOGNIZED -> throw new IllegalStateException("result was not validated");
+    }
+  }
+
+  private void collectNeighbors(Hop hop, Consumer<SliceTable> next) {
+    SliceTable neighbors = execution.getBudget().acquireTable();
+    forEachEdge(
+        hop,
+        (vertexIndex, edge) -> {
+          int oldSize = neighbors.size();
+          int index = neighbors.intern(edge.getNeighbor());
+          long startBits = index == oldSize ? 0 : neighbors.getValue(index);
+          neighbors.setValue(index, startBits | hop.vertices().getValue(vertexIndex));
+        },
+        () -> next.accept(neighbors));
+  }
+
+  private void respondWithVertices(SliceTable vertices) {
+    VertexLookup.respondWithVertices(
+        execution,
+        vertices,
+        request.getIncludeVertexProperties(),
+        request.getVertexPropertiesList());
+  }
+
+  private void respondWithCommonVertices(SliceTable vertices) {
+    long allStartBits = -1L >>> (Long.SIZE - startVertices.size());
+    SliceTable commonVertices = execution.getBudget().acquireTable();
+    execution.forEachIndex(
+        vertices.size(),
+        index -> {
+          if (vertices.getValue(index) == allStartBits) {
+            commonVertices.add(vertices.get(index));
+          }
+        },
+        () -> respondWithVertices(commonVertices));
+  }
+
+  private void respondWithEdges(Hop hop) {
+    EdgeDeduplicator deduplicator = createDeduplicator(hop);
+    forEachEdge(
+        hop,
+        (vertexIndex, edge) -> {
+          Slice vertex = hop.vertices().get(vertexIndex);
+          if (deduplicator.addEdge(vertex, edge)) {
+            edge.writeEdgeField(
+                vertex, TraverseResponse.EDGES_FIELD_NUMBER, execution.getResponse());
+          }
+        },
+        execution::respond);
+  }
+
+  private void forEachEdge(Hop hop, Hop.EdgeVisitor visitor, Runnable next) {
+    if (!request.getExcludeStart() || !isLastStep()) {
+      hop.forEachEdge(execution, visitor, next);
+      return;
+    }
+    hop.forEachEdge(
+        execution,
+        (vertexIndex, edge) -> {
+          if (!isExcluded(edge.getNeighbor())) {
+            visitor.visitEdge(vertexIndex, edge);
+          }
+        },
+        next);
+  }
+
+  private boolean isExcluded(Slice endVertex) {
+    return request.getExcludeStart() && startVertices.indexOf(endVertex) >= 0;
+  }
+
+  private EdgeDeduplicator createDeduplicator(Hop hop) {
+    return EdgeDeduplicator.create(execution.getBudget(), mayRepeatEdges(hop.vertices()));
+  }
+
+  private boolean mayRepeatEdges(SliceTable vertices) {
+    return vertices.size() > 1 && request.getSteps(stepIndex).getDirection() == Direction.BOTH;
+  }
+
+  private boolean isLastStep() {
+    return stepIndex == request.getStepsCount() - 1;
+  }
+}
