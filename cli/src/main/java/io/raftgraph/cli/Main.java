@@ -3,6 +3,7 @@ package io.raftgraph.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.admin.AdminCommand;
+import io.raftgraph.cli.admin.ServerCommand;
 import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
@@ -48,6 +49,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           ClusterCommand.class,
+          ServerCommand.class,
           StatusCommand.class,
           WriteCommand.class,
           GetCommand.class,

@@ -7,6 +7,8 @@ import io.raftgraph.cli.membership.RemoveNodeCommand;
 import io.raftgraph.cli.membership.ReplaceNodeCommand;
 import io.raftgraph.cli.membership.SafeToStopCommand;
 import io.raftgraph.cli.membership.TransferLeaderCommand;
+import io.raftgraph.cli.security.CertificatesCommand;
+import io.raftgraph.cli.security.TokenCommand;
 import picocli.CommandLine.Command;
 
 /** {@code raftgraph admin}. */
@@ -22,5 +24,7 @@ import picocli.CommandLine.Command;
       RebalanceCommand.class,
       TransferLeaderCommand.class,
       SafeToStopCommand.class,
+      CertificatesCommand.class,
+      TokenCommand.class,
     })
 public final class AdminCommand {}

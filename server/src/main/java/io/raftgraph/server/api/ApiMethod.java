@@ -3,6 +3,9 @@ package io.raftgraph.server.api;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One RPC of the schema.
@@ -10,6 +13,7 @@ import io.raftgraph.protocol.v1.AccessRole;
  * @param index the position in {@link ApiMethods#ALL}
  * @param name the RPC's name in snake case, as in its HTTP path and its metrics
  * @param role the role that a caller needs
+ * @param isNodeMethod whether it is served without the engine, and so before the node has a cluster
  */
 public record ApiMethod(
     int index,
@@ -18,7 +22,15 @@ public record ApiMethod(
     Message requestPrototype,
     Message responsePrototype,
     RequestSchema requestSchema,
-    AccessRole role) {
+    AccessRole role,
+    boolean isNodeMethod) {
+
+  /** Returns the caller, or throws {@link RaftGraphException} if it may not call this method. */
+  public Principal authorize(Authenticator authenticator, @Nullable String authorization) {
+    return isNodeMethod
+        ? authenticator.authorizeNodeCall(authorization, role)
+        : authenticator.authorize(authorization, role);
+  }
 
   public boolean isUnary() {
     return grpcMethod.getType() == MethodDescriptor.MethodType.UNARY;

@@ -9,6 +9,7 @@ import io.grpc.ServiceDescriptor;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.raftgraph.protocol.v1.AccessProto;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystems;
@@ -89,7 +90,8 @@ public final class ApiMethods {
                 getPrototype(method.getRequestMarshaller()),
                 getPrototype(method.getResponseMarshaller()),
                 RequestSchema.create(definition.getInputType(), schemas),
-                definition.getOptions().getExtension(AccessProto.role)));
+                definition.getOptions().getExtension(AccessProto.role),
+                service.getName().equals(NodeServiceGrpc.SERVICE_NAME)));
       }
     }
     return List.copyOf(methods);

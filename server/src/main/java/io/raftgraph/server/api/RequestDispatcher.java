@@ -11,7 +11,6 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.server.config.ServerSettings;
@@ -45,6 +44,7 @@ public final class RequestDispatcher {
   private final AdmissionControl admission;
   private final RequestMetrics.Recorder recorder;
   private final WireReader reader = new WireReader();
+  private volatile boolean isStopping;
   private long nowNs;
   private boolean isEngineClockCurrent;
 
@@ -69,6 +69,11 @@ public final class RequestDispatcher {
     this.recorder = metrics.createRecorder(admission::getPendingCount);
   }
 
+  /** Refuses all further requests. Thread-safe. */
+  public void stopAdmitting() {
+    isStopping = true;
+  }
+
   /** Reads the clock. Must precede each group of requests that arrived together. */
   public void beginRequests() {
     nowNs = System.nanoTime();
@@ -90,6 +95,8 @@ public final class RequestDispatcher {
     ErrorDetail refusal = call.principal.findRefusal(call.method.role());
     if (refusal != null) {
       call.fail(refusal);
+    } else if (isStopping) {
+      call.fail(ErrorCode.UNAVAILABLE, "this node is stopping; retry on another node");
     } else if (length > MAX_ENCODED_BYTES) {
       call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
     } else if (!admission.tryAdmit(nowNs, length)) {
@@ -130,7 +137,7 @@ public final class RequestDispatcher {
   }
 
   private Endpoints selectEndpoints(ApiMethod method) {
-    if (NodeServiceGrpc.SERVICE_NAME.equals(method.grpcMethod().getServiceName())) {
+    if (method.isNodeMethod()) {
       return nodeEndpoints;
     }
     EngineLoop loop = thread.getEngineLoop();

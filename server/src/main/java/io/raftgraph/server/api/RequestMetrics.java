@@ -67,6 +67,11 @@ public final class RequestMetrics implements MultiCollector {
     return recorder;
   }
 
+  /** Returns the number of admitted requests without an answer. */
+  public int getPendingCount() {
+    return (int) sumRecorders(recorder -> recorder.pendingCount.getAsInt());
+  }
+
   @Override
   public MetricSnapshots collect() {
     var latencies =
@@ -85,10 +90,7 @@ public final class RequestMetrics implements MultiCollector {
         GaugeSnapshot.builder()
             .name("raftgraph_requests_pending")
             .help("Admitted requests without an answer.")
-            .dataPoint(
-                GaugeDataPointSnapshot.builder()
-                    .value(sumRecorders(recorder -> recorder.pendingCount.getAsInt()))
-                    .build());
+            .dataPoint(GaugeDataPointSnapshot.builder().value(getPendingCount()).build());
     return MetricSnapshots.of(latencies.build(), errors.build(), pending.build());
   }
 

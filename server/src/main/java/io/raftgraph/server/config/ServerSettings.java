@@ -1,5 +1,6 @@
 package io.raftgraph.server.config;
 
+import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,6 +128,7 @@ public final class ServerSettings {
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
+    definitions.addAll(Engine.SETTINGS);
     return definitions;
   }
 

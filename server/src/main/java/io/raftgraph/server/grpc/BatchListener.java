@@ -3,6 +3,7 @@ package io.raftgraph.server.grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.BatchResponse;
@@ -173,11 +174,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void sendResponse() {
+    EngineLoop loop = thread.getEngineLoop();
     response.writeVarintField(
-        BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER, System.currentTimeMillis());
+        BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER,
+        loop.getServices().get(ClusterClock.class).getTimeMs());
     response.writeVarintField(
-        BatchResponse.ROUTING_VERSION_FIELD_NUMBER,
-        thread.getEngineLoop().getTopology().getRoutingVersion());
+        BatchResponse.ROUTING_VERSION_FIELD_NUMBER, loop.getTopology().getRoutingVersion());
     byte[] encoded = response.toByteArray();
     response = encoded.length > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {

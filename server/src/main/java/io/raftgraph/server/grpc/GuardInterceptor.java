@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.Principal;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -20,10 +21,11 @@ final class GuardInterceptor implements ServerInterceptor {
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   private final Authenticator authenticator;
-  private final Map<String, AccessRole> rolesByMethod =
+  private final Map<String, ApiMethod> methodsByName =
       ApiMethods.ALL.stream()
           .collect(
-              Collectors.toMap(method -> method.grpcMethod().getFullMethodName(), ApiMethod::role));
+              Collectors.toMap(
+                  method -> method.grpcMethod().getFullMethodName(), method -> method));
 
   GuardInterceptor(Authenticator authenticator) {
     this.authenticator = authenticator;
@@ -36,13 +38,15 @@ final class GuardInterceptor implements ServerInterceptor {
       return next.startCall(call, headers);
     }
     // Only the reflection service is absent from the map.
-    AccessRole role =
-        rolesByMethod.getOrDefault(
-            call.getMethodDescriptor().getFullMethodName(), AccessRole.ROLE_ANY);
+    ApiMethod method = methodsByName.get(call.getMethodDescriptor().getFullMethodName());
+    String authorization = headers.get(AUTHORIZATION);
     GuardedCall<Q, R> guardedCall;
     try {
-      guardedCall =
-          new GuardedCall<>(call, authenticator.authorize(headers.get(AUTHORIZATION), role));
+      Principal principal =
+          method == null
+              ? authenticator.authorize(authorization, AccessRole.ROLE_ANY)
+              : method.authorize(authenticator, authorization);
+      guardedCall = new GuardedCall<>(call, principal);
     } catch (RaftGraphException e) {
       GuardedCall.closeWithError(call, e.getDetail());
       return new ServerCall.Listener<>() {};

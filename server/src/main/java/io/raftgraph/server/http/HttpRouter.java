@@ -70,7 +70,8 @@ final class HttpRouter {
       return new JsonCall(
               api.getCurrentDispatcher(),
               method,
-              authorize(request, method.role()),
+              method.authorize(
+                  api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION)),
               channel,
               backgroundExecutor)
           ::start;

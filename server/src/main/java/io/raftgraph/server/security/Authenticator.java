@@ -3,6 +3,7 @@ package io.raftgraph.server.security;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.Credential;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ public final class Authenticator {
   private final Optional<Credential> root;
   private volatile Map<String, Principal> principalsByHash = Map.of();
   private volatile List<Credential> credentials = List.of();
+  private volatile boolean isLoaded;
 
   /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
   public Authenticator(Optional<String> rootTokenHash) {
@@ -32,6 +34,7 @@ public final class Authenticator {
                     .setTokenHash(hash)
                     .build());
     updateCredentials(List.of());
+    isLoaded = false;
   }
 
   /**
@@ -40,6 +43,18 @@ public final class Authenticator {
    * @throws RaftGraphException if its token is invalid or lacks {@code role}
    */
   public Principal authorize(@Nullable String authorization, AccessRole role) {
+    if (!isLoaded && root.isPresent() && authorization != null) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          "this node has not yet loaded the credentials of its cluster; retry");
+    }
+    return authorizeNodeCall(authorization, role);
+  }
+
+  /**
+   * Like {@link #authorize}, but accepts the root token before the stored credentials are known.
+   */
+  public Principal authorizeNodeCall(@Nullable String authorization, AccessRole role) {
     if (root.isEmpty()) {
       return Principal.ANONYMOUS;
     }
@@ -85,5 +100,6 @@ public final class Authenticator {
     principalsByHash = current;
     credentials = List.copyOf(credentialsByHash.values());
     previous.values().forEach(Principal::revoke);
+    isLoaded = true;
   }
 }

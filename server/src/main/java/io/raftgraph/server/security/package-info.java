@@ -1,4 +1,4 @@
-/** TLS, certificates, and the authentication of clients by access token. */
+/** TLS, and the authentication of clients by access token. */
 @NullMarked
 package io.raftgraph.server.security;
 

@@ -1,0 +1,105 @@
+package io.raftgraph.cli.security;
+
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.server.security.AccessTokens;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code raftgraph admin certificates}. */
+@Command(
+    name = "certificates",
+    description =
+        "Issue node certificates. The first run also creates the authority and the root token.",
+    footer = {
+      "",
+      "Example:",
+      "  raftgraph admin certificates --dir secrets --host db1.example.com,10.0.0.1 --host db2.example.com"
+    })
+public final class CertificatesCommand implements Callable<Integer> {
+  private static final String ROOT_TOKEN_FILE = "root.token";
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory of the authority and of the new files.")
+  Path directory = Path.of("");
+
+  @Option(
+      names = "--host",
+      required = true,
+      paramLabel = "HOST[,HOST...]",
+      description = "The advertised names and IP addresses of one node. Repeat for each node.")
+  List<String> nodes = new ArrayList<>();
+
+  @Option(
+      names = "--validity",
+      paramLabel = "DURATION",
+      description = "The lifetime of the node certificates. Default: 730d.")
+  Duration validity = Duration.ofDays(730);
+
+  @Option(names = "--renew", description = "Replace node certificates that exist.")
+  boolean renew;
+
+  @Spec CommandSpec command = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    CertificateAuthority authority = new CertificateAuthority(directory);
+    List<List<String>> hostsByNode =
+        nodes.stream().map(node -> parseHosts(node, authority)).toList();
+    Files.createDirectories(directory);
+    Path authorityFile = authority.getCertificateFile(CertificateAuthority.AUTHORITY_NAME);
+    PrintWriter output = command.commandLine().getOut();
+    if (!Files.exists(authorityFile)
+        && !Files.exists(authority.getKeyFile(CertificateAuthority.AUTHORITY_NAME))) {
+      SecretFiles.writeSecret(
+          directory.resolve(ROOT_TOKEN_FILE), AccessTokens.generateToken() + "\n");
+      authority.createAuthority();
+      output.printf("Created the authority. Keep ca.key and %s off the nodes.%n", ROOT_TOKEN_FILE);
+    }
+    for (List<String> hosts : hostsByNode) {
+      authority.issueCertificate(hosts, validity);
+      output.printf(
+          "%n# %s%nsecurity:%n  certificate: %s%n  private_key: %s%n  ca_certificate: %s%n",
+          hosts.getFirst(),
+          authority.getCertificateFile(hosts.getFirst()),
+          authority.getKeyFile(hosts.getFirst()),
+          authorityFile);
+      if (Files.exists(directory.resolve(ROOT_TOKEN_FILE))) {
+        output.printf(
+            "  root_token_hash: %s%n",
+            AccessTokens.hashToken(Files.readString(directory.resolve(ROOT_TOKEN_FILE)).strip()));
+      }
+    }
+    return 0;
+  }
+
+  private List<String> parseHosts(String text, CertificateAuthority authority) {
+    List<String> hosts = List.of(text.split(",", -1));
+    // The first host becomes a file name.
+    if (!hosts.stream().allMatch(host -> host.matches("[\\w:][\\w.:-]{0,239}"))
+        || hosts.getFirst().equalsIgnoreCase(CertificateAuthority.AUTHORITY_NAME)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--host must list DNS names other than 'ca', or IP addresses, but is '" + text + "'");
+    }
+    if (!renew && Files.exists(authority.getCertificateFile(hosts.getFirst()))) {
+      throw new CommandException(
+          authority.getCertificateFile(hosts.getFirst()) + " exists; pass --renew to replace it");
+    }
+    return hosts;
+  }
+}

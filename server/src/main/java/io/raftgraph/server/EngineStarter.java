@@ -1,0 +1,134 @@
+package io.raftgraph.server;
+
+import io.netty.channel.EventLoop;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.NodeConfig;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.DescribeNodeRequest;
+import io.raftgraph.protocol.v1.DescribeNodeResponse;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.InitRequest;
+import io.raftgraph.protocol.v1.InitResponse;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
+import io.raftgraph.protocol.v1.PrepareInitResponse;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.peer.PeerSockets;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how the engine starts: from the data directory, as a founding member named by {@code
+ * admin init}, or as an empty member of the cluster that a seed describes. Thread-safe.
+ */
+final class EngineStarter {
+  private static final Logger LOG = LoggerFactory.getLogger(EngineStarter.class);
+  private static final long SEED_POLL_MS = 500;
+  private static final long INIT_WINDOW_NS = TimeUnit.MINUTES.toNanos(1);
+
+  private final ServerConfig config;
+  private final NodeConfig nodeConfig;
+  private final Platform platform;
+  private final long initNonce = new SecureRandom().nextLong();
+  private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
+  private long joinAllowedAtNs = System.nanoTime();
+
+  EngineStarter(ServerConfig config, int loopCount, Platform platform) {
+    this.config = config;
+    this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
+    this.platform = platform;
+    if (Engine.loadClusterMap(nodeConfig, platform).isPresent()) {
+      decision.complete(() -> Engine.open(nodeConfig, platform));
+    }
+  }
+
+  /** Returns the handlers of {@code NodeService}. */
+  Endpoints createEndpoints() {
+    Endpoints endpoints = new Endpoints();
+    DescribeNodeResponse description =
+        DescribeNodeResponse.newBuilder()
+            .setNode(config.createNodeInfo())
+            .setClusterName(config.getClusterName())
+            .build();
+    endpoints.register(DescribeNodeRequest.class, (_, context) -> context.respond(description));
+    endpoints.register(PrepareInitRequest.class, (_, context) -> prepareInit(context));
+    endpoints.register(InitRequest.class, this::initialize);
+    return endpoints;
+  }
+
+  /** Blocks until the node has a cluster, and returns its engine. */
+  Engine awaitEngine(PeerSockets sockets, EventLoop loop) {
+    if (!decision.isDone()) {
+      List<HostPort> seeds = config.settings().get(ServerSettings.SEEDS);
+      LOG.info(
+          "the data directory is empty; waiting for 'raftgraph admin init', or until a cluster at the seeds {} has node {}",
+          seeds,
+          config.getNodeId());
+      var polling =
+          loop.scheduleWithFixedDelay(
+              () -> seeds.forEach(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember)),
+              0,
+              SEED_POLL_MS,
+              TimeUnit.MILLISECONDS);
+      decision.thenRun(() -> polling.cancel(false));
+    }
+    return decision.join().get();
+  }
+
+  /** Answers the {@code Init} call, if there was one. */
+  void onServing() {
+    serving.complete(true);
+  }
+
+  private synchronized void joinIfMember(ClusterMap map) {
+    boolean isMember =
+        map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
+    if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
+      decision.complete(() -> Engine.join(nodeConfig, platform, map));
+    }
+  }
+
+  private synchronized void prepareInit(RequestContext context) {
+    requireUndecided();
+    joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
+    context.respond(PrepareInitResponse.newBuilder().setNonce(initNonce).build());
+  }
+
+  private synchronized void initialize(InitRequest request, RequestContext context) {
+    requireUndecided();
+    if (request.getNonce() != initNonce
+        || !request.getClusterMap().getNodesList().contains(config.createNodeInfo())) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "node "
+              + config.getNodeId()
+              + " has restarted since PrepareInit, or is not in cluster_map");
+    }
+    decision.complete(() -> Engine.create(nodeConfig, platform, request.getClusterMap()));
+    serving.thenRunAsync(
+        () -> context.respond(InitResponse.getDefaultInstance()),
+        LoopThread.getCurrent().getIoLoop());
+  }
+
+  private void requireUndecided() {
+    if (decision.isDone()) {
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED,
+          "node "
+              + config.getNodeId()
+              + " is already in a cluster; a cluster is created only once");
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.raftgraph.server;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.api.ReceiveBudget;
+import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.RequestMetrics;
+import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.grpc.GrpcServer;
+import io.raftgraph.server.http.HttpServer;
+import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.peer.PeerSockets;
+import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.CredentialStore;
+import io.raftgraph.server.security.TlsContexts;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node of this process. It has no clean-shutdown state on disk: every start recovers as from a
+ * crash, and {@link #drain} only spares clients the failover.
+ */
+public final class NodeServer {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final long DRAIN_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The requests that are being received take at most this fraction of the heap's size. */
+  private static final int RECEIVE_BUDGET_DIVISOR = 16;
+
+  private static final long MIN_RECEIVE_BUDGET_BYTES = 16 << 20;
+
+  private final ServerConfig config;
+  private final NodeDirectories directories;
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final RequestMetrics requestMetrics = new RequestMetrics();
+  private final ServerPlatform platform;
+  private final EngineStarter starter;
+  private final ApiContext api;
+  private final GrpcServer grpcServer;
+  private final ReadinessMonitor readiness;
+  private volatile @Nullable Engine runningEngine;
+
+  /**
+   * Locks the data directory and starts the event loops.
+   *
+   * @throws ConfigurationException if a directory or a certificate cannot be used
+   */
+  public NodeServer(ServerConfig config) {
+    this.config = config;
+    Settings settings = config.settings();
+    directories = NodeDirectories.open(config);
+    TlsContexts tls = TlsContexts.load(config);
+    LoopThreads loops = new LoopThreads(settings.get(ServerSettings.EVENT_LOOPS));
+    platform = new ServerPlatform(loops, directories, registry);
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> platform.halt(failure));
+    starter = new EngineStarter(config, loops.size(), platform);
+    Endpoints nodeEndpoints = starter.createEndpoints();
+    api =
+        new ApiContext(
+            settings,
+            loops,
+            IntStream.range(0, loops.size())
+                .mapToObj(
+                    index ->
+                        new RequestDispatcher(
+                            loops.get(index), settings, nodeEndpoints, requestMetrics))
+                .toList(),
+            new Authenticator(settings.get(ServerSettings.ROOT_TOKEN_HASH)),
+            new ReceiveBudget(
+                Math.max(
+                    MIN_RECEIVE_BUDGET_BYTES,
+                    Runtime.getRuntime().maxMemory() / RECEIVE_BUDGET_DIVISOR)),
+            tls);
+    grpcServer = new GrpcServer(api, Map.of());
+    readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
+  }
+
+  /**
+   * Starts to listen, and returns once the node is in a cluster and serves requests.
+   *
+   * @throws ConfigurationException if an address cannot be bound
+   */
+  public void start() {
+    grpcServer.start();
+    HttpServer.start(
+        api,
+        new HttpServer.Sources(
+            readiness::isReady,
+            registry::scrape,
+            (_, _) -> {
+              throw new RaftGraphException(
+                  ErrorCode.INVALID_ARGUMENT, "this node does not serve streams");
+            }));
+    PeerSockets sockets = new PeerSockets(config, api.tls());
+    Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
+    CredentialStore.install(engine.getNode(), api.authenticator());
+    engine.getNode().getLoops().forEach(readiness::watchLoop);
+    platform.startEngine(engine, sockets);
+    runningEngine = engine;
+    registry.getPrometheusRegistry().register(requestMetrics);
+    ProcessMetrics.register(registry, directories.getDataDirectory());
+    starter.onServing();
+    NodeInfo node = config.createNodeInfo();
+    LOG.info(
+        "node {} of cluster {} serves gRPC at {} and HTTP at {} with {} event loops",
+        node.getId(),
+        config.getClusterName(),
+        node.getGrpcAddress(),
+        node.getHttpAddress(),
+        api.loops().size());
+  }
+
+  /** Hands over all leaderships and finishes the admitted requests. The process can then exit. */
+  public void drain() {
+    long timeoutNs = config.settings().get(ServerSettings.SHUTDOWN_TIMEOUT).toNanos();
+    long deadlineNs = System.nanoTime() + timeoutNs;
+    readiness.markStopping();
+    Engine engine = runningEngine;
+    if (engine == null) {
+      return;
+    }
+    LOG.info("handing over leadership before stopping");
+    CompletableFuture<Boolean> handover = new CompletableFuture<>();
+    engine.handOverLeadership(() -> handover.complete(true));
+    handover.completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS).join();
+    grpcServer.stopAccepting();
+    api.dispatchers().forEach(RequestDispatcher::stopAdmitting);
+    while (requestMetrics.getPendingCount() > 0 && System.nanoTime() - deadlineNs < 0) {
+      LockSupport.parkNanos(DRAIN_POLL_NS);
+    }
+    // The last answers are still on their way to the sockets.
+    LockSupport.parkNanos(DRAIN_POLL_NS);
+    LOG.info("stopped");
+  }
+}

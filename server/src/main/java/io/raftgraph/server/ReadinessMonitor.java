@@ -1,0 +1,66 @@
+package io.raftgraph.server;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Tracks whether every replica of the node has caught up with a leader. Thread-safe. */
+final class ReadinessMonitor {
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_LAG_MS = 5000;
+
+  private final BitSet unreadyLoops = new BitSet();
+  private final Consumer<Boolean> listener;
+  private boolean isStopping;
+
+  /**
+   * Creates a monitor that passes the node's readiness to {@code listener} when it may have
+   * changed.
+   */
+  ReadinessMonitor(int loopCount, Consumer<Boolean> listener) {
+    this.listener = listener;
+    unreadyLoops.set(0, loopCount);
+  }
+
+  /** Starts to check the replicas of {@code loop}. Called before the loop runs. */
+  void watchLoop(EngineLoop loop) {
+    loop.scheduleRepeating(CHECK_INTERVAL_NS, () -> updateLoop(loop.getIndex(), isCaughtUp(loop)));
+  }
+
+  synchronized boolean isReady() {
+    return !isStopping && unreadyLoops.isEmpty();
+  }
+
+  synchronized void markStopping() {
+    isStopping = true;
+    listener.accept(false);
+  }
+
+  private synchronized void updateLoop(int loopIndex, boolean isCaughtUp) {
+    if (unreadyLoops.get(loopIndex) == isCaughtUp) {
+      unreadyLoops.flip(loopIndex);
+      listener.accept(isReady());
+    }
+  }
+
+  private static boolean isCaughtUp(EngineLoop loop) {
+    Topology topology = loop.getTopology();
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      if (loop.getNode().getShardLoop(shard).equals(loop)
+          && topology.getPlacement(shard).getNodesList().contains(loop.getNodeId())) {
+        Replica replica = replicas.get(shard);
+        if (replica == null
+            || !replica.isCurrent()
+            || !(replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,176 @@
+package io.raftgraph.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.peer.PeerSockets;
+import io.raftgraph.server.peer.PeerTransport;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.LocalFileSystem;
+import java.security.SecureRandom;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real clocks, files, threads and network of a node. */
+final class ServerPlatform implements Platform {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerPlatform.class);
+  private static final int MIN_POOL_THREADS = 4;
+
+  private final long originNs = System.nanoTime();
+  private final SecureRandom seedSource = new SecureRandom();
+  private final LoopThreads loops;
+  private final FileSystem dataFiles;
+  private final FileSystem witnessFiles;
+  private final MeterRegistry registry;
+  private final Counter droppedBatches;
+  private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
+  private final WalThread walThread = new WalThread();
+  private volatile @Nullable PeerTransport transport;
+
+  ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
+    this.loops = loops;
+    this.dataFiles = new LocalFileSystem(directories.getDataDirectory());
+    this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());
+    this.registry = registry;
+    this.droppedBatches = registry.counter("raftgraph.peer.dropped.batches");
+    for (Pool pool : Pool.values()) {
+      // The engine bounds the number of tasks that it has in progress.
+      pools.put(
+          pool,
+          Executors.newFixedThreadPool(
+              Math.max(MIN_POOL_THREADS, loops.size()),
+              Thread.ofPlatform()
+                  .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
+                  .daemon()
+                  .factory()));
+    }
+  }
+
+  /** Connects {@code engine} to its peers, and starts to drive its loops and its WAL. */
+  void startEngine(Engine engine, PeerSockets sockets) {
+    Topology topology = engine.getNode().getControlLoop().getTopology();
+    PeerTransport peers =
+        new PeerTransport(loops, sockets, topology.getClusterMap(), createPeerListener(engine));
+    topology.addListener(
+        new Topology.Listener() {
+          @Override
+          public void onMapChanged() {
+            peers.updateMap(topology.getClusterMap());
+          }
+        });
+    transport = peers;
+    walThread.start(engine.getWal());
+    // No call may be sent to a peer before its connect notice, because it would be lost silently.
+    for (NodeInfo peer : topology.getClusterMap().getNodesList()) {
+      if (peer.getId() != engine.getNode().getConfig().nodeId()) {
+        engine.onPeerDisconnected(peer.getId());
+      }
+    }
+    engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
+    peers.start();
+  }
+
+  @Override
+  public long getMonotonicTimeNs() {
+    return System.nanoTime() - originNs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return new SplittableRandom(seedSource.nextLong());
+  }
+
+  @Override
+  public FileSystem getFileSystem() {
+    return dataFiles;
+  }
+
+  @Override
+  public FileSystem getWitnessFileSystem() {
+    return witnessFiles;
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return registry;
+  }
+
+  @Override
+  public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
+    if (!requireNonNull(transport).send(loopIndex, nodeId, isBulk, batch, length)) {
+      droppedBatches.increment();
+    }
+  }
+
+  @Override
+  public void wakeLoop(int loopIndex) {
+    loops.get(loopIndex).wake();
+  }
+
+  @Override
+  public void wakeWalWriter() {
+    walThread.wake();
+  }
+
+  @Override
+  public void runInBackground(Pool pool, Runnable task) {
+    requireNonNull(pools.get(pool)).execute(task);
+  }
+
+  @Override
+  public void pauseBackgroundTask(long durationNs) {
+    LockSupport.parkNanos(durationNs);
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    try {
+      LOG.error("stopping the node after a failure that it cannot continue from", cause);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static PeerTransport.Listener createPeerListener(Engine engine) {
+    List<EngineLoop> engineLoops = engine.getNode().getLoops();
+    return new PeerTransport.Listener() {
+      @Override
+      public void onBatch(int loopIndex, int senderNode, byte[] batch, int length) {
+        engineLoops.get(loopIndex).receive(senderNode, batch, 0, length);
+      }
+
+      @Override
+      public void onConnected(int nodeId) {
+        engine.onPeerConnected(nodeId);
+      }
+
+      @Override
+      public void onDisconnected(int nodeId) {
+        engine.onPeerDisconnected(nodeId);
+      }
+    };
+  }
+}

@@ -1,0 +1,168 @@
+package io.raftgraph.server.security;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CreateCredentialResponse;
+import io.raftgraph.protocol.v1.Credential;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ListCredentialsRequest;
+import io.raftgraph.protocol.v1.ListCredentialsResponse;
+import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import java.io.UncheckedIOException;
+import java.util.EnumSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps credentials in the metadata group, and serves {@code CredentialService} on one loop. */
+public final class CredentialStore {
+  private static final String KEY_PREFIX = "credential/";
+  private static final int MAX_CREDENTIAL_COUNT = 10_000;
+  private static final List<AccessRole> GRANTABLE_ROLES =
+      List.of(
+          AccessRole.ROLE_READ,
+          AccessRole.ROLE_WRITE,
+          AccessRole.ROLE_STREAM,
+          AccessRole.ROLE_ADMIN);
+  private static final Logger LOG = LoggerFactory.getLogger(CredentialStore.class);
+
+  private final MetadataStore metadata;
+  private final Authenticator authenticator;
+
+  private CredentialStore(EngineLoop loop, Authenticator authenticator) {
+    this.metadata = loop.getServices().get(MetadataStore.class);
+    this.authenticator = authenticator;
+  }
+
+  /**
+   * Registers the endpoints, and keeps {@code authenticator} current. Called before the loops run.
+   */
+  public static void install(Node node, Authenticator authenticator) {
+    for (EngineLoop loop : node.getLoops()) {
+      CredentialStore store = new CredentialStore(loop, authenticator);
+      loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
+      loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
+      loop.getEndpoints()
+          .register(
+              ListCredentialsRequest.class,
+              (_, context) ->
+                  context.respond(
+                      ListCredentialsResponse.newBuilder()
+                          .addAllCredentials(authenticator.getCredentials())
+                          .build()));
+      if (loop.equals(node.getControlLoop())) {
+        store.metadata.addListener(store::loadCredentials);
+        store.loadCredentials();
+      }
+    }
+  }
+
+  private void loadCredentials() {
+    if (metadata.isLoaded()) {
+      authenticator.updateCredentials(
+          metadata.list(KEY_PREFIX).values().stream()
+              .map(CredentialStore::decodeCredential)
+              .toList());
+    }
+  }
+
+  private void createCredential(CreateCredentialRequest request, RequestContext context) {
+    String name = request.getName();
+    if (!name.matches("[\\w.@-]{1,64}") || name.equals(Authenticator.ROOT_NAME)) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "name must be 1 to 64 letters, digits, '.', '_', '@' or '-', and not 'root'");
+    }
+    if (request.getRolesCount() == 0 || !GRANTABLE_ROLES.containsAll(request.getRolesList())) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "roles must be one or more of " + GRANTABLE_ROLES);
+    }
+    SystemValue existing = metadata.get(KEY_PREFIX + name);
+    if (existing != null && !decodeCredential(existing).getRevoked()) {
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED, "credential '" + name + "' exists; revoke it first");
+    }
+    if (existing == null && authenticator.getCredentials().size() >= MAX_CREDENTIAL_COUNT) {
+      throw new RaftGraphException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "there are " + MAX_CREDENTIAL_COUNT + " credentials; reuse the name of a revoked one");
+    }
+    String token = AccessTokens.generateToken();
+    Credential credential =
+        Credential.newBuilder()
+            .setName(name)
+            .addAllRoles(EnumSet.copyOf(request.getRolesList()))
+            .setTokenHash(AccessTokens.hashToken(token))
+            .build();
+    saveCredential(
+        credential, context, CreateCredentialResponse.newBuilder().setToken(token).build());
+  }
+
+  private void revokeCredential(RevokeCredentialRequest request, RequestContext context) {
+    List<Credential> credentials = authenticator.getCredentials();
+    Credential target =
+        credentials.stream()
+            .filter(credential -> credential.getName().equals(request.getName()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new RaftGraphException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "no credential has this name; see 'raftgraph admin token list'"));
+    List<Credential> administrators =
+        credentials.stream()
+            .filter(
+                credential ->
+                    !credential.getRevoked()
+                        && credential.getRolesList().contains(AccessRole.ROLE_ADMIN))
+            .toList();
+    if (administrators.equals(List.of(target))) {
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED,
+          "this is the only credential with ROLE_ADMIN; create another one first");
+    }
+    Credential revoked = target.toBuilder().setRevoked(true).build();
+    saveCredential(revoked, context, revoked);
+  }
+
+  private void saveCredential(Credential credential, RequestContext context, MessageLite response) {
+    // Each root token has its own key, so that it stays revoked when a later one is revoked too.
+    String key =
+        KEY_PREFIX
+            + credential.getName()
+            + (credential.getName().equals(Authenticator.ROOT_NAME)
+                ? "/" + credential.getTokenHash()
+                : "");
+    SystemValue existing = metadata.get(key);
+    metadata.compareAndSet(
+        key,
+        existing == null ? 0 : existing.version(),
+        credential.toByteArray(),
+        () -> {
+          LOG.info(
+              "credential '{}' with {} was {} by '{}'",
+              credential.getName(),
+              credential.getRolesList(),
+              credential.getRevoked() ? "revoked" : "created",
+              context.getPrincipal());
+          context.respond(response);
+        },
+        context::fail);
+  }
+
+  private static Credential decodeCredential(SystemValue stored) {
+    try {
+      return Credential.parseFrom(stored.bytes());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
