@@ -11,7 +11,9 @@ public enum HiddenRecord {
   /** What a peer shard is known to have applied; trims the outbox for that shard. */
   MIRROR_PROGRESS(18),
   /** Sets or removes a system value. */
-  SYSTEM_VALUE(19);
+  SYSTEM_VALUE(19),
+  /** Restarts the mirrors from a peer shard after either shard lost saved writes. */
+  MIRROR_RESET(20);
 
   private static final HiddenRecord[] KINDS = values();
 

@@ -32,15 +32,13 @@ public final class Evaluator {
   private final EntryWriter entry = new EntryWriter();
   private final ResultWriter results = new ResultWriter();
   private final MutationView mutation = new MutationView();
-  private final ChangeView mirror = new ChangeView();
-  private final Slice encodedMirror = new Slice();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
   private final PendingChanges changes;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final MutationEvaluator mutations;
-  private final long[] receivedVersions;
+  private final MirrorEvaluator mirrors;
   private long loggedTimeMs;
   private long lastSystemValueVersion;
   private long proposedBytes;
@@ -51,13 +49,9 @@ public final class Evaluator {
     this.onEntryOpened = onEntryOpened;
     loggedTimeMs = state.getLoggedTimeMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
-    receivedVersions = new long[state.getShardCount()];
-    for (int shard = 0; shard < receivedVersions.length; shard++) {
-      MirrorLink link = state.findLink(shard);
-      receivedVersions[shard] = link == null ? 0 : link.getReceivedVersion();
-    }
     changes = new PendingChanges(entry, state.getNextSequence());
     graph = new PendingGraph(state.getGraph(), entry, changes);
+    mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
     mutations = new MutationEvaluator(state, entry, graph, deletions, results);
   }
@@ -166,29 +160,22 @@ public final class Evaluator {
 
   /**
    * Appends the in halves of the length-prefixed mirrors in {@code input} that are new. Appends
-   * nothing if the mirror with {@code previousVersion}, which precedes them, was not received.
+   * nothing if the mirror that precedes them was not received.
    *
-   * @param sourceIndex an index of the source shard's log that covers the mirrors' out halves
+   * @return false if the received version belongs to another history epoch than the sender's
    */
-  public void acceptMirrors(
-      int sourceShard, long sourceIndex, long previousVersion, WireReader input) {
+  public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
-    if (previousVersion > receivedVersions[sourceShard]) {
-      return;
-    }
-    boolean hasDelete = false;
-    while (input.hasRemaining()) {
-      if (mirror.decode(encodedMirror.readDelimited(input)).edgeVersion
-          > receivedVersions[sourceShard]) {
-        receivedVersions[sourceShard] = mirror.edgeVersion;
-        hasDelete |= !mirror.isPut();
-        graph.appendMirror(mirror);
-      }
-    }
-    // The bookmark of a deletion in this shard must cover the out halves, also after a failover.
-    if (hasDelete) {
-      recordMirrorProgress(sourceShard, 0, sourceIndex);
-    }
+    return mirrors.acceptBatch(header, input);
+  }
+
+  /**
+   * Logs the present state of an edge as a new change, so that its mirror overwrites an in half that
+   * disagrees. {@code edge} supplies only the edge's identity.
+   */
+  public void rewriteEdge(MutationView edge) {
+    openEntry();
+    mutations.rewriteEdge(edge);
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
@@ -231,7 +218,7 @@ public final class Evaluator {
   }
 
   long getReceivedVersion(int sourceShard) {
-    return receivedVersions[sourceShard];
+    return mirrors.getReceivedVersion(sourceShard);
   }
 
   void onEntryApplied(int payloadLength) {

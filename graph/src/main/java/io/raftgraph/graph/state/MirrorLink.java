@@ -20,12 +20,23 @@ public final class MirrorLink {
    */
   public record Mirror(long version, Slice change, long endOffset) {}
 
+  /** A leader's copy of the receiving state, which includes its pending entries. */
+  static final class Position {
+    long receivedVersion;
+    long peerEpoch;
+
+    /** Whether an operator's override lost saved writes, so that halves may disagree. */
+    boolean isDiverged;
+  }
+
   private ArrayList<Mirror> outbox = new ArrayList<>();
   private long endOffset;
   private long trimmedVersion;
   private long tailVersion;
   private long receivedVersion;
   private long peerIndex;
+  private long peerEpoch;
+  private boolean isDiverged;
 
   /** Returns the version of the last mirror for the peer, or 0. */
   public long getTailVersion() {
@@ -83,6 +94,19 @@ public final class MirrorLink {
     receivedVersion = version;
   }
 
+  Position copyPosition() {
+    Position position = new Position();
+    position.receivedVersion = receivedVersion;
+    position.peerEpoch = peerEpoch;
+    position.isDiverged = isDiverged;
+    return position;
+  }
+
+  void resetReceiving(long epoch) {
+    peerEpoch = epoch;
+    isDiverged = true;
+  }
+
   void recordProgress(long savedVersion, long index) {
     peerIndex = Math.max(peerIndex, index);
     if (savedVersion > trimmedVersion) {
@@ -93,7 +117,7 @@ public final class MirrorLink {
 
   void encode(WireWriter output) {
     output.writeVarint(trimmedVersion).writeVarint(receivedVersion).writeVarint(peerIndex);
-    output.writeVarint(outbox.size());
+    output.writeVarint(peerEpoch).writeBoolean(isDiverged).writeVarint(outbox.size());
     for (Mirror mirror : outbox) {
       mirror.change.writeDelimited(output.writeVarint(mirror.version));
     }
@@ -104,6 +128,8 @@ public final class MirrorLink {
     tailVersion = trimmedVersion;
     receivedVersion = input.readVarint();
     peerIndex = input.readVarint();
+peerEpoch = input.readVarint();
+isDiverged = input.readBoolean();
     for (int count = input.readVarint32(); count > 0; count--) {
       append(input.readVarint(), new Slice().readDelimited(input));
     }

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.mutation.MutationView;
@@ -59,6 +60,11 @@ final class MutationEvaluator {
     if (edge != null && edge.version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge.timestampMs);
     }
+  }
+
+  void rewriteEdge(MutationView identity) {
+    Element edge = findEdge(identity);
+    appendEdgeChange(identity, edge, edge == null ? null : edge.properties, edge == null ? 0 : edge.timestampMs);
   }
 
   private void putVertex(MutationView put) {
@@ -136,7 +142,7 @@ final class MutationEvaluator {
   }
 
   private @Nullable Element findEdge(MutationView mutation) {
-    return graph.findOutEdge(mutation.vertex, mutation.label, mutation.target, mutation.key);
+    return graph.findEdge(mutation.vertex, EdgeDirection.OUT, mutation.label, mutation.target, mutation.key);
   }
 
   private static @Nullable Element checkCondition(

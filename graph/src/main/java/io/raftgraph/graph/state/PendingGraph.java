@@ -54,13 +54,13 @@ final class PendingGraph {
         : null;
   }
 
-  @Nullable Element findOutEdge(Slice source, Slice label, Slice target, Slice key) {
-    if (findPendingEdge(source, EdgeDirection.OUT, label, target, key)) {
+  @Nullable Element findEdge(Slice owner, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    if (findPendingEdge(owner, direction, label, neighbor, key)) {
       return pending.isPut()
           ? foundEdge.set(pending.edgeVersion, pending.timestampMs, pending.after)
           : null;
     }
-    return edges.find(applied, source, EdgeDirection.OUT, label, target, key)
+    return edges.find(applied, owner, direction, label, neighbor, key)
         ? foundEdge.set(edges.version(), edges.timestampMs(), edges.properties())
         : null;
   }

@@ -1,5 +1,7 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.store.GraphDigest;
+import io.raftgraph.graph.mutation.MutationView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.mutation.MutationValidator;
@@ -93,6 +95,42 @@ class ShardStateModelTest {
     assertThat(inElements).isNotEmpty().isEqualTo(outElements);
   }
 
+  @Property
+  void rewritingEdgesRestoresAgreementAfterEitherShardLosesSavedWrites(@ForAll boolean isSourceLost) throws IOException {
+    try (TestShard source = new TestShard(0, 2);
+        TestShard target = new TestShard(1, 2);
+        TestShard emptied = new TestShard(isSourceLost ? 0 : 1, 2)) {
+      List<Mutation> puts = new ArrayList<>();
+      for (int number = 0; puts.size() < 5; number++) {
+        Mutation put = TestMutations.parseMutation("put_edge {source <s%d> label: 'paid' target <t%d>}".formatted(number, number));
+        MutationView view = new MutationValidator().validate(put, 0);
+        if (source.leader.getShardOf(view.vertex) == 0 && source.leader.getShardOf(view.target) == 1) {
+          puts.add(put);
+        }
+      }
+      source.evaluate(puts);
+      for (int round = 0; round < 3; round++) {
+        source.commitAll();
+        shipMirrors(source, target, 0, Integer.MAX_VALUE);
+        target.commitAll();
+      }
+      emptied.epoch = 1;
+      TestShard newSource = isSourceLost ? emptied : source;
+      TestShard newTarget = isSourceLost ? target : emptied;
+
+      newSource.evaluate(puts.subList(0, 2));
+      puts.forEach(put -> newSource.evaluator.rewriteEdge(new MutationValidator().validate(put, 0)));
+      newSource.commitAll();
+      shipMirrors(newSource, newTarget, 0, Integer.MAX_VALUE);
+      newTarget.commitAll();
+
+      GraphDigest sourceDigest = GraphDigest.compute(newSource.follower.getGraph());
+      GraphDigest targetDigest = GraphDigest.compute(newTarget.follower.getGraph());
+      assertThat(targetDigest.inEdgeCount()).isEqualTo(isSourceLost ? 2 : 5);
+      assertThat(targetDigest.inEdgeHash()).isEqualTo(sourceDigest.outEdgeHash());
+    }
+  }
+
   private static void shipMirrors(TestShard source, TestShard target, int skipCount, int maxCount) {
     int sourceShard = source.leader.getShard();
     int targetShard = target.leader.getShard();
@@ -108,8 +146,7 @@ class ShardStateModelTest {
         .forEach(mirror -> mirror.change().writeDelimited(batch));
     long previousVersion =
         skipCount == 0 ? link.getTrimmedVersion() : outbox.get(skipCount - 1).version();
-    target.evaluator.acceptMirrors(
-        sourceShard, 1, previousVersion, new WireReader(batch.toByteArray()));
+    target.evaluator.acceptMirrors(new MirrorBatchHeader(sourceShard, source.epoch, 1, previousVersion, skipCount == 0), new WireReader(batch.toByteArray()));
     source.evaluator.recordMirrorProgress(
         targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);
   }
