@@ -12,6 +12,7 @@ import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.wal.WriteAheadLog;
@@ -26,7 +27,9 @@ import java.util.stream.Stream;
  */
 public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(ShardSettings.SETTINGS, MembershipService.SETTINGS).flatMap(List::stream).toList();
+      Stream.of(ShardSettings.SETTINGS, Writes.SETTINGS, MembershipService.SETTINGS)
+          .flatMap(List::stream)
+          .toList();
 
   private final Node node;
   private final NodeReplicas replicas;
@@ -42,6 +45,7 @@ public final class Engine implements AutoCloseable {
     ControlPlane.install(node, image);
     for (EngineLoop loop : node.getLoops()) {
       ClusterClock.install(loop);
+      Writes.install(loop);
       MembershipService.install(loop);
     }
     replicas.start(isNewCluster);

@@ -132,6 +132,11 @@ public final class Replica {
     return lagNs == Long.MAX_VALUE ? lagNs : Math.ceilDiv(lagNs, 1_000_000);
   }
 
+  /** Returns whether the replica leads and admits new work now. */
+  public boolean isWritable() {
+    return isLeader() && raft.canPropose();
+  }
+
   public long getLagEntries() {
     return raft.lagEntries();
   }

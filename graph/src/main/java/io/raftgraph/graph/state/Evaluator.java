@@ -1,6 +1,5 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.mutation.MutationView;
@@ -170,8 +169,8 @@ public final class Evaluator {
   }
 
   /**
-   * Logs the present state of an edge as a new change, so that its mirror overwrites an in half that
-   * disagrees. {@code edge} supplies only the edge's identity.
+   * Logs the present state of an edge as a new change, so that its mirror overwrites an in half
+   * that disagrees. {@code edge} supplies only the edge's identity.
    */
   public void rewriteEdge(MutationView edge) {
     openEntry();

@@ -2,6 +2,7 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Precedes one or more consecutive mirrors of an outbox.
  *
@@ -10,9 +11,19 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param previousVersion the version of the mirror before the batch, or 0
  * @param isPreviousAcknowledged whether the target has reported that mirror as saved
  */
-public record MirrorBatchHeader(int sourceShard, long sourceEpoch, long sourceIndex, long previousVersion, boolean isPreviousAcknowledged) {
+public record MirrorBatchHeader(
+    int sourceShard,
+    long sourceEpoch,
+    long sourceIndex,
+    long previousVersion,
+    boolean isPreviousAcknowledged) {
   public static MirrorBatchHeader decode(WireReader input) {
-    return new MirrorBatchHeader(input.readVarint32(), input.readVarint(), input.readVarint(), input.readVarint(), input.readBoolean());
+    return new MirrorBatchHeader(
+        input.readVarint32(),
+        input.readVarint(),
+        input.readVarint(),
+        input.readVarint(),
+        input.readBoolean());
   }
 
   public void encode(WireWriter output) {

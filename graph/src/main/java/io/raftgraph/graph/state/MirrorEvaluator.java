@@ -1,12 +1,12 @@
 package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.ChangeView;
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
+import io.raftgraph.graph.state.MirrorLink.Position;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.graph.state.MirrorLink.Position;
 
 /** Turns the mirrors that other shards send into changes of in halves, each once and in order. */
 final class MirrorEvaluator {
@@ -38,7 +38,8 @@ final class MirrorEvaluator {
     if (header.sourceEpoch() < position.peerEpoch) {
       return false;
     }
-    if (header.sourceEpoch() > position.peerEpoch || header.previousVersion() > position.receivedVersion) {
+    if (header.sourceEpoch() > position.peerEpoch
+        || header.previousVersion() > position.receivedVersion) {
       if (!header.isPreviousAcknowledged()) {
         // The received version of an older epoch must not be reported as an acknowledgement.
         return header.sourceEpoch() == position.peerEpoch;
@@ -47,7 +48,8 @@ final class MirrorEvaluator {
     }
     boolean hasDelete = false;
     while (input.hasRemaining()) {
-      if (mirror.decode(encodedMirror.readDelimited(input)).edgeVersion > position.receivedVersion) {
+      if (mirror.decode(encodedMirror.readDelimited(input)).edgeVersion
+          > position.receivedVersion) {
         position.receivedVersion = mirror.edgeVersion;
         hasDelete |= !mirror.isPut();
         if (position.isDiverged) {
@@ -64,14 +66,17 @@ final class MirrorEvaluator {
   }
 
   /**
-   * Continues after either shard lost saved writes. A deposed leader also lacks acknowledged mirrors
-   * and gets here, but it cannot commit the entry.
+   * Continues after either shard lost saved writes. A deposed leader also lacks acknowledged
+   * mirrors and gets here, but it cannot commit the entry.
    */
   private void resetPosition(MirrorBatchHeader header, Position position) {
     position.receivedVersion = header.previousVersion();
     position.peerEpoch = header.sourceEpoch();
     position.isDiverged = true;
-    entry.beginRecord(HiddenRecord.MIRROR_RESET).writeVarint(header.sourceShard()).writeVarint(header.sourceEpoch());
+    entry
+        .beginRecord(HiddenRecord.MIRROR_RESET)
+        .writeVarint(header.sourceShard())
+        .writeVarint(header.sourceEpoch());
     entry.endRecord();
   }
 

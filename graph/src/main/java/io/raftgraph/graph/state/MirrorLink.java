@@ -128,8 +128,8 @@ public final class MirrorLink {
     tailVersion = trimmedVersion;
     receivedVersion = input.readVarint();
     peerIndex = input.readVarint();
-peerEpoch = input.readVarint();
-isDiverged = input.readBoolean();
+    peerEpoch = input.readVarint();
+    isDiverged = input.readBoolean();
     for (int count = input.readVarint32(); count > 0; count--) {
       append(input.readVarint(), new Slice().readDelimited(input));
     }

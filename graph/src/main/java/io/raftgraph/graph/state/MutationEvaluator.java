@@ -1,6 +1,5 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.mutation.MutationView;
@@ -9,6 +8,7 @@ import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.mutation.ResultWriter;
 import io.raftgraph.graph.state.PendingGraph.Element;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
@@ -64,7 +64,8 @@ final class MutationEvaluator {
 
   void rewriteEdge(MutationView identity) {
     Element edge = findEdge(identity);
-    appendEdgeChange(identity, edge, edge == null ? null : edge.properties, edge == null ? 0 : edge.timestampMs);
+    appendEdgeChange(
+        identity, edge, edge == null ? null : edge.properties, edge == null ? 0 : edge.timestampMs);
   }
 
   private void putVertex(MutationView put) {
@@ -142,7 +143,8 @@ final class MutationEvaluator {
   }
 
   private @Nullable Element findEdge(MutationView mutation) {
-    return graph.findEdge(mutation.vertex, EdgeDirection.OUT, mutation.label, mutation.target, mutation.key);
+    return graph.findEdge(
+        mutation.vertex, EdgeDirection.OUT, mutation.label, mutation.target, mutation.key);
   }
 
   private static @Nullable Element checkCondition(

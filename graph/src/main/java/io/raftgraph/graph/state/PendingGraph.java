@@ -54,7 +54,8 @@ final class PendingGraph {
         : null;
   }
 
-  @Nullable Element findEdge(Slice owner, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+  @Nullable Element findEdge(
+      Slice owner, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (findPendingEdge(owner, direction, label, neighbor, key)) {
       return pending.isPut()
           ? foundEdge.set(pending.edgeVersion, pending.timestampMs, pending.after)

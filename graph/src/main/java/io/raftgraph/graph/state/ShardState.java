@@ -314,7 +314,7 @@ public final class ShardState implements AutoCloseable {
       case MIRROR_PROGRESS ->
           getLink(body.readVarint32()).recordProgress(body.readVarint(), body.readVarint());
       case MIRROR_RESET -> getLink(body.readVarint32()).resetReceiving(body.readVarint());
-case SYSTEM_VALUE -> {
+      case SYSTEM_VALUE -> {
         SystemValueUpdate update = SystemValueUpdate.decode(body);
         systemValues.apply(update);
         unreportedUpdates.add(update);

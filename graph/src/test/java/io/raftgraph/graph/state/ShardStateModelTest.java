@@ -1,12 +1,12 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.store.GraphDigest;
-import io.raftgraph.graph.mutation.MutationView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.mutation.MutationValidator;
+import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphDigest;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change;
@@ -96,15 +96,19 @@ class ShardStateModelTest {
   }
 
   @Property
-  void rewritingEdgesRestoresAgreementAfterEitherShardLosesSavedWrites(@ForAll boolean isSourceLost) throws IOException {
+  void rewritingEdgesRestoresAgreementAfterEitherShardLosesSavedWrites(@ForAll boolean isSourceLost)
+      throws IOException {
     try (TestShard source = new TestShard(0, 2);
         TestShard target = new TestShard(1, 2);
         TestShard emptied = new TestShard(isSourceLost ? 0 : 1, 2)) {
       List<Mutation> puts = new ArrayList<>();
       for (int number = 0; puts.size() < 5; number++) {
-        Mutation put = TestMutations.parseMutation("put_edge {source <s%d> label: 'paid' target <t%d>}".formatted(number, number));
+        Mutation put =
+            TestMutations.parseMutation(
+                "put_edge {source <s%d> label: 'paid' target <t%d>}".formatted(number, number));
         MutationView view = new MutationValidator().validate(put, 0);
-        if (source.leader.getShardOf(view.vertex) == 0 && source.leader.getShardOf(view.target) == 1) {
+        if (source.leader.getShardOf(view.vertex) == 0
+            && source.leader.getShardOf(view.target) == 1) {
           puts.add(put);
         }
       }
@@ -119,7 +123,8 @@ class ShardStateModelTest {
       TestShard newTarget = isSourceLost ? target : emptied;
 
       newSource.evaluate(puts.subList(0, 2));
-      puts.forEach(put -> newSource.evaluator.rewriteEdge(new MutationValidator().validate(put, 0)));
+      puts.forEach(
+          put -> newSource.evaluator.rewriteEdge(new MutationValidator().validate(put, 0)));
       newSource.commitAll();
       shipMirrors(newSource, newTarget, 0, Integer.MAX_VALUE);
       newTarget.commitAll();
@@ -146,7 +151,9 @@ class ShardStateModelTest {
         .forEach(mirror -> mirror.change().writeDelimited(batch));
     long previousVersion =
         skipCount == 0 ? link.getTrimmedVersion() : outbox.get(skipCount - 1).version();
-    target.evaluator.acceptMirrors(new MirrorBatchHeader(sourceShard, source.epoch, 1, previousVersion, skipCount == 0), new WireReader(batch.toByteArray()));
+    target.evaluator.acceptMirrors(
+        new MirrorBatchHeader(sourceShard, source.epoch, 1, previousVersion, skipCount == 0),
+        new WireReader(batch.toByteArray()));
     source.evaluator.recordMirrorProgress(
         targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);
   }

@@ -33,7 +33,7 @@ final class TestShard implements AutoCloseable {
   ShardState leader;
   Evaluator evaluator;
   long timeMs = 1_000;
- long epoch;
+  long epoch;
 
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
   private long appliedIndex;

@@ -1,0 +1,125 @@
+package io.raftgraph.engine.lifecycle;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.SelectedEdgeCursor;
+import io.raftgraph.graph.store.EdgeCursor;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.Slice;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One attempt to run a {@link Deletion}. Each step asks the source shards of a few edges to delete
+ * them, and waits for both halves. Progress is not logged: a later attempt scans what is left.
+ */
+final class DeletionTask {
+  private static final int MAX_STEP_EDGES = 512;
+
+  private final DeletionQueue queue;
+  private final Replica leader;
+  private final EngineLoop loop;
+  private final String key;
+  private final Deletion deletion;
+  private final SelectedEdgeCursor cursor;
+  private boolean isScanComplete;
+  private boolean hasFailedCall;
+  private int pendingCallCount;
+
+  DeletionTask(DeletionQueue queue, Replica leader, String key) {
+    this.queue = queue;
+    this.leader = leader;
+    this.loop = leader.getLoop();
+    this.key = key;
+    deletion = Deletion.decode(requireNonNull(leader.getState().getSystemValue(key)).bytes());
+    cursor = new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
+  }
+
+  void runStep() {
+    if (queue.isClosed()) {
+      return;
+    }
+    if (hasFailedCall) {
+      failAttempt();
+    } else if (isScanComplete) {
+      finishDeletion();
+    } else {
+      SortedMap<Integer, EdgeDeleteBatch> batches = scanEdges();
+      pendingCallCount = batches.size();
+      batches.forEach(this::sendBatch);
+      if (batches.isEmpty()) {
+        loop.runNextCycle(this::runStep);
+      }
+    }
+  }
+
+  private SortedMap<Integer, EdgeDeleteBatch> scanEdges() {
+    SortedMap<Integer, EdgeDeleteBatch> batchesBySourceShard = new TreeMap<>();
+    int byteCount = 0;
+    for (int count = 0;
+        count < MAX_STEP_EDGES && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES;
+        count++) {
+      if (!cursor.next()) {
+        isScanComplete = true;
+        break;
+      }
+      EdgeCursor edge = cursor.edge();
+      boolean isOut = cursor.direction() == EdgeDirection.OUT;
+      Slice source = isOut ? cursor.vertex() : edge.neighbor();
+      Slice target = isOut ? edge.neighbor() : cursor.vertex();
+      int sourceShard = leader.getState().getShardOf(source);
+      if (deletion.includesVersion(sourceShard, edge.version())) {
+        byteCount +=
+            batchesBySourceShard
+                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(deletion.getEdgeCause()))
+                .addEdge(source, cursor.label(), target, edge);
+      }
+    }
+    return batchesBySourceShard;
+  }
+
+  private void sendBatch(int sourceShard, EdgeDeleteBatch batch) {
+    ShardCall call = ShardCall.of(batch::writeTo, _ -> onCallEnded(false), _ -> onCallEnded(true));
+    loop.getCalls()
+        .callLeader(
+            sourceShard, Deletions.DELETE_BATCH, loop.getNowNs() + Deletions.STEP_TIMEOUT_NS, call);
+  }
+
+  private void onCallEnded(boolean isFailure) {
+    hasFailedCall |= isFailure;
+    if (--pendingCallCount == 0) {
+      runStep();
+    }
+  }
+
+  /** An earlier attempt may have deleted out halves whose in halves are still in the outbox. */
+  private void finishDeletion() {
+    MirrorSender sender = loop.getServices().get(Mirrors.class).getSender(leader);
+    BitSet targets = sender.findUnsavedDeletes(Set.of(deletion.getVertex()));
+    Waiter lastStep = Waiter.of(this::logLastStep, this::failAttempt);
+    sender.awaitSaved(
+        targets,
+        loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
+        Waiter.of(() -> leader.awaitWritable(lastStep), this::failAttempt));
+  }
+
+  private void logLastStep() {
+    if (!queue.isClosed()) {
+      leader.getEvaluator().finishDeletion(key);
+      queue.onTaskEnded();
+    }
+  }
+
+  private void failAttempt() {
+    queue.onTaskFailed(key);
+  }
+}

@@ -1,0 +1,62 @@
+package io.raftgraph.engine.lifecycle;
+
+import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.LeaderScope;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/** One loop's part in {@code delete_vertex} and {@code delete_edges}. */
+public final class Deletions {
+  /** Request: an {@link EdgeDeleteBatch}. The empty reply follows when both halves are saved. */
+  static final MessageType DELETE_BATCH = new MessageType(62);
+
+  /** The timeout of a {@link #DELETE_BATCH} call. */
+  static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+
+  private final LeaderScope<DeletionQueue> queues;
+
+  private Deletions(EngineLoop loop) {
+    queues = new LeaderScope<>(loop, DeletionQueue::new, DeletionQueue::close);
+  }
+
+  /** Requires {@link Mirrors}. */
+  public static void install(EngineLoop loop) {
+    loop.getServices().add(Deletions.class, new Deletions(loop));
+    LeaderCalls.register(loop, DELETE_BATCH, Deletions::deleteBatch);
+  }
+
+  /**
+   * Runs {@code waiter} when no applied deletion of {@code request} remains, or aborts it when
+   * leadership ends. After {@code deadlineNs} it may be dropped without notice.
+   */
+  public void awaitRequest(Replica leader, RequestKey request, long deadlineNs, Waiter waiter) {
+    queues.get(leader).awaitCompletion(Deletion.getKeyPrefix(request), deadlineNs, waiter);
+  }
+
+  private static void deleteBatch(Replica leader, Caller caller, WireReader request) {
+    WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
+    BitSet targets =
+        MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
+    MirrorSender sender = leader.getLoop().getServices().get(Mirrors.class).getSender(leader);
+    long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
+    leader.getEvaluator().deleteEdgesAtVersions(request);
+    LeaderCalls.awaitCommit(
+        leader,
+        caller,
+        () ->
+            sender.awaitSaved(
+                targets, deadlineNs, Waiter.of(caller::reply, caller::redirectAmbiguous)));
+  }
+}

@@ -1,0 +1,143 @@
+package io.raftgraph.engine.mirror;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.state.MirrorLink;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.Slice;
+import java.util.BitSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ships the applied outboxes of a shard during one term of leadership. A pair of shards without
+ * traffic costs no message, timer or log record.
+ */
+public final class MirrorSender {
+  private final Replica replica;
+  private final ShardState state;
+  private final @Nullable MirrorChannel[] channels;
+  private final BitSet unsentTargets = new BitSet();
+  private final BitSet untrimmedTargets = new BitSet();
+  private final Runnable sendTask = this::sendBatches;
+  private long backlogBytes;
+  private boolean isClosed;
+
+  MirrorSender(Replica replica) {
+    this.replica = replica;
+    this.state = replica.getState();
+    this.channels = new MirrorChannel[state.getShardCount()];
+    state.setOutboxListener(this::onMirrorsAdded);
+    for (int target = 0; target < channels.length; target++) {
+      MirrorLink link = state.findLink(target);
+      if (link != null && link.getBytesAfter(0) > 0) {
+        onMirrorsAdded(target, link.getBytesAfter(0));
+      }
+    }
+  }
+
+  /** Returns the length of all unacknowledged mirrors. */
+  public long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  public long getBacklogBytes(int targetShard) {
+    return getChannel(targetShard).getBacklogBytes();
+  }
+
+  /** Returns the index of {@code peerShard} for a bookmark, or 0 if it has no mirror to cover. */
+  public long getPeerIndex(int peerShard) {
+    return state.findLink(peerShard) == null ? 0 : getChannel(peerShard).getPeerIndex();
+  }
+
+  /**
+   * Runs {@code waiter} once {@code targetShards} have saved every mirror that is applied here now,
+   * or aborts it when leadership ends or soon after {@code deadlineNs}.
+   */
+  public void awaitSaved(BitSet targetShards, long deadlineNs, Waiter waiter) {
+    MirrorBarrier barrier = new MirrorBarrier(waiter, deadlineNs);
+    if (isClosed) {
+      barrier.abort();
+      return;
+    }
+    for (int target = targetShards.nextSetBit(0);
+        target >= 0;
+        target = targetShards.nextSetBit(target + 1)) {
+      barrier.addTarget(getChannel(target));
+    }
+    barrier.onTargetSaved();
+  }
+
+  /** Returns the shards that have yet to save the delete of an edge from one of {@code sources}. */
+  public BitSet findUnsavedDeletes(Set<Slice> sources) {
+    BitSet targets = new BitSet();
+    ChangeView change = new ChangeView();
+    for (int target : untrimmedTargets.stream().toArray()) {
+      for (MirrorLink.Mirror mirror : getChannel(target).listBacklog()) {
+        if (!change.decode(mirror.change()).isPut() && sources.contains(change.source)) {
+          targets.set(target);
+          break;
+        }
+      }
+    }
+    return targets;
+  }
+
+  void scheduleSend(int targetShard) {
+    if (unsentTargets.isEmpty()) {
+      replica.getLoop().runAtCycleEnd(sendTask);
+    }
+    unsentTargets.set(targetShard);
+  }
+
+  void onAcknowledged(long byteCount) {
+    backlogBytes -= byteCount;
+  }
+
+  /** Logs all trims together: a trim that is lost only causes a retransmission after a failover. */
+  void runMaintenance() {
+    if (!replica.isWritable()) {
+      return;
+    }
+    for (int target : untrimmedTargets.stream().toArray()) {
+      if (getChannel(target).runMaintenance()) {
+        untrimmedTargets.clear(target);
+      }
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    state.setOutboxListener(null);
+    for (MirrorChannel channel : channels) {
+      if (channel != null) {
+        channel.close();
+      }
+    }
+  }
+
+  private void onMirrorsAdded(int targetShard, long byteCount) {
+    backlogBytes += byteCount;
+    untrimmedTargets.set(targetShard);
+    scheduleSend(targetShard);
+  }
+
+  private void sendBatches() {
+    for (int target = unsentTargets.nextSetBit(0);
+        target >= 0 && !isClosed;
+        target = unsentTargets.nextSetBit(target + 1)) {
+      getChannel(target).sendBatches();
+    }
+    unsentTargets.clear();
+  }
+
+  private MirrorChannel getChannel(int targetShard) {
+    MirrorChannel channel = channels[targetShard];
+    if (channel == null) {
+      channel = new MirrorChannel(this, replica, targetShard);
+      channels[targetShard] = channel;
+    }
+    return channel;
+  }
+}

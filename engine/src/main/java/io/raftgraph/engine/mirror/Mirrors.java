@@ -1,0 +1,70 @@
+package io.raftgraph.engine.mirror;
+
+import io.micrometer.core.instrument.Tags;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.LeaderScope;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One loop's mirroring: the senders of the shards that it leads, and the receiving handler. */
+public final class Mirrors {
+  /**
+   * Request: a {@link MirrorBatchHeader}, then the mirrors. Reply: the last version that the target
+   * has saved, and its applied index.
+   */
+  static final MessageType MIRROR_BATCH = new MessageType(60);
+
+  private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final LeaderScope<MirrorSender> senders;
+
+  private Mirrors(EngineLoop loop) {
+    AtomicLong outboxBytes = new AtomicLong();
+    loop.getMeterRegistry()
+        .gauge("raftgraph.outbox.bytes", Tags.of("loop", "" + loop.getIndex()), outboxBytes);
+    senders = new LeaderScope<>(loop, MirrorSender::new, MirrorSender::close);
+    loop.scheduleRepeating(
+        MAINTENANCE_INTERVAL_NS,
+        () -> {
+          List<MirrorSender> current = senders.getAll();
+          outboxBytes.set(current.stream().mapToLong(MirrorSender::getBacklogBytes).sum());
+          current.forEach(MirrorSender::runMaintenance);
+        });
+  }
+
+  public static void install(EngineLoop loop) {
+    loop.getServices().add(Mirrors.class, new Mirrors(loop));
+    LeaderCalls.register(loop, MIRROR_BATCH, Mirrors::receiveBatch);
+  }
+
+  /** Returns the sender of {@code leader}, which must lead its shard. */
+  public MirrorSender getSender(Replica leader) {
+    return senders.get(leader);
+  }
+
+  /** Applies no admission control: two shards with full outboxes would deadlock. */
+  private static void receiveBatch(Replica leader, Caller caller, WireReader request) {
+    MirrorBatchHeader header = MirrorBatchHeader.decode(request);
+    if (!leader.getEvaluator().acceptMirrors(header, request)) {
+      throw new RaftGraphException(
+          ErrorCode.FENCED, "the received mirrors belong to another history epoch");
+    }
+    LeaderCalls.awaitCommit(
+        leader,
+        caller,
+        () ->
+            caller
+                .reply()
+                .writeVarint(leader.getState().getLink(header.sourceShard()).getReceivedVersion())
+                .writeVarint(leader.getAppliedIndex()));
+  }
+}

@@ -1,0 +1,48 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.wire.WireReader;
+
+/** Handles calls that append to a shard's log. */
+public final class LeaderCalls {
+  private static final int LARGE_ENTRY_BYTES = 256 << 10;
+
+  private LeaderCalls() {}
+
+  /**
+   * Registers {@code handler} to run on a writable leader; other replicas redirect. It may throw
+   * {@link RaftGraphException} to refuse a call that has had no effect.
+   */
+  public static void register(EngineLoop loop, MessageType type, ReplicaCallHandler handler) {
+    loop.getServices()
+        .get(Replicas.class)
+        .registerCallHandler(
+            type,
+            (replica, caller, request) -> {
+              WireReader copy = new WireReader(request.readRaw(request.remaining()));
+              replica.awaitWritable(
+                  Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect));
+            });
+  }
+
+  /** Runs {@code onCommitted} when everything evaluated so far is applied. */
+  public static void awaitCommit(Replica leader, Caller caller, Runnable onCommitted) {
+    leader.awaitCommit(Waiter.of(onCommitted, caller::redirectAmbiguous));
+  }
+
+  private static void runHandler(
+      ReplicaCallHandler handler, Replica leader, Caller caller, WireReader request) {
+    if (leader.getEvaluator().getOpenEntryBytes() >= LARGE_ENTRY_BYTES) {
+      leader.proposeOpenEntry();
+    }
+    try {
+      handler.onCall(leader, caller, request);
+    } catch (RaftGraphException e) {
+      caller.fail(e.getDetail());
+    }
+  }
+}

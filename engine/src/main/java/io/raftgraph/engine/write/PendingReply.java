@@ -1,0 +1,117 @@
+package io.raftgraph.engine.write;
+
+import io.raftgraph.engine.lifecycle.Deletions;
+import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.mutation.ResultReader;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
+
+/**
+ * A leader's reply to one part of a request, sent once the outcome is saved, its deletions have
+ * ended and its in halves are saved. A duplicate or a no-op waits like a first attempt, because the
+ * change that it relies on may still be in the outbox.
+ */
+final class PendingReply implements Waiter {
+  private enum Stage {
+    COMMIT,
+    DELETIONS,
+    MIRRORS
+  }
+
+  private final Replica leader;
+  private final MirrorSender sender;
+  private final Caller caller;
+  private final RequestIdentity identity;
+  private final RequestOutcome outcome;
+  private final MutationSummary summary;
+  private final long deadlineNs;
+  private Stage stage = Stage.COMMIT;
+
+  PendingReply(
+      Replica leader,
+      MirrorSender sender,
+      Caller caller,
+      RequestIdentity identity,
+      RequestOutcome outcome,
+      MutationSummary summary,
+      long deadlineNs) {
+    this.leader = leader;
+    this.sender = sender;
+    this.caller = caller;
+    this.identity = identity;
+    this.outcome = outcome;
+    this.summary = summary;
+    this.deadlineNs = deadlineNs;
+  }
+
+  @Override
+  public void onReady() {
+    switch (stage) {
+      case COMMIT -> onCommitted();
+      case DELETIONS -> {
+        summary.targetShards().or(sender.findUnsavedDeletes(summary.deletionVertices()));
+        awaitMirrors();
+      }
+      case MIRRORS ->
+          sendReply(summary.hasDeletion() ? findLinkedShards() : summary.targetShards());
+    }
+  }
+
+  @Override
+  public void onAborted() {
+    caller.redirectAmbiguous();
+  }
+
+  private void onCommitted() {
+    if (outcome.identity().bodyHash() != identity.bodyHash()) {
+      caller.fail(
+          ErrorCode.REQUEST_ID_REUSED,
+          "request_id was already used with other mutations; use a new id for each request");
+    } else if (ResultReader.isRejection(outcome.results())) {
+      sendReply(new BitSet());
+    } else if (summary.hasDeletion()) {
+      stage = Stage.DELETIONS;
+      leader
+          .getLoop()
+          .getServices()
+          .get(Deletions.class)
+          .awaitRequest(leader, identity.key(), deadlineNs, this);
+    } else {
+      awaitMirrors();
+    }
+  }
+
+  private void awaitMirrors() {
+    stage = Stage.MIRRORS;
+    sender.awaitSaved(summary.targetShards(), deadlineNs, this);
+  }
+
+  /** A deletion does not record which shards it changed, so its bookmark covers all neighbors. */
+  private BitSet findLinkedShards() {
+    BitSet shards = new BitSet();
+    for (int shard = 0; shard < leader.getState().getShardCount(); shard++) {
+      shards.set(shard, sender.getPeerIndex(shard) > 0);
+    }
+    return shards;
+  }
+
+  private void sendReply(BitSet peerShards) {
+    WireWriter reply = caller.reply();
+    reply.writeBoolean(outcome.identity().submissionId() != identity.submissionId());
+    reply.writeVarint(1L + peerShards.cardinality());
+    reply.writeVarint(leader.getShard()).writeVarint(leader.getAppliedIndex());
+    for (int shard = peerShards.nextSetBit(0);
+        shard >= 0;
+        shard = peerShards.nextSetBit(shard + 1)) {
+      reply.writeVarint(shard).writeVarint(sender.getPeerIndex(shard));
+    }
+    outcome.results().writeTo(reply);
+  }
+}

@@ -1,0 +1,74 @@
+package io.raftgraph.engine.write;
+
+import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.concurrent.TimeUnit;
+
+/** Deduplicates and evaluates the parts of requests that reach the leaders of one loop. */
+final class ShardWriteHandler {
+  private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EngineLoop loop;
+  private final Mirrors mirrors;
+  private final WriteAdmission admission;
+  private final Counter duplicateCounter;
+  private final MutationView mutation = new MutationView();
+  private final WireReader mutations = new WireReader();
+
+  ShardWriteHandler(EngineLoop loop) {
+    this.loop = loop;
+    mirrors = loop.getServices().get(Mirrors.class);
+    admission = new WriteAdmission(loop);
+    duplicateCounter = loop.getMeterRegistry().counter("raftgraph.write.duplicates");
+    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, this::expireOutcomes);
+  }
+
+  void handleCall(Replica leader, Caller caller, WireReader request) {
+    RequestIdentity identity = RequestIdentity.decode(request);
+    long firstAttemptTimeMs = request.readVarint();
+    long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
+    mutations.wrap(request.array(), request.position(), request.remaining());
+    MutationSummary summary = MutationSummary.read(mutations, mutation, leader.getState());
+    MirrorSender sender = mirrors.getSender(leader);
+
+    RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
+    if (outcome != null) {
+      duplicateCounter.increment();
+    } else {
+      admission.checkRetryAge(leader.getState(), firstAttemptTimeMs);
+      admission.checkCapacity(leader, sender, summary);
+      outcome = leader.getEvaluator().evaluate(identity, request);
+    }
+    if (outcome == null) {
+      caller.reply();
+      return;
+    }
+    leader.awaitCommit(
+        new PendingReply(leader, sender, caller, identity, outcome, summary, deadlineNs));
+  }
+
+  private void expireOutcomes() {
+    ClusterClock clock = loop.getServices().get(ClusterClock.class);
+    if (!clock.isConfirmed()) {
+      return;
+    }
+    long timeMs =
+        clock.getTimeMs() - loop.getSettings().get(Writes.DEDUPLICATION_WINDOW).toMillis();
+    for (Replica replica : loop.getServices().get(Replicas.class).getAll()) {
+      if (replica.isWritable()) {
+        replica.getEvaluator().expireOutcomes(timeMs);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.raftgraph.engine.write;
+
+import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.graph.mutation.FieldChecks;
+import io.raftgraph.graph.mutation.MutationValidator;
+import io.raftgraph.graph.mutation.MutationView;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the write requests of one loop, validates them, and splits them by deciding shard. */
+final class WriteCoordinator {
+  /** An estimate of the heap that an unanswered request occupies besides its mutations. */
+  private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  private static final long MAX_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
+
+  private final EngineLoop loop;
+  private final ClusterClock clock;
+  private final long defaultTimeoutMs;
+  private final long maxInFlightBytes;
+  private final Counter mutationCounter;
+  private final MutationValidator validator = new MutationValidator();
+  private final Slice encodedMutation = new Slice();
+
+  /** The parts of the request that is being split. */
+  private final @Nullable ShardPart[] partsByShard;
+
+  private long inFlightBytes;
+
+  WriteCoordinator(EngineLoop loop) {
+    this.loop = loop;
+    clock = loop.getServices().get(ClusterClock.class);
+    defaultTimeoutMs = loop.getSettings().get(Writes.DEFAULT_TIMEOUT).toMillis();
+    maxInFlightBytes = loop.getSettings().get(Writes.IN_FLIGHT_SIZE);
+    mutationCounter = loop.getMeterRegistry().counter("raftgraph.write.mutations");
+    partsByShard = new ShardPart[loop.getTopology().getShardCount()];
+  }
+
+  void handleRequest(WriteRequest request, RequestContext context) {
+    RequestRules.checkEnvelope(request);
+    if (inFlightBytes >= maxInFlightBytes) {
+      throw new RaftGraphException(
+          ErrorCode.OVERLOADED, "unanswered writes exceed write.inflight.size; retry with backoff");
+    }
+    RequestKey key = createKey(request, context);
+    WriteOperation operation = new WriteOperation(this, context, request.getMutationsCount());
+    int bodyHash = splitMutations(request, operation);
+    // Checked last, so that an oversized field is named.
+    FieldChecks.checkSize("the request", operation.getByteCount(), Limits.MAX_REQUEST_BYTES);
+
+    long timeoutMs = Integer.toUnsignedLong(request.getTimeoutMs());
+    timeoutMs = timeoutMs == 0 ? defaultTimeoutMs : Math.min(timeoutMs, MAX_TIMEOUT_MS);
+    long firstAttemptTimeMs = clock.getTimeMs();
+    if (request.getFirstAttemptTimeMs() != 0) {
+      firstAttemptTimeMs = Math.min(firstAttemptTimeMs, request.getFirstAttemptTimeMs());
+    }
+    inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
+    mutationCounter.increment(request.getMutationsCount());
+    operation.start(
+        new RequestIdentity(key, bodyHash, loop.getRandom().nextInt()),
+        firstAttemptTimeMs,
+        loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+  }
+
+  EngineLoop getLoop() {
+    return loop;
+  }
+
+  long getClusterTimeMs() {
+    return clock.getTimeMs();
+  }
+
+  void onCompleted(WriteOperation operation) {
+    inFlightBytes -= operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
+  }
+
+  private RequestKey createKey(WriteRequest request, RequestContext context) {
+    if (request.getRequestId().isEmpty()) {
+      return new RequestKey(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+    }
+    return RequestKey.of(
+        context.getPrincipal(),
+        FieldChecks.encodeText("request_id", request.getRequestId(), Limits.MAX_REQUEST_ID_BYTES));
+  }
+
+  /** Adds the mutations to the parts of {@code operation}, and returns the hash of all of them. */
+  private int splitMutations(WriteRequest request, WriteOperation operation) {
+    RequestRules rules = request.getMutationsCount() > 1 ? new RequestRules(request) : null;
+    int bodyHash = 0;
+    try {
+      for (int index = 0; index < request.getMutationsCount(); index++) {
+        MutationView mutation = validator.validate(request.getMutations(index), index);
+        if (rules != null) {
+          rules.checkMutation(mutation, index);
+        }
+        int shard = ShardRouting.getShard(mutation.vertex.hash64(), partsByShard.length);
+        ShardPart part = partsByShard[shard];
+        if (part == null) {
+          part = operation.addPart(shard);
+          partsByShard[shard] = part;
+        }
+        operation.assignMutation(index, part);
+        part.addMutation(mutation, encodedMutation);
+        bodyHash = 31 * bodyHash + encodedMutation.hashCode();
+      }
+    } finally {
+      for (ShardPart part : operation.getParts()) {
+        partsByShard[part.getShard()] = null;
+      }
+    }
+    return bodyHash;
+  }
+}

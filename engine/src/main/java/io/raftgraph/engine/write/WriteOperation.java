@@ -1,0 +1,183 @@
+package io.raftgraph.engine.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.graph.mutation.ResultReader;
+import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One write request on its coordinator: calls the deciding shards and combines their answers. */
+final class WriteOperation {
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final WriteCoordinator coordinator;
+  private final RequestContext context;
+  private final List<ShardPart> parts = new ArrayList<>(1);
+  private final ShardPart[] partsByMutation;
+  private final Bookmark.Encoder bookmark = new Bookmark.Encoder();
+  private @Nullable RequestIdentity identity;
+  private long firstAttemptTimeMs;
+  private long deadlineNs;
+  private int completedCount;
+  private boolean isDuplicate;
+
+  WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
+    this.coordinator = coordinator;
+    this.context = context;
+    this.partsByMutation = new ShardPart[mutationCount];
+  }
+
+  ShardPart addPart(int shard) {
+    parts.add(new ShardPart(this, shard));
+    return parts.getLast();
+  }
+
+  List<ShardPart> getParts() {
+    return parts;
+  }
+
+  void assignMutation(int index, ShardPart part) {
+    partsByMutation[index] = part;
+  }
+
+  int getByteCount() {
+    int byteCount = 0;
+    for (ShardPart part : parts) {
+      byteCount += part.getByteCount();
+    }
+    return byteCount;
+  }
+
+  void start(RequestIdentity identity, long firstAttemptTimeMs, long deadlineNs) {
+    this.identity = identity;
+    this.firstAttemptTimeMs = firstAttemptTimeMs;
+    this.deadlineNs = deadlineNs;
+    bookmark.begin(coordinator.getLoop().getTopology().getClusterMap().getHistoryId());
+    for (ShardPart part : parts) {
+      callLeader(part);
+    }
+  }
+
+  /** Calls for {@code part} again after a delay; returns false if the deadline is too near. */
+  boolean scheduleRetry(ShardPart part) {
+    EngineLoop loop = coordinator.getLoop();
+    if (deadlineNs - loop.getNowNs() < 4 * RETRY_DELAY_NS || context.isCancelled()) {
+      return false;
+    }
+    loop.schedule(RETRY_DELAY_NS, () -> callLeader(part));
+    return true;
+  }
+
+  void writeCallHeader(WireWriter output) {
+    requireNonNull(identity).encode(output);
+    long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
+    output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
+  }
+
+  void readReplyHeader(WireReader reply) {
+    isDuplicate |= reply.readBoolean();
+    for (int count = reply.readVarint32(); count > 0; count--) {
+      bookmark.addIndex(reply.readVarint32(), reply.readVarint());
+    }
+  }
+
+  /** Converts an index among the mutations of {@code part} to an index in the request. */
+  int getRequestIndex(ShardPart part, int partIndex) {
+    return IntStream.range(0, partsByMutation.length)
+        .filter(index -> partsByMutation[index].getShard() == part.getShard())
+        .skip(partIndex)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void onPartCompleted() {
+    if (++completedCount < parts.size()) {
+      return;
+    }
+    coordinator.onCompleted(this);
+    ErrorDetail worstError = null;
+    boolean isAnyApplied = false;
+    for (ShardPart part : parts) {
+      ErrorDetail error = part.getError();
+      if (error == null) {
+        isAnyApplied = true;
+      } else if (worstError == null || getPrecedence(error) > getPrecedence(worstError)) {
+        worstError = error;
+      }
+    }
+    if (worstError == null) {
+      respond();
+    } else {
+      context.fail(isAnyApplied ? createPartialError(worstError) : worstError);
+    }
+  }
+
+  private void callLeader(ShardPart part) {
+    coordinator
+        .getLoop()
+        .getCalls()
+        .callLeader(part.getShard(), Writes.SHARD_WRITE, deadlineNs, part);
+  }
+
+  private void respond() {
+    WireWriter output = new WireWriter();
+    for (ShardPart part : partsByMutation) {
+      ResultReader result = part.readNextResult();
+      int start = output.beginDelimitedField(WriteResponse.RESULTS_FIELD_NUMBER);
+      output.writeVarintField(MutationResult.OUTCOME_FIELD_NUMBER, result.outcome().getNumber());
+      output.writeVarintField(MutationResult.SHARD_FIELD_NUMBER, part.getShard());
+      output.writeVarintField(MutationResult.VERSION_FIELD_NUMBER, result.version());
+      output.endDelimited(start);
+    }
+    if (isDuplicate) {
+      output.writeVarintField(WriteResponse.DUPLICATE_FIELD_NUMBER, 1);
+    }
+    output.writeDelimitedTag(WriteResponse.BOOKMARK_FIELD_NUMBER).writeBytes(bookmark.toUtf8());
+    output.writeVarintField(
+        WriteResponse.CLUSTER_TIME_MS_FIELD_NUMBER, coordinator.getClusterTimeMs());
+    context.respond(output.array(), 0, output.size());
+  }
+
+  private ErrorDetail createPartialError(ErrorDetail cause) {
+    ErrorDetail.Builder detail =
+        ErrorDetail.newBuilder()
+            .setCode(ErrorCode.PARTIALLY_APPLIED)
+            .setMessage(
+                "only some shards applied their mutations; see results. %s: %s"
+                    .formatted(cause.getCode(), cause.getMessage()));
+    for (ShardPart part : partsByMutation) {
+      MutationResult.Builder result = MutationResult.newBuilder().setShard(part.getShard());
+      ErrorDetail error = part.getError();
+      if (error != null) {
+        result.setErrorCode(error.getCode());
+      } else {
+        ResultReader applied = part.readNextResult();
+        result.setOutcome(applied.outcome()).setVersion(applied.version());
+      }
+      detail.addResults(result);
+    }
+    return detail.build();
+  }
+
+  /** "May have been applied" outranks "do not retry", which outranks "retry later". */
+  private static int getPrecedence(ErrorDetail error) {
+    if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      return 2;
+    }
+    return Errors.isTransient(error.getCode()) ? 0 : 1;
+  }
+}

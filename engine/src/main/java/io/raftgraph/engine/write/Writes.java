@@ -1,0 +1,70 @@
+package io.raftgraph.engine.write;
+
+import io.raftgraph.engine.lifecycle.Deletions;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.protocol.v1.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+
+/** Installs the write path and defines its settings. */
+public final class Writes {
+  static final Setting<Duration> DEDUPLICATION_WINDOW =
+      Setting.ofDuration(
+          "write.deduplication.window",
+          "5m",
+          "How long a shard remembers a request_id. Use the same value on all nodes.");
+  static final Setting<Long> DEDUPLICATION_MEMORY =
+      Setting.ofSize(
+          "write.deduplication.memory",
+          "1GiB",
+          "Off-heap memory per shard for remembered requests; beyond it writes get OVERLOADED.");
+  static final Setting<Duration> DEFAULT_TIMEOUT =
+      Setting.ofDuration("write.timeout", "5s", "The timeout of a write without timeout_ms.");
+  static final Setting<Long> IN_FLIGHT_SIZE =
+      Setting.ofSize(
+          "write.inflight.size",
+          "16MiB",
+          "Unanswered write requests per event loop; beyond it writes get OVERLOADED.");
+  static final Setting<Long> UNCOMMITTED_SIZE =
+      Setting.ofSize(
+          "write.uncommitted.size",
+          "8MiB",
+          "Uncommitted log entries per shard; beyond it writes get OVERLOADED.");
+  static final Setting<Long> OUTBOX_SIZE =
+      Setting.ofSize(
+          "write.outbox.size",
+          "4MiB",
+          "Edge changes per shard that their target shards have not saved; beyond it new edges to"
+              + " the lagging shards get OVERLOADED.");
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          DEDUPLICATION_WINDOW,
+          DEDUPLICATION_MEMORY,
+          DEFAULT_TIMEOUT,
+          IN_FLIGHT_SIZE,
+          UNCOMMITTED_SIZE,
+          OUTBOX_SIZE,
+          MemoryLimit.LIMIT);
+
+  /**
+   * Request: {@code RequestIdentity}, the first attempt's time, the remaining milliseconds, then
+   * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
+   * bookmark, the pairs, then the results. An empty reply means that a vertex is being deleted.
+   */
+  static final MessageType SHARD_WRITE = new MessageType(50);
+
+  private Writes() {}
+
+  /** Requires {@link ClusterClock}. */
+  public static void install(EngineLoop loop) {
+    Mirrors.install(loop);
+    Deletions.install(loop);
+    loop.getEndpoints().register(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);
+    LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop)::handleCall);
+  }
+}
