@@ -6,6 +6,8 @@ import io.raftgraph.cli.admin.AdminCommand;
 import io.raftgraph.cli.admin.ServerCommand;
 import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
+import io.raftgraph.cli.bench.BenchCommand;
+import io.raftgraph.cli.bench.DemoCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
@@ -48,6 +50,7 @@ public final class Main {
   /** The subcommands, in the order of the help text. */
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           ClusterCommand.class,
           ServerCommand.class,
           StatusCommand.class,
@@ -58,6 +61,7 @@ public final class Main {
           SubgraphCommand.class,
           ScanCommand.class,
           CallCommand.class,
+          BenchCommand.class,
           AdminCommand.class,
           SettingsCommand.class);
 
