@@ -18,7 +18,7 @@ public final class EdgeCursor {
   private final PropertyCodec propertyCodec = new PropertyCodec();
   private final WireWriter neighborBuffer = new WireWriter();
   private final WireWriter propertiesBuffer = new WireWriter();
-  private final WireWriter propertyBuffer = new WireWriter(32);
+
   private final Slice neighbor = new Slice();
   private final Slice neighborLabel = new Slice();
   private final Slice neighborKey = new Slice();
@@ -143,18 +143,12 @@ public final class EdgeCursor {
 
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
-    propertyCodec.expand(getStoredProperties(), null, view.propertyPrefixes, fieldNumber, output);
+    propertyCodec.expand(getStoredProperties(), view.propertyPrefixes, fieldNumber, output);
   }
 
-  /** Points {@code result} at one property, until the next call, without decoding the others. */
+  /** Points {@code result} at one property, without decoding the others. */
   public boolean findProperty(Slice name, PropertyReader result) {
-    propertyCodec.expand(
-        getStoredProperties(),
-        name,
-        view.propertyPrefixes,
-        PropertyMap.PROPERTIES_FIELD_NUMBER,
-        propertyBuffer.clear());
-    return result.wrap(scratch.wrap(propertyBuffer)).next();
+    return propertyCodec.findProperty(getStoredProperties(), name, view.propertyPrefixes, result);
   }
 
   private Slice getStoredProperties() {

@@ -34,16 +34,10 @@ final class EdgeRecord {
   void moveTo(int offset) {
     byte[] bytes = array;
     start = offset;
-    int position = Varints.skip(bytes, offset);
-    end = position + Varints.readInt(bytes, offset);
-    long zigzag = 0;
-    int next = -1;
-    for (int shift = 0; next < 0; shift += 7) {
-      next = bytes[position++];
-      zigzag |= (long) (next & 0x7F) << shift;
-    }
-    timestampMs = CodedInputStream.decodeZigZag64(zigzag);
-    identityOffset = position;
+    end = Varints.skipDelimited(bytes, offset);
+    int timestampOffset = bytes[offset] >= 0 ? offset + 1 : Varints.skip(bytes, offset);
+    timestampMs = CodedInputStream.decodeZigZag64(Varints.readLong(bytes, timestampOffset));
+    identityOffset = Varints.skip(bytes, timestampOffset);
   }
 
   /** Starts a record, and returns the argument for {@link WireWriter#endDelimited}. */

@@ -5,7 +5,6 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between an encoded {@code PropertyMap} and its stored form. A stored property is a
@@ -18,7 +17,6 @@ final class PropertyCodec {
 
   private final Slice message = new Slice();
   private final Slice prefix = new Slice();
-  private final Slice storedName = new Slice();
 
   void compress(Slice properties, SymbolTable prefixes, WireWriter output) {
     byte[] array = properties.array();
@@ -36,42 +34,60 @@ final class PropertyCodec {
     }
   }
 
-  /**
-   * Writes the {@code stored} properties as the repeated field {@code fieldNumber}: all of them, or
-   * only the one called {@code name}.
-   */
-  void expand(
-      Slice stored,
-      @Nullable Slice name,
-      SymbolTable prefixes,
-      int fieldNumber,
-      WireWriter output) {
+  /** Writes the {@code stored} properties as the repeated field {@code fieldNumber}. */
+  void expand(Slice stored, SymbolTable prefixes, int fieldNumber, WireWriter output) {
     byte[] array = stored.array();
     int offset = stored.offset();
-    while (offset < stored.end()) {
-      prefixes.resolveSymbol(array, offset, prefix);
+    int end = stored.end();
+    while (offset < end) {
       int valueOffset = SymbolTable.skipSymbol(array, offset);
-      offset =
-          SymbolTable.isInline(array, offset)
-              ? valueOffset
-              : skipValue(prefix.array()[prefix.end() - 1], array, valueOffset);
-      Objects.checkFromToIndex(valueOffset, offset, stored.end());
-      if (name == null || getName(prefix).equals(name)) {
-        int valueBytes = offset - valueOffset;
-        output.writeDelimitedTag(fieldNumber).writeVarint(prefix.length() + valueBytes);
-        prefix.writeTo(output);
-        output.writeRaw(array, valueOffset, valueBytes);
-        if (name != null) {
-          return;
-        }
+      if (SymbolTable.isInline(array, offset)) {
+        prefixes.resolveSymbol(array, offset, message).writeField(output, fieldNumber);
+        offset = valueOffset;
+        continue;
       }
+      Slice entry = prefixes.getEntry(Varints.readInt(array, offset) >>> 1);
+      offset = skipValue(getValueTag(entry), array, valueOffset);
+      int valueBytes = offset - Objects.checkFromToIndex(valueOffset, offset, array.length);
+      int target = Varints.reserveField(output, fieldNumber, entry.length() + valueBytes);
+      target = ShortRanges.appendRange(entry.array(), 0, entry.length(), output.array(), target);
+      ShortRanges.appendRange(array, valueOffset, valueBytes, output.array(), target);
     }
   }
 
-  private Slice getName(Slice property) {
-    return hasName(property)
-        ? Varints.wrapDelimited(property.array(), property.offset() + 1, storedName)
-        : storedName.wrap(property.array(), 0, 0);
+  /** Points {@code result} at the property of {@code stored} that is called {@code name}. */
+  boolean findProperty(Slice stored, Slice name, SymbolTable prefixes, PropertyReader result) {
+    byte[] array = stored.array();
+    int offset = stored.offset();
+    int end = stored.end();
+    while (offset < end) {
+      int valueOffset = SymbolTable.skipSymbol(array, offset);
+      if (SymbolTable.isInline(array, offset)) {
+        result.moveToMessage(prefixes.resolveSymbol(array, offset, message));
+        if (result.name().equals(name)) {
+          return true;
+        }
+        offset = valueOffset;
+        continue;
+      }
+      // An entry is the name's tag, its one-byte length, the name and the value's tag.
+      Slice entry = prefixes.getEntry(Varints.readInt(array, offset) >>> 1);
+      offset = skipValue(getValueTag(entry), array, valueOffset);
+      Objects.checkFromToIndex(valueOffset, offset, end);
+      if (entry.length() == name.length() + 3
+          && ShortRanges.areEqual(entry.array(), 2, name.array(), name.offset(), name.length())) {
+        result.moveToValue(
+            prefix.wrap(entry.array(), 2, name.length()),
+            getValueTag(entry),
+            message.wrap(array, valueOffset, offset - valueOffset));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int getValueTag(Slice entry) {
+    return entry.array()[entry.end() - 1];
   }
 
   private static boolean hasName(Slice property) {
@@ -91,7 +107,7 @@ final class PropertyCodec {
     return hasOneValue ? tagOffset + 1 : -1;
   }
 
-  private static int skipValue(int tag, byte[] array, int offset) {
+  static int skipValue(int tag, byte[] array, int offset) {
     return switch (WireFormat.getTagWireType(tag)) {
       case WireFormat.WIRETYPE_VARINT -> Varints.skip(array, offset);
       case WireFormat.WIRETYPE_FIXED64 -> offset + Long.BYTES;

@@ -3,17 +3,21 @@ package io.raftgraph.graph.store;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 
-/** A reusable cursor over an encoded {@code PropertyMap} that is sorted by name. */
+/** A reusable cursor over an encoded {@code PropertyMap} that has no unknown fields. */
 public final class PropertyReader {
   private final WireReader entries = new WireReader();
-  private final WireReader fields = new WireReader();
+
   private final Slice map = new Slice();
   private final Slice encoded = new Slice();
   private final Slice name = new Slice();
   private final Slice bytesValue = new Slice();
+  private final Slice storedValue = new Slice();
+  private final WireWriter messageBuffer = new WireWriter(0);
+  private boolean hasMessage;
+  private int storedTag;
   private int valueFieldNumber;
   private long numericValue;
 
@@ -29,13 +33,7 @@ public final class PropertyReader {
       return false;
     }
     entries.readByte();
-    encoded.readDelimited(entries);
-    fields.wrap(encoded.array(), encoded.offset(), encoded.length());
-    name.wrap(encoded.array(), encoded.offset(), 0);
-    valueFieldNumber = 0;
-    while (fields.hasRemaining()) {
-      readField(fields.readVarint32());
-    }
+    moveToMessage(encoded.readDelimited(entries));
     return true;
   }
 
@@ -77,23 +75,45 @@ public final class PropertyReader {
 
   /** Returns the current {@code Property} message, without a tag or length. */
   public Slice encoded() {
+    if (!hasMessage) {
+      name.writeField(messageBuffer.clear(), Property.NAME_FIELD_NUMBER);
+      storedValue.writeTo(messageBuffer.writeByte(storedTag));
+      encoded.wrap(messageBuffer);
+    }
     return encoded;
   }
 
-  private void readField(int tag) {
-    int fieldNumber = WireFormat.getTagFieldNumber(tag);
-    if (fieldNumber == Property.NAME_FIELD_NUMBER) {
-      name.readDelimited(fields);
-      return;
+  void moveToMessage(Slice message) {
+    byte[] array = encoded.wrap(message).array();
+    hasMessage = true;
+    name.wrap(array, message.offset(), 0);
+    valueFieldNumber = 0;
+    for (int offset = message.offset(); offset < message.end(); ) {
+      int tag = array[offset++];
+      if (WireFormat.getTagFieldNumber(tag) == Property.NAME_FIELD_NUMBER) {
+        Varints.wrapDelimited(array, offset, name);
+      } else {
+        readValue(tag, array, offset);
+      }
+      offset = PropertyCodec.skipValue(tag, array, offset);
     }
-    switch (fieldNumber) {
-      case Property.INTEGER_VALUE_FIELD_NUMBER, Property.BOOLEAN_VALUE_FIELD_NUMBER ->
-          numericValue = fields.readVarint();
-      case Property.DOUBLE_VALUE_FIELD_NUMBER -> numericValue = fields.readLong();
-      case Property.STRING_VALUE_FIELD_NUMBER, Property.LIST_VALUE_FIELD_NUMBER ->
-          bytesValue.readDelimited(fields);
-      default -> throw new MalformedDataException("Property has no field " + fieldNumber);
+  }
+
+  /** Moves to a stored property, whose name and value are not adjacent. */
+  void moveToValue(Slice propertyName, int tag, Slice value) {
+    hasMessage = false;
+    name.wrap(propertyName);
+    storedTag = tag;
+    storedValue.wrap(value);
+    readValue(tag, value.array(), value.offset());
+  }
+
+  private void readValue(int tag, byte[] array, int offset) {
+    valueFieldNumber = WireFormat.getTagFieldNumber(tag);
+    switch (WireFormat.getTagWireType(tag)) {
+      case WireFormat.WIRETYPE_VARINT -> numericValue = Varints.readLong(array, offset);
+      case WireFormat.WIRETYPE_FIXED64 -> numericValue = ShortRanges.getLong(array, offset);
+      default -> Varints.wrapDelimited(array, offset, bytesValue);
     }
-    valueFieldNumber = fieldNumber;
   }
 }

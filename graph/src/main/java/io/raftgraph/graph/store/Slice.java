@@ -90,12 +90,20 @@ public final class Slice implements Comparable<Slice> {
 
   /** Writes the bytes after their length as a varint. */
   public void writeDelimited(WireWriter writer) {
-    writer.writeVarint(length).writeRaw(array, offset, length);
+    if (length > Byte.MAX_VALUE) {
+      writeTo(writer.writeVarint(length));
+      return;
+    }
+    int start = writer.reserve(1 + length);
+    byte[] target = writer.array();
+    target[start] = (byte) length;
+    ShortRanges.appendRange(array, offset, length, target, start + 1);
   }
 
   /** Writes the bytes as a length-delimited protobuf field. */
   public void writeField(WireWriter writer, int fieldNumber) {
-    writeDelimited(writer.writeDelimitedTag(fieldNumber));
+    int start = Varints.reserveField(writer, fieldNumber, length);
+    ShortRanges.appendRange(array, offset, length, writer.array(), start);
   }
 
   /** Reads a varint length from {@code reader} and views that many following bytes. */
@@ -121,7 +129,8 @@ public final class Slice implements Comparable<Slice> {
   @Override
   public boolean equals(@Nullable Object object) {
     return object instanceof Slice other
-        && Arrays.equals(array, offset, end(), other.array, other.offset, other.end());
+        && length == other.length
+        && ShortRanges.areEqual(array, offset, other.array, other.offset, length);
   }
 
   @Override

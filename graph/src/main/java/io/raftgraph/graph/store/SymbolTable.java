@@ -4,9 +4,8 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -22,7 +21,9 @@ final class SymbolTable {
   private static final int MAX_ENTRY_BYTES = 128;
 
   private final List<Slice> entries = new ArrayList<>();
-  private final Map<Slice, Integer> ids = new HashMap<>();
+
+  /** A linear-probing table of ids plus 1, at most a quarter full. */
+  private short[] slots = new short[32];
 
   static SymbolTable readFrom(WireReader input) {
     SymbolTable table = new SymbolTable();
@@ -49,7 +50,7 @@ final class SymbolTable {
 
   /** Returns the offset after the symbol at {@code offset}. */
   static int skipSymbol(byte[] array, int offset) {
-    int end = Varints.skip(array, offset);
+    int end = array[offset] >= 0 ? offset + 1 : Varints.skip(array, offset);
     return isInline(array, offset) ? end + (Varints.readInt(array, offset) >>> 1) : end;
   }
 
@@ -63,8 +64,12 @@ final class SymbolTable {
     return result.wrap(array, start, value);
   }
 
+  Slice getEntry(int id) {
+    return entries.get(id);
+  }
+
   int findId(Slice text) {
-    return ids.getOrDefault(text, ABSENT);
+    return slots[findSlot(text)] - 1;
   }
 
   /** Returns the id of {@code text}, adding it if the limits allow, or else {@link #ABSENT}. */
@@ -72,9 +77,10 @@ final class SymbolTable {
     int id = findId(text);
     if (id == ABSENT && entries.size() < MAX_ENTRY_COUNT && text.length() <= MAX_ENTRY_BYTES) {
       id = entries.size();
-      Slice entry = text.copy();
-      entries.add(entry);
-      ids.put(entry, id);
+      // The padding lets ShortRanges read whole words.
+      byte[] padded = Arrays.copyOf(text.toByteArray(), text.length() + ShortRanges.MAX_BYTES);
+      entries.add(new Slice().wrap(padded, 0, text.length()));
+      indexLastEntry();
     }
     return id;
   }
@@ -82,12 +88,32 @@ final class SymbolTable {
   SymbolTable copy() {
     SymbolTable copy = new SymbolTable();
     copy.entries.addAll(entries);
-    copy.ids.putAll(ids);
+    copy.slots = slots.clone();
     return copy;
   }
 
   void writeTo(WireWriter output) {
     output.writeVarint(entries.size());
     entries.forEach(entry -> entry.writeDelimited(output));
+  }
+
+  private void indexLastEntry() {
+    int firstId = entries.size() - 1;
+    if (4 * entries.size() > slots.length) {
+      slots = new short[2 * slots.length];
+      firstId = 0;
+    }
+    for (int id = firstId; id < entries.size(); id++) {
+      slots[findSlot(entries.get(id))] = (short) (id + 1);
+    }
+  }
+
+  private int findSlot(Slice text) {
+    int mask = slots.length - 1;
+    int slot = text.hashCode() & mask;
+    while (slots[slot] != 0 && !entries.get(slots[slot] - 1).equals(text)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
   }
 }

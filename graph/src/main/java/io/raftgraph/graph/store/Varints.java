@@ -1,9 +1,13 @@
 package io.raftgraph.graph.store;
 
+import com.google.protobuf.WireFormat;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
 
 /** Stateless varint access by offset, for comparators that several threads share. */
 final class Varints {
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private Varints() {}
 
   static int readInt(byte[] array, int offset) {
@@ -12,6 +16,21 @@ final class Varints {
   }
 
   static long readLong(byte[] array, int offset) {
+    long word = readWord(array, offset);
+    long stopBits = ~word & CONTINUATION_BITS;
+    return stopBits != 0
+        ? Long.compress(word, (stopBits ^ (stopBits - 1)) & ~CONTINUATION_BITS)
+        : readBytewise(array, offset);
+  }
+
+  /** Returns 8 bytes at {@code offset}, or only continuation bits if fewer remain. */
+  private static long readWord(byte[] array, int offset) {
+    return offset <= array.length - Long.BYTES
+        ? ShortRanges.getLong(array, offset)
+        : CONTINUATION_BITS;
+  }
+
+  private static long readBytewise(byte[] array, int offset) {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       int next = array[offset++];
@@ -24,6 +43,13 @@ final class Varints {
 
   /** Returns the offset after the varint at {@code offset}. */
   static int skip(byte[] array, int offset) {
+    long stopBits = ~readWord(array, offset) & CONTINUATION_BITS;
+    return stopBits != 0
+        ? offset + 1 + (Long.numberOfTrailingZeros(stopBits) >>> 3)
+        : skipBytewise(array, offset);
+  }
+
+  private static int skipBytewise(byte[] array, int offset) {
     while (array[offset] < 0) {
       offset++;
     }
@@ -32,7 +58,21 @@ final class Varints {
 
   /** Returns the offset after the length-prefixed bytes at {@code offset}. */
   static int skipDelimited(byte[] array, int offset) {
-    return skip(array, offset) + readInt(array, offset);
+    int first = array[offset];
+    return first >= 0 ? offset + 1 + first : skip(array, offset) + readInt(array, offset);
+  }
+
+  /** Appends a length-delimited protobuf field, and returns the offset of its unwritten content. */
+  static int reserveField(WireWriter output, int fieldNumber, int length) {
+    int tag = (fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    if ((tag | length) > Byte.MAX_VALUE) {
+      return output.writeVarint(tag).writeVarint(length).reserve(length);
+    }
+    int start = output.reserve(2 + length);
+    byte[] array = output.array();
+    array[start] = (byte) tag;
+    array[start + 1] = (byte) length;
+    return start + 2;
   }
 
   /** Points {@code result} at the length-prefixed bytes at {@code offset}, and returns it. */

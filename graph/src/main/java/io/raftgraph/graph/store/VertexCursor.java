@@ -92,7 +92,7 @@ public final class VertexCursor {
 
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
-    propertyCodec.expand(readStoredProperties(), null, view.propertyPrefixes, fieldNumber, output);
+    propertyCodec.expand(readStoredProperties(), view.propertyPrefixes, fieldNumber, output);
   }
 
   /** Returns the non-empty edge lists, sorted by direction and then by the label's bytes. */
