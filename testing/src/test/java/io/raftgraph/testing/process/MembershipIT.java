@@ -1,0 +1,140 @@
+package io.raftgraph.testing.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipIT {
+  @TempDir Path directory;
+
+  @Test
+  void clusterGrowsToSixNodesAndShrinksToTheNewOnes() {
+    try (TestCluster cluster = TestCluster.start(directory, FaultSoak::useSmallFiles);
+        CheckedLoad load = new CheckedLoad(cluster, 2)) {
+      load.awaitProgress();
+      List<String> addresses =
+          Stream.of("rack-1", "rack-2", "rack-3")
+              .map(rack -> cluster.launchSpareNode(rack).grpcAddress())
+              .toList();
+
+      cluster
+          .runCommand(
+              "admin",
+              "add-node",
+              addresses.get(0),
+              addresses.get(1),
+              addresses.get(2),
+              "--wait=90s")
+          .requireSuccess();
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(countReplicas(cluster))
+                      .isEqualTo(Map.of(1, 2L, 2, 2L, 3, 2L, 4, 2L, 5, 2L, 6, 2L)));
+      load.awaitProgress();
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster
+            .runCommand("admin", "remove-node", "--node=" + nodeId, "--wait=90s")
+            .requireSuccess();
+        cluster.stopNodes(nodeId);
+      }
+      load.awaitProgress();
+      assertThat(countReplicas(cluster)).isEqualTo(Map.of(4, 4L, 5, 4L, 6, 4L));
+      assertThat(load.stopAndCheck()).isPositive();
+    }
+  }
+
+  @Test
+  void deadNodeIsReplacedAlthoughTheMetadataLeaderCrashesDuringTheMoves() {
+    try (TestCluster cluster = TestCluster.start(directory, FaultSoak::useSmallFiles);
+        CheckedLoad load = new CheckedLoad(cluster, 3)) {
+      load.awaitProgress();
+      cluster.killNodes(1);
+      String address = cluster.launchSpareNode("rack-1").grpcAddress();
+
+      assertThat(
+              cluster
+                  .runCommand("admin", "replace-node", "--node=1", "--with=" + address, "--wait=0s")
+                  .errorOutput())
+          .contains("saved but not complete");
+      int metadataLeader =
+          await()
+              .until(
+                  () -> cluster.getClient().getStatus().getMetadataGroup().getLeader(),
+                  nodeId -> nodeId != 0);
+      cluster.killNodes(metadataLeader);
+      cluster.startNodes(metadataLeader);
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> countReplicas(cluster).equals(Map.of(2, 4L, 3, 4L, 4, 4L)));
+      cluster.runCommand("admin", "replace-node", "--node=1", "--with=" + address).requireSuccess();
+      cluster.killNodes(2);
+      load.awaitProgress();
+      assertThat(load.stopAndCheck()).isPositive();
+    }
+  }
+
+  @Test
+  void replicasOfNodeThatStaysDeadAreRebuilt() {
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory,
+                options -> options.setNodeCount(4).putSetting("node.dead.timeout", "5s"));
+        CheckedLoad load = new CheckedLoad(cluster, 4)) {
+      load.awaitProgress();
+
+      cluster.killNodes(1);
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> countReplicas(cluster).equals(Map.of(2, 4L, 3, 4L, 4, 4L)));
+      assertThat(load.stopAndCheck()).isPositive();
+    }
+  }
+
+  @Test
+  void rollingRestartAndLeaderTransferFailNoRequest() {
+    try (TestCluster cluster = TestCluster.start(directory);
+        CheckedLoad load = new CheckedLoad(cluster, 5)) {
+      for (int nodeId : List.of(1, 2, 3)) {
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () ->
+                    cluster.runCommand("admin", "safe-to-stop", "--node=" + nodeId).exitCode()
+                        == 0);
+        cluster.stopNodes(nodeId);
+        load.awaitProgress();
+        assertThat(
+                cluster.runCommand("admin", "safe-to-stop", "--node=" + (nodeId % 3 + 1)).output())
+            .startsWith("Not safe");
+        cluster.startNodes(nodeId);
+      }
+      cluster
+          .runCommand("admin", "transfer-leader", "--shard=0", "--node=3", "--wait=60s")
+          .requireSuccess();
+
+      assertThat(load.stopAndCheck()).isPositive();
+      assertThat(load.getFailedOperations()).isEmpty();
+    }
+  }
+
+  private static Map<Integer, Long> countReplicas(TestCluster cluster) {
+    return cluster.getClient().getStatus().getShardsList().stream()
+        .flatMap(shard -> shard.getReplicasList().stream())
+        .collect(Collectors.groupingBy(ReplicaStatus::getNode, Collectors.counting()));
+  }
+}
