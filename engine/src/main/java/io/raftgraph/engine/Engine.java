@@ -4,6 +4,7 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
+import io.raftgraph.engine.query.Queries;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
  */
 public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(ShardSettings.SETTINGS, Writes.SETTINGS, MembershipService.SETTINGS)
+      Stream.of(
+              ShardSettings.SETTINGS, Queries.SETTINGS, Writes.SETTINGS, MembershipService.SETTINGS)
           .flatMap(List::stream)
           .toList();
 
@@ -43,6 +45,7 @@ public final class Engine implements AutoCloseable {
       image.store(platform.getFileSystem(), config.nodeId());
     }
     ControlPlane.install(node, image);
+    Queries.install(node);
     for (EngineLoop loop : node.getLoops()) {
       ClusterClock.install(loop);
       Writes.install(loop);
