@@ -1,8 +1,11 @@
 package io.raftgraph.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Message;
 import io.raftgraph.server.json.ProtoJson;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -46,6 +49,11 @@ public final class OutputOptions {
   /** Prints {@code message} with {@code --format json}, and otherwise {@code text}. */
   public void printMessage(Message message, Supplier<String> text) {
     getWriter().println(isJson() ? ProtoJson.toText(message) : text.get());
+  }
+
+  /** Prints {@code fields} as an object with {@code --format json}, and otherwise {@code text}. */
+  public void printFields(Map<String, ?> fields, Supplier<String> text) throws IOException {
+    getWriter().println(isJson() ? new ObjectMapper().writeValueAsString(fields) : text.get());
   }
 
   /** Returns an exception that prints {@code message} and exits with code 2. */

@@ -1,6 +1,7 @@
 package io.raftgraph.engine;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
@@ -13,6 +14,7 @@ import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.engine.verify.Verification;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.storage.NodeStorage;
@@ -29,7 +31,11 @@ import java.util.stream.Stream;
 public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
       Stream.of(
-              ShardSettings.SETTINGS, Queries.SETTINGS, Writes.SETTINGS, MembershipService.SETTINGS)
+              ShardSettings.SETTINGS,
+              Queries.SETTINGS,
+              Writes.SETTINGS,
+              EdgeExpiry.SETTINGS,
+              MembershipService.SETTINGS)
           .flatMap(List::stream)
           .toList();
 
@@ -49,6 +55,8 @@ public final class Engine implements AutoCloseable {
     for (EngineLoop loop : node.getLoops()) {
       ClusterClock.install(loop);
       Writes.install(loop);
+      EdgeExpiry.install(loop);
+      Verification.install(loop);
       MembershipService.install(loop);
     }
     replicas.start(isNewCluster);

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.cli.maintenance.TtlCommand;
 import io.raftgraph.cli.membership.AddNodeCommand;
 import io.raftgraph.cli.membership.DrainCommand;
 import io.raftgraph.cli.membership.RebalanceCommand;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Command;
     description = "Create, secure and change a cluster.",
     subcommands = {
       InitCommand.class,
+      TtlCommand.class,
       AddNodeCommand.class,
       DrainCommand.class,
       RemoveNodeCommand.class,

@@ -34,11 +34,16 @@ public final class LeaderCalls {
     leader.awaitCommit(Waiter.of(onCommitted, caller::redirectAmbiguous));
   }
 
-  private static void runHandler(
-      ReplicaCallHandler handler, Replica leader, Caller caller, WireReader request) {
+  /** Bounds the size of entries. Call it between units of work that need not be atomic. */
+  public static void proposeLargeEntry(Replica leader) {
     if (leader.getEvaluator().getOpenEntryBytes() >= LARGE_ENTRY_BYTES) {
       leader.proposeOpenEntry();
     }
+  }
+
+  private static void runHandler(
+      ReplicaCallHandler handler, Replica leader, Caller caller, WireReader request) {
+    proposeLargeEntry(leader);
     try {
       handler.onCall(leader, caller, request);
     } catch (RaftGraphException e) {

@@ -2,8 +2,6 @@ package io.raftgraph.graph.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
@@ -13,7 +11,6 @@ import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.protocol.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -65,11 +62,11 @@ final class DeletionEvaluator {
     DeleteEdges selector =
         includesVertex
             ? DeleteEdges.newBuilder()
-                .setVertex(parse(VertexId.parser(), mutation.vertex))
+                .setVertex(mutation.vertex.parseMessage(VertexId.parser()))
                 .setDirection(DeleteEdges.Direction.BOTH)
                 .setErase(mutation.cause == Cause.ERASURE)
                 .build()
-            : parse(DeleteEdges.parser(), mutation.selector);
+            : mutation.selector.parseMessage(DeleteEdges.parser());
     if (!graph.hasEdges(selector)) {
       return false;
     }
@@ -128,14 +125,6 @@ final class DeletionEvaluator {
     graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
     if (graph.hasEdges(deletion.getSelector())) {
       graph.ensureVertex(vertex);
-    }
-  }
-
-  private static <T> T parse(Parser<T> parser, Slice encoded) {
-    try {
-      return parser.parseFrom(encoded.array(), encoded.offset(), encoded.length());
-    } catch (InvalidProtocolBufferException e) {
-      throw new MalformedDataException("validated mutation holds an invalid message", e);
     }
   }
 }

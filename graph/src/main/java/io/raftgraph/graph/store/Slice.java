@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -82,6 +85,14 @@ public final class Slice implements Comparable<Slice> {
 
   public String toUtf8String() {
     return new String(array, offset, length, UTF_8);
+  }
+
+  public <T> T parseMessage(Parser<T> parser) {
+    try {
+      return parser.parseFrom(array, offset, length);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("invalid protobuf message of " + length + " bytes", e);
+    }
   }
 
   public void writeTo(WireWriter writer) {

@@ -1,0 +1,89 @@
+package io.raftgraph.cli.backup;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.ParallelTasks;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import io.raftgraph.protocol.v1.ShardStatus;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code raftgraph restore}. It writes the rows through the log of a new cluster, so the history id
+ * is new, both halves of each edge are built as by any write, and the shard count may differ.
+ */
+@Command(
+    name = "restore",
+    description = "Load a backup into a new, running cluster.",
+    footer = {"", "Example:", "  raftgraph restore --dir /backups/monday --address new-1:7400"})
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int PARALLEL_FILE_COUNT = 16;
+
+  @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The backup.")
+  Path path = Path.of("");
+
+  @Option(
+      names = "--resume",
+      description = "Accept a cluster that has data, to repeat an interrupted restore.")
+  boolean isResume;
+
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    BackupDirectory directory = new BackupDirectory(path);
+    Manifest manifest = directory.verifyFiles();
+    try (RaftGraphClient client = connection.connect()) {
+      checkTarget(client, manifest);
+      AtomicInteger restoredCount = new AtomicInteger();
+      ParallelTasks.runForEach(
+          manifest.shards(),
+          PARALLEL_FILE_COUNT,
+          file -> {
+            RowWriter writer = new RowWriter(client);
+            directory.readRows(file.shard(), writer::addRow);
+            writer.flushRows();
+            output
+                .getErrorWriter()
+                .printf(
+                    "Restored %d of %d files%n",
+                    restoredCount.incrementAndGet(), manifest.shards().size());
+          });
+      manifest
+          .ttlMsByLabel()
+          .forEach(
+              (label, ttlMs) ->
+                  client.call(
+                      MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
+                      EdgeTtl.newBuilder().setLabel(label).setTtlMs(ttlMs).build()));
+    }
+    manifest.printSummary("Restored", output);
+    return 0;
+  }
+
+  private void checkTarget(RaftGraphClient client, Manifest manifest) {
+    if (client.getTopology().routing().getClusterMap().getHistoryId() == manifest.historyId()) {
+      throw new CommandException(
+          "--address names the cluster that this backup came from; restore into a new cluster");
+    }
+    for (ShardStatus shard : client.getStatus().getShardsList()) {
+      if (shard.getLeader() == 0) {
+        throw new CommandException(
+            "shard " + shard.getShard() + " has no leader; see raftgraph status");
+      }
+      if (!isResume
+          && shard.getReplicasList().stream().anyMatch(replica -> replica.getSequence() > 0)) {
+        throw new CommandException(
+            "the cluster already has data; use a new cluster, or --resume after an interrupted restore");
+      }
+    }
+  }
+}

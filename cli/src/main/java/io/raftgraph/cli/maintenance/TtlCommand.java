@@ -1,0 +1,79 @@
+package io.raftgraph.cli.maintenance;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
+import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph admin ttl}. */
+@Command(
+    name = "ttl",
+    description = "Delete edges automatically by label and age.",
+    footer = {"", "Example:", "  raftgraph admin ttl set paid 30d"})
+public final class TtlCommand {
+  @Command(
+      name = "set",
+      description = "Delete the edges of LABEL whose timestamp_ms is older than TTL, from now on.")
+  void setTtl(
+      @Parameters(paramLabel = "LABEL", description = "The edge label.") String label,
+      @Parameters(paramLabel = "TTL", description = "At least 1s; for example 12h or 30d.")
+          Duration ttl,
+      @Mixin ClientOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException {
+    if (ttl.toSeconds() < 1) {
+      throw output.createUsageError("TTL must be at least 1s; `ttl remove` ends expiry");
+    }
+    sendTtl(
+        EdgeTtl.newBuilder().setLabel(label).setTtlMs(ttl.toMillis()).build(), connection, output);
+  }
+
+  @Command(name = "remove", description = "Stop deleting the edges of LABEL.")
+  void removeTtl(
+      @Parameters(paramLabel = "LABEL", description = "The edge label.") String label,
+      @Mixin ClientOptions connection,
+      @Mixin OutputOptions output)
+      throws IOException {
+    sendTtl(EdgeTtl.newBuilder().setLabel(label).build(), connection, output);
+  }
+
+  @Command(name = "list", description = "Print the TTL of each label that has one.")
+  void listTtls(@Mixin ClientOptions connection, @Mixin OutputOptions output) throws IOException {
+    try (RaftGraphClient client = connection.connect()) {
+      ListEdgeTtlsResponse response =
+          client.call(
+              MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
+              ListEdgeTtlsRequest.getDefaultInstance());
+      List<String> lines = response.getTtlsList().stream().map(TtlCommand::formatTtl).toList();
+      output.printMessage(
+          response, () -> lines.isEmpty() ? "No label has a TTL." : String.join("\n", lines));
+    }
+  }
+
+  private static void sendTtl(EdgeTtl ttl, ClientOptions connection, OutputOptions output)
+      throws IOException {
+    try (RaftGraphClient client = connection.connect()) {
+      output.printMessage(
+          client.call(MaintenanceServiceGrpc.getSetEdgeTtlMethod(), ttl), () -> formatTtl(ttl));
+    }
+  }
+
+  private static String formatTtl(EdgeTtl ttl) {
+    String duration =
+        Duration.ofMillis(ttl.getTtlMs())
+            .toString()
+            .substring("PT".length())
+            .toLowerCase(Locale.ROOT);
+    return ttl.getLabel() + ": " + (ttl.getTtlMs() == 0 ? "no TTL" : duration);
+  }
+}

@@ -1,0 +1,108 @@
+package io.raftgraph.engine.lifecycle;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Schedules and throttles the {@link ExpiryScan}s of a shard during one term of leadership. */
+final class ExpirySweep {
+  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_SLICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_PASS_INTERVAL_MS = TimeUnit.MINUTES.toMillis(5);
+  private static final int PASSES_PER_TTL = 100;
+
+  /** Keeps expiry from filling the outbox for an unavailable shard. */
+  private static final int MAX_BACKLOG_BYTES = 64 << 10;
+
+  private final Replica leader;
+  private final EngineLoop loop;
+  private final ClusterClock clock;
+  private final double intervalPerEdgeNs;
+  private List<EdgeTtl> lastPassTtls = List.of();
+  private long nextPassNs;
+  private boolean isClosed;
+
+  private ExpirySweep(Replica leader) {
+    this.leader = leader;
+    loop = leader.getLoop();
+    clock = loop.getServices().get(ClusterClock.class);
+    intervalPerEdgeNs =
+        1e9 * loop.getTopology().getShardCount() / loop.getSettings().get(EdgeExpiry.RATE);
+  }
+
+  static ExpirySweep start(Replica leader) {
+    ExpirySweep sweep = new ExpirySweep(leader);
+    sweep.schedulePoll();
+    return sweep;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void schedulePoll() {
+    loop.schedule(POLL_INTERVAL_NS - loop.getNowNs() % POLL_INTERVAL_NS, this::pollPolicies);
+  }
+
+  private void pollPolicies() {
+    if (isClosed) {
+      return;
+    }
+    List<EdgeTtl> ttls = EdgeExpiry.getCachedTtls(loop);
+    boolean isDue = loop.getNowNs() >= nextPassNs || !ttls.equals(lastPassTtls);
+    if (ttls.isEmpty() || !isDue || !clock.isConfirmed()) {
+      schedulePoll();
+    } else {
+      // A delete is irreversible, and the cache of a restarted node may hold a removed policy.
+      EdgeExpiry.readTtls(loop, this::startPass, _ -> schedulePoll());
+    }
+  }
+
+  private void startPass(List<EdgeTtl> ttls) {
+    if (isClosed || ttls.isEmpty()) {
+      schedulePoll();
+      return;
+    }
+    long minTtlMs = ttls.stream().mapToLong(EdgeTtl::getTtlMs).min().orElseThrow();
+    long intervalMs = Math.min(minTtlMs / PASSES_PER_TTL, MAX_PASS_INTERVAL_MS);
+    nextPassNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    runSlice(new ExpiryScan(leader.getState().getGraph(), ttls));
+  }
+
+  private void runSlice(ExpiryScan scan) {
+    if (isClosed || scan.isComplete() || !scan.getTtls().equals(EdgeExpiry.getCachedTtls(loop))) {
+      lastPassTtls = scan.isComplete() ? scan.getTtls() : List.of();
+      schedulePoll();
+      return;
+    }
+    int edgeCount = leader.isWritable() ? deleteExpiredEdges(scan) : 0;
+    long nextSliceNs =
+        loop.getNowNs() + Math.max(MIN_SLICE_INTERVAL_NS, (long) (edgeCount * intervalPerEdgeNs));
+    Runnable scheduleSlice =
+        () -> loop.schedule(nextSliceNs - loop.getNowNs(), () -> runSlice(scan));
+    leader.awaitCommit(Waiter.of(scheduleSlice, scheduleSlice));
+  }
+
+  private int deleteExpiredEdges(ExpiryScan scan) {
+    MirrorSender sender = loop.getServices().get(Mirrors.class).getSender(leader);
+    EdgeDeleteBatch batch = new EdgeDeleteBatch(Change.Cause.EXPIRY);
+    int edgeCount =
+        scan.scanSlice(
+            clock.getTimeMs(),
+            target ->
+                sender.getBacklogBytes(leader.getState().getShardOf(target)) < MAX_BACKLOG_BYTES,
+            batch);
+    if (edgeCount > 0) {
+      leader.getEvaluator().deleteEdgesAtVersions(batch.createReader());
+      loop.getMeterRegistry().counter("raftgraph.expiry.edges").increment(edgeCount);
+    }
+    return edgeCount;
+  }
+}
