@@ -1,0 +1,201 @@
+package io.raftgraph.storage;
+
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import java.util.List;
+import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.segment.LogEntry;
+import java.nio.file.Path;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.raftgraph.storage.wal.WalRecovery.DiskState;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeStorageTest {
+  private static final byte[] HARD_STATE = {7};
+
+  private final Random random = new Random(1);
+  private final SimulatedFileSystem disk = new SimulatedFileSystem();
+  private final SimulatedFileSystem witness = new SimulatedFileSystem();
+  private FakeStorageHost host = new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
+
+  @Test
+  void realFilesSurviveARestart(@TempDir Path directory) {
+    FileSystem localDisk = new LocalFileSystem(directory.resolve("data"));
+    FileSystem localWitness = new LocalFileSystem(directory.resolve("witness"));
+    host = new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random);
+    commitEntries(40);
+    assertThatThrownBy(() -> new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random)).hasMessageContaining("in use");
+    host.storage.close();
+
+    host = new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random);
+    assertThat(host.getLog(0).isCurrent()).isTrue();
+    assertThat(host.readAllEntries(0)).hasSize(40);
+    host.storage.close();
+  }
+
+  @Test
+  void rolledBackDiskStaysNotCurrentAcrossRestarts() {
+    commitEntries(5);
+    SimulatedFileSystem.Image image = disk.captureImage();
+    commitEntries(1);
+    disk.restoreImage(image);
+
+    assertThat(restartNode()).isEqualTo(DiskState.ROLLED_BACK);
+    assertThat(restartNode()).isEqualTo(DiskState.CURRENT);
+    assertThat(host.getLog(0).isCurrent()).isFalse();
+    assertThat(host.readAllEntries(0)).hasSize(5);
+  }
+
+  @Test
+  void diskFromAnEarlierStartIsRolledBack() {
+    commitEntries(5);
+    SimulatedFileSystem.Image image = disk.captureImage();
+    restartNode();
+    disk.restoreImage(image);
+    assertThat(restartNode()).isEqualTo(DiskState.ROLLED_BACK);
+  }
+
+  @Test
+  void failedSyncHaltsWithoutAcknowledgingAndDeletesTheWitness() {
+    commitEntries(2);
+    disk.failNextSync();
+    long position = host.getLog(0).appendEntry(createEntry(3));
+    host.runUntilIdle();
+    assertThat(host.haltCause).hasMessageContaining("fsync");
+    assertThat(host.getDurablePosition(0)).isLessThan(position);
+
+    assertThat(restartNode()).isEqualTo(DiskState.UNCONFIRMED);
+    int recoveredCount = host.readAllEntries(0).size();
+    disk.losePower(random);
+    restartNode();
+    assertThat(host.readAllEntries(0)).hasSize(recoveredCount);
+  }
+
+  @Test
+  void shardWithoutAMajorityNeitherLosesItsTailNorPinsTheWal() {
+    host.getLog(1).appendHardState(HARD_STATE);
+    host.getLog(1).appendEntry(createEntry(1));
+    commitEntries(500);
+    assertThat(disk.list("wal")).hasSizeLessThan(10);
+    restartNode();
+    assertThat(host.getLog(1).getHardState()).isEqualTo(HARD_STATE);
+    assertThat(host.getLog(1).getUncommittedEntries()).hasSize(1);
+  }
+
+  @Test
+  void missingSegmentMakesOnlyItsShardNotCurrent() {
+    host.getLog(1).appendHardState(HARD_STATE);
+    commitEntries(100);
+    disk.delete("shards/0/" + disk.list("shards/0").get(2));
+
+    assertThat(restartNode()).isEqualTo(DiskState.CURRENT);
+    assertThat(host.getLog(0).isCurrent()).isFalse();
+    assertThat(host.readAllEntries(0)).hasSizeBetween(1, 30);
+    assertThat(host.getLog(1).isCurrent()).isTrue();
+  }
+
+  @Test
+  void unreplicatedNodeRefusesToDropDamagedData() {
+    commitEntries(100);
+    disk.flipBit("shards/0/" + disk.list("shards/0").get(2), 1000);
+    disk.crashProcess();
+    List<String> paths = disk.getFilePaths();
+    assertThatThrownBy(() -> new FakeStorageHost(disk, witness, new StorageOptions(4096, 4096, 4096, false), random)).isInstanceOf(CorruptFileException.class);
+    assertThat(disk.getFilePaths()).isEqualTo(paths);
+  }
+
+  @Test
+  void fullDiskDelaysWritesAndLosesNothing() {
+    commitEntries(30);
+    disk.setCapacityBytes(disk.getUsedBytes());
+    ShardLog log = host.getLog(0);
+    LogEntry entry = createEntry(31);
+    while (true) {
+      long position = log.appendEntry(entry);
+      host.runUntilIdle();
+      if (host.getDurablePosition(0) < position) {
+        break;
+      }
+      log.commitEntry(entry, 0);
+      entry = createEntry(entry.index() + 1);
+    }
+    assertThat(host.storage.getWal().isStalled()).isTrue();
+
+    disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES);
+    host.storage.retryStalledWrites();
+    host.runUntilIdle();
+    log.commitEntry(entry, 0);
+    commitEntries(50);
+    assertThat(host.haltCause).isNull();
+    disk.losePower(random);
+    assertThat(restartNode()).isEqualTo(DiskState.CURRENT);
+    assertThat(host.readAllEntries(0)).hasSize((int) entry.index() + 50);
+  }
+
+  @Test
+  void repairedPrefixSupersedesAConflictingTail() {
+    ShardLog log = host.getLog(0);
+    log.appendHardState(HARD_STATE);
+    log.appendEntry(createEntry(1));
+    log.appendEntry(createEntry(2));
+    host.runUntilIdle();
+    log.getSegments().append(new LogEntry(1, 2, (byte) 0, new byte[1]), 0);
+    log.getSegments().sync();
+
+    restartNode();
+    assertThat(host.readAllEntries(0)).extracting(LogEntry::term).containsExactly(2L);
+    assertThat(host.getLog(0).isCurrent()).isTrue();
+  }
+
+  @Test
+  void flippedBitNeverYieldsWrongEntriesOrACurrentReplicaWithLoss() {
+    commitEntries(60);
+    SimulatedFileSystem.Image diskImage = disk.captureImage();
+    SimulatedFileSystem.Image witnessImage = witness.captureImage();
+    int detectedCount = 0;
+    for (int trial = 0; trial < 1000; trial++) {
+      disk.restoreImage(diskImage);
+      witness.restoreImage(witnessImage);
+      List<String> paths = disk.getFilePaths();
+      disk.flipRandomBit(paths.get(random.nextInt(paths.size())), random);
+      restartNode();
+
+      List<LogEntry> entries = host.readAllEntries(0);
+      for (int index = 1; index <= entries.size(); index++) {
+        assertThat(entries.get(index - 1).payload()).isEqualTo(createEntry(index).payload());
+      }
+      if (entries.size() < 60) {
+        assertThat(host.getLog(0).isCurrent()).isFalse();
+        detectedCount++;
+      }
+    }
+    assertThat(detectedCount).isPositive();
+  }
+
+  private DiskState restartNode() {
+    disk.crashProcess();
+    host = new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
+    return host.storage.getDiskState();
+  }
+
+  private void commitEntries(int count) {
+    ShardLog log = host.getLog(0);
+    log.appendHardState(HARD_STATE);
+    for (int i = 0; i < count; i++) {
+      LogEntry entry = createEntry(log.getSegments().getLastIndex() + 1);
+      log.appendEntry(entry);
+      host.runUntilIdle();
+      log.commitEntry(entry, 0);
+    }
+  }
+
+  private static LogEntry createEntry(long index) {
+    byte[] payload = new byte[200];
+    new Random(index).nextBytes(payload);
+    return new LogEntry(index, 1, (byte) 0, payload);
+  }
+}

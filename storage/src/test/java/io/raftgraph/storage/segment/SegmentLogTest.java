@@ -1,0 +1,115 @@
+package io.raftgraph.storage.segment;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Random;
+
+class SegmentLogTest {
+  private final SimulatedFileSystem disk = new SimulatedFileSystem();
+  private final SegmentLog.Environment environment = new SegmentLog.Environment(disk, 1000, Runnable::run, failure -> {});
+  private final SegmentLog source = new SegmentLog(environment, "source");
+  private final SegmentLog replica = new SegmentLog(environment, "replica");
+
+  @Test
+  void findsPositionsByIndexTimeAndOffsetInFilesAndInTheBuffer() {
+    appendThrough(source, 203);
+    for (int index = 1; index <= 203; index++) {
+      long timeMs = index * 10L + 5;
+      LogPosition position = source.findPosition(candidate -> candidate.timeMs() <= timeMs);
+      assertThat(position.index()).isEqualTo(index);
+      assertThat(source.findPosition(candidate -> candidate.offset() <= position.offset())).isEqualTo(position);
+      assertThat(source.readEntries(index, 1)).extracting(LogEntry::index).containsExactly((long) index);
+    }
+    assertThat(source.readEntries(204, 100)).isEmpty();
+  }
+
+  @Test
+  void truncationKeepsTheFirstRetainedIndex() {
+    appendThrough(source, 200);
+    for (int index = 1; index <= 200; index++) {
+      source.truncatePrefix(index);
+      assertThat(source.getFirstIndex()).isBetween(index - 30L, (long) index);
+    }
+    assertThat(source.readEntries(source.getFirstIndex() - 1, 100)).isEmpty();
+  }
+
+  @Test
+  void cutsAfterAResetMatchThoseOfTheSource() {
+    appendThrough(source, 200);
+    replica.reset(source.findPosition(position -> position.index() <= 77));
+    appendThrough(replica, 200);
+    source.sync();
+    replica.sync();
+    Map<String, byte[]> files = disk.captureImage().files();
+    assertThat(disk.list("replica").stream().skip(1)).isNotEmpty().allSatisfy(name -> assertThat(files.get("replica/" + name)).isEqualTo(files.get("source/" + name)));
+  }
+
+  @Test
+  void backfilledSegmentsSurviveRecovery() {
+    appendThrough(source, 100);
+    replica.reset(new LogPosition(77, 1, 0, 0));
+    assertThat(copyRange(10, 50)).isFalse();
+    assertThat(copyRange(50, 77)).isTrue();
+    assertThat(copyRange(0, 50)).isTrue();
+    disk.losePower(new Random(1));
+
+    SegmentLog recovered = new SegmentRecovery(disk, "replica", 77, 1).open(environment, false);
+    assertThat(recovered.getLastIndex()).isEqualTo(77);
+    assertThat(recovered.readEntries(1, 100_000)).hasSize(50);
+  }
+
+  @Test
+  void everyFlippedBitIsFoundAndACopyReplacesTheSegment() {
+    appendThrough(source, 60);
+    appendThrough(replica, 60);
+    SegmentRange range = replica.getSegmentRanges().get(1);
+    for (int bit = 0; bit < (range.getSizeBytes() + LogPosition.ENCODED_SIZE) * 8; bit += 3) {
+      disk.flipBit("replica/" + disk.list("replica").get(1), bit);
+      replica.verifySegment(range.start());
+      assertThat(replica.getCorruptRanges()).containsExactly(range);
+      assertThat(copyRange(range.start().index(), range.end().index())).isTrue();
+      replica.verifySegment(range.start());
+      assertThat(replica.getCorruptRanges()).isEmpty();
+    }
+  }
+
+  @Test
+  void concurrentReaderSeesEveryEntryOnce() throws Exception {
+    try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+      SegmentLog log = new SegmentLog(new SegmentLog.Environment(disk, 100_000, executor, failure -> {}), "concurrent");
+      Future<?> reader = executor.submit(() -> {
+        for (long next = 1; next <= 20_000; ) {
+          long lastIndex = log.getLastIndex();
+          List<LogEntry> entries = log.readEntries(next, 5000);
+          assertThat(entries.isEmpty() && next <= lastIndex).isFalse();
+          for (LogEntry entry : entries) {
+            assertThat(entry.index()).isEqualTo(next++);
+          }
+        }
+      });
+      appendThrough(log, 20_000);
+      reader.get();
+    }
+  }
+
+  private boolean copyRange(long afterIndex, long lastIndex) {
+    try (SegmentCopy copy = replica.createCopy(source.findPosition(position -> position.index() <= afterIndex))) {
+      for (long next = afterIndex + 1; next <= lastIndex; next = copy.getRange().end().index() + 1) {
+        copy.append(SegmentRecord.decodeAll("source", source.readRecords(next, lastIndex, 300), next));
+      }
+      return replica.adopt(copy);
+    }
+  }
+
+  private static void appendThrough(SegmentLog log, long lastIndex) {
+    for (long index = log.getLastIndex() + 1; index <= lastIndex; index++) {
+      log.append(new LogEntry(index, 1, (byte) 0, new byte[(int) (index % 70)]), index * 10);
+    }
+  }
+}
