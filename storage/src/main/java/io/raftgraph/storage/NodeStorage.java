@@ -132,7 +132,7 @@ public final class NodeStorage implements AutoCloseable {
         new SegmentRecovery(environment.fileSystem(), directory, snapshot.index(), snapshot.term());
     LogPosition end = recovery.getEnd();
     // The WAL vouches for the other files: a missing, old or damaged one leaves a gap before it.
-    boolean hasGap = end.index() < walState.getBaseIndex();
+    boolean hasGap = !walState.isReachedBy(end.index(), end.term());
     if (hasGap) {
       reportDataLoss(options, directory);
     }

@@ -88,7 +88,10 @@ public final class ShardLog {
    */
   public void commitEntry(LogEntry entry, long timeMs) {
     segments.append(entry, timeMs);
-    walState.advanceBase(entry.index(), entry.term());
+    // An entry that a repair copied is not in the WAL, which must not vouch for it before a sync.
+    if (walState.startsWith(entry)) {
+      walState.advanceBase(entry.index(), entry.term());
+    }
   }
 
   /**
@@ -122,7 +125,7 @@ public final class ShardLog {
             directory + "/" + name, directory + "/" + name + SegmentRecovery.QUARANTINE_SUFFIX);
       }
     }
-    segments.quarantine();
+    segments.reset(LogPosition.START);
     fileSystem.syncDirectory(directory);
   }
 

@@ -90,8 +90,14 @@ final class ShardWalState {
     return hardState == null && baseIndex == 0 && entries.isEmpty();
   }
 
-  long getBaseIndex() {
-    return baseIndex;
+  /** Returns whether a committed log that ends with ({@code index}, {@code term}) leaves no gap. */
+  boolean isReachedBy(long index, long term) {
+    return index > baseIndex || (index == baseIndex && term == baseTerm);
+  }
+
+  boolean startsWith(LogEntry entry) {
+    LogEntry first = entries.peekFirst();
+    return first != null && first.index() == entry.index() && first.term() == entry.term();
   }
 
   List<LogEntry> getEntries() {

@@ -43,6 +43,36 @@ public final class SnapshotFiles {
     return ids.isEmpty() ? null : ids.getLast();
   }
 
+  /**
+   * Reads about {@code maxBytes} of snapshot {@code id} from {@code firstChunk} on.
+   *
+   * @return the next chunk to verify, or 0 at the end of the file
+   * @throws CorruptFileException if the file is damaged or missing
+   */
+  public int verify(SnapshotId id, int firstChunk, long maxBytes) {
+    String path = getPath(id);
+    if (!fileSystem.exists(path)) {
+      throw new CorruptFileException(path, "the file is missing");
+    }
+    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+      ChunkTable table = ChunkTable.read(path, file);
+      ByteBuffer buffer = Buffers.allocate(table.getChunkLength(0));
+      for (int chunk = firstChunk; chunk < table.getChunkCount(); chunk++) {
+        if (table.getChunkOffset(chunk - firstChunk) >= maxBytes) {
+          return chunk;
+        }
+        file.read(table.getChunkOffset(chunk), buffer.clear().limit(table.getChunkLength(chunk)));
+        table.verifyChunk(path, chunk, buffer.flip());
+      }
+      return 0;
+    }
+  }
+
+  /** Deletes the snapshots that the durable snapshot {@code latest} supersedes. */
+  public void deleteBefore(SnapshotId latest) {
+    list().stream().filter(id -> id.index() < latest.index()).forEach(this::delete);
+  }
+
   public void delete(SnapshotId id) {
     fileSystem.delete(getPath(id));
   }

@@ -102,11 +102,15 @@ public final class ChunkTable {
     return (int) Math.min(getChunkSize(), getContentLength() - getChunkOffset(chunkIndex));
   }
 
+  public int getChunkChecksum(int chunkIndex) {
+    return trailer.getInt(chunkIndex * Integer.BYTES);
+  }
+
   /** Throws {@link CorruptFileException} unless the remaining bytes of {@code chunk} are intact. */
   public void verifyChunk(String path, int chunkIndex, ByteBuffer chunk) {
     if (chunk.remaining() != getChunkLength(chunkIndex)
         || Buffers.computeChecksum(chunk, chunk.position(), chunk.remaining())
-            != trailer.getInt(chunkIndex * Integer.BYTES)) {
+            != getChunkChecksum(chunkIndex)) {
       throw new CorruptFileException(path, "checksum mismatch in chunk " + chunkIndex);
     }
   }

@@ -88,6 +88,11 @@ public final class SegmentLog implements AutoCloseable {
     return getEnd().index();
   }
 
+  /** Returns the size of the appended entries that are only in memory. */
+  public synchronized long getUnwrittenBytes() {
+    return end.offset() - writtenEnd.offset();
+  }
+
   public List<SegmentRange> getSegmentRanges() {
     return files.getSegments().stream().map(Segment::getRange).toList();
   }
@@ -152,7 +157,11 @@ public final class SegmentLog implements AutoCloseable {
     modifyFiles(
         () -> {
           writeBufferedRecords();
-          writer.sync();
+      if (files.getSegments().isEmpty() && getStart().index() > 0) {
+        // The header keeps the offset of a log that was reset.
+        writer.startSegment(getStart());
+      }
+      writer.sync();
         });
   }
 
@@ -172,21 +181,6 @@ public final class SegmentLog implements AutoCloseable {
       close();
       environment.fileSystem().deleteRecursively(directory);
     }
-  }
-
-  /** Resets the log to its very start, and keeps the files under another name. */
-  public void quarantine() {
-    modifyFiles(
-        () -> {
-          for (Segment segment : files.getSegments()) {
-            if (environment.fileSystem().exists(segment.getPath())) {
-              environment
-                  .fileSystem()
-                  .rename(segment.getPath(), segment.getPath() + SegmentRecovery.QUARANTINE_SUFFIX);
-            }
-          }
-          reset(LogPosition.START);
-        });
   }
 
   /** Ends the last segment early unless it is empty, so that it can be deleted or replaced. */
@@ -284,11 +278,14 @@ public final class SegmentLog implements AutoCloseable {
                     segment -> segment.getStart().index() < firstRetainedIndex)));
   }
 
-  /** Deletes all entries; the next one follows {@code start}. No append may run concurrently. */
+  /**
+   * Empties the log; the next entry follows {@code start}. The files are quarantined, for {@link
+   * #restoreQuarantinedSegment}. No append may run concurrently.
+   */
   public void reset(LogPosition start) {
     modifyFiles(
         () -> {
-          writer.deleteSegments(files.getSegments().size());
+          writer.quarantineSegments();
           synchronized (this) {
             unwritten.clear();
             writtenEnd = start;
@@ -316,6 +313,17 @@ public final class SegmentLog implements AutoCloseable {
           adopted.set(writer.adopt(copy));
         });
     return adopted.get();
+  }
+
+  /** Prepends the quarantined segment that ends where the log starts, if an intact one exists. */
+  public boolean restoreQuarantinedSegment() {
+    Segment segment = QuarantinedSegments.findPredecessor(environment.fileSystem(), directory, getStart());
+    if (segment == null) {
+      return false;
+    }
+    sync();
+    modifyFiles(() -> writer.restore(segment));
+    return true;
   }
 
   private void modifyFiles(Runnable modification) {

@@ -94,12 +94,35 @@ final class SegmentWriter {
     }
   }
 
-  /** Deletes the first {@code count} segments. */
+  void quarantineSegments() {
+    List<Segment> segments = files.getSegments();
+    close();
+    files.setSegments(List.of());
+    for (Segment segment : segments) {
+      if (fileSystem.exists(segment.getPath())) {
+        fileSystem.rename(segment.getPath(), segment.getPath() + SegmentRecovery.QUARANTINE_SUFFIX);
+      }
+    }
+    if (!segments.isEmpty()) {
+      fileSystem.syncDirectory(directory);
+    }
+  }
+
+  /** Takes {@code segment} out of quarantine if it still precedes the first segment. */
+  void restore(Segment segment) {
+    List<Segment> segments = new ArrayList<>(files.getSegments());
+    if (!segments.isEmpty() && segments.getFirst().getStart().equals(segment.getEnd())) {
+      fileSystem.rename(segment.getPath() + SegmentRecovery.QUARANTINE_SUFFIX, segment.getPath());
+      fileSystem.syncDirectory(directory);
+      segments.addFirst(segment);
+      files.setSegments(segments);
+    }
+  }
+
+  /** Deletes the first {@code count} segments, which must be sealed. */
   void deleteSegments(int count) {
     List<Segment> segments = files.getSegments();
-    if (count == segments.size()) {
-      close();
-    }
+    
     if (count > 0) {
       files.setSegments(segments.subList(count, segments.size()));
       segments.subList(0, count).forEach(segment -> fileSystem.delete(segment.getPath()));

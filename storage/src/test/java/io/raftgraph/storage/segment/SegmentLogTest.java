@@ -51,6 +51,22 @@ class SegmentLogTest {
   }
 
   @Test
+  void historyFromBeforeAResetIsRestoredOnceTheGapIsFilled() {
+    appendThrough(source, 200);
+    appendThrough(replica, 100);
+    replica.sync();
+    LogPosition activeStart = replica.getSegmentRanges().getLast().start();
+    replica.reset(source.findPosition(position -> position.index() <= 150));
+    assertThat(replica.restoreQuarantinedSegment()).isFalse();
+
+    copyRange(activeStart.index(), 150);
+    while (replica.getFirstIndex() > 1) {
+      assertThat(replica.restoreQuarantinedSegment()).isTrue();
+    }
+    assertThat(replica.readRecords(1, 10, 1000)).isEqualTo(source.readRecords(1, 10, 1000));
+  }
+
+  @Test
   void backfilledSegmentsSurviveRecovery() {
     appendThrough(source, 100);
     replica.reset(new LogPosition(77, 1, 0, 0));

@@ -1,0 +1,43 @@
+package io.raftgraph.engine.repair;
+
+/** Paces transfers to a rate. Thread-safe. */
+final class ByteBudget {
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private long bytesPerSecond;
+  private long spentUntilNs;
+
+  ByteBudget(long bytesPerSecond) {
+    setRate(bytesPerSecond);
+  }
+
+  synchronized long getRate() {
+    return bytesPerSecond;
+  }
+
+  synchronized void setRate(long bytesPerSecond) {
+    this.bytesPerSecond = Math.max(1, bytesPerSecond);
+  }
+
+  /** Returns the time until the bytes reserved so far have had their turn. */
+  synchronized long getDelayNs(long nowNs) {
+    return Math.max(0, spentUntilNs - nowNs);
+  }
+
+  /** Reserves {@code byteCount} bytes and returns the delay before their transfer. Negative refunds. */
+  synchronized long reserve(long byteCount, long nowNs) {
+    long delayNs = getDelayNs(nowNs);
+    spentUntilNs = Math.max(spentUntilNs, nowNs - BURST_NS) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    return delayNs;
+  }
+
+  /** Runs {@code transfer} on {@code loop} when the budget allows {@code byteCount} more bytes. */
+  void schedule(EngineLoop loop, long byteCount, Runnable transfer) {
+    long delayNs = reserve(byteCount, loop.getNowNs());
+    if (delayNs == 0) {
+      transfer.run();
+    } else {
+      loop.schedule(delayNs, transfer);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * What one replica can serve to a replica that asked about an index.
+ *
+ * @param end the end of the source's committed log
+ * @param requested the position after the requested index, if the source holds the log from there
+ * @param segmentStart the start of the source's segment that holds the requested index, if any
+ * @param writeRate the log bytes per second on the source's node
+ */
+record Manifest(int nodeId, boolean isLeader, long writeRate, LogPosition end, @Nullable LogPosition requested, @Nullable LogPosition segmentStart, @Nullable SnapshotOffer snapshot) {
+  private static final String SOURCE = "manifest";
+
+  /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
+  record SnapshotOffer(LogPosition position, ChunkTable table) {
+    SnapshotId getId() {
+      return new SnapshotId(position.index(), position.term());
+    }
+  }
+
+  void write(WireWriter output) {
+    output.writeVarint(nodeId).writeBoolean(isLeader).writeVarint(writeRate);
+    writePosition(end, output);
+    writePosition(requested, output);
+    writePosition(segmentStart, output);
+    writePosition(snapshot == null ? null : snapshot.position(), output);
+    if (snapshot != null) {
+      output.writeBytes(snapshot.table().getEncoded());
+    }
+  }
+
+  static Manifest read(WireReader input) {
+    return new Manifest(input.readVarint32(), input.readBoolean(), input.readVarint(), requireNonNull(readPosition(input)), readPosition(input), readPosition(input), readSnapshot(input));
+  }
+
+  private static @Nullable SnapshotOffer readSnapshot(WireReader input) {
+    LogPosition position = readPosition(input);
+    return position == null ? null : new SnapshotOffer(position, ChunkTable.decode(SOURCE, input.readBytes()));
+  }
+
+  private static void writePosition(@Nullable LogPosition position, WireWriter output) {
+    output.writeBytes(position == null ? new byte[0] : position.encode());
+  }
+
+  private static @Nullable LogPosition readPosition(WireReader input) {
+    byte[] encoded = input.readBytes();
+    return encoded.length == 0 ? null : LogPosition.decode(SOURCE, Buffers.wrap(encoded));
+  }
+}

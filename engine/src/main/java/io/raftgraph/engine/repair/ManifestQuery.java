@@ -1,0 +1,51 @@
+package io.raftgraph.engine.repair;
+
+/** Asks the peers of a replica for their manifests. A silent peer delays the result only briefly. */
+final class ManifestQuery {
+  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long STRAGGLER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final List<Manifest> manifests = new ArrayList<>();
+  private final Consumer<List<Manifest>> onResult;
+  private int pendingCount;
+  private boolean isFinished;
+
+  private ManifestQuery(int peerCount, Consumer<List<Manifest>> onResult) {
+    this.pendingCount = peerCount;
+    this.onResult = onResult;
+  }
+
+  static void start(Replica replica, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
+    EngineLoop loop = replica.getLoop();
+    ManifestQuery query = new ManifestQuery(peers.size(), onResult);
+    if (peers.isEmpty()) {
+      loop.runNextCycle(query::finish);
+    }
+    for (int peer : peers) {
+      loop.getCalls().callNode(peer, replica.getShard(), RepairSource.GET_MANIFEST, loop.getNowNs() + TIMEOUT_NS,
+          ShardCall.of(
+              request -> request.writeVarint(HistoryEpochs.getEpoch(replica.getTerm())).writeVarint(index),
+              reply -> {
+                query.manifests.add(Manifest.read(reply));
+                if (query.manifests.getLast().isLeader()) {
+                  loop.schedule(STRAGGLER_TIMEOUT_NS, query::finish);
+                }
+                query.countAnswer();
+              },
+              _ -> query.countAnswer()));
+    }
+  }
+
+  private void countAnswer() {
+    if (--pendingCount == 0) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    if (!isFinished) {
+      isFinished = true;
+      onResult.accept(List.copyOf(manifests));
+    }
+  }
+}

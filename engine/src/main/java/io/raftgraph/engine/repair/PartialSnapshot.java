@@ -1,0 +1,79 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * The file of a snapshot that is being copied. It needs no record of progress: after a restart the
+ * chunk checksums tell which chunks it holds. Thread-safe; all methods block.
+ */
+final class PartialSnapshot {
+  private static final String SUFFIX = ".partial";
+
+  private final FileSystem fileSystem;
+  private final Manifest.SnapshotOffer snapshot;
+  private final String path;
+
+  PartialSnapshot(FileSystem fileSystem, String path, Manifest.SnapshotOffer snapshot) {
+    this.fileSystem = fileSystem;
+    this.path = path;
+    this.snapshot = snapshot;
+  }
+
+  /** Returns {@code chunk} from an incomplete copy of the snapshot {@code path}, or no bytes. */
+  static byte[] readChunk(FileSystem fileSystem, String path, SnapshotChunk chunk) {
+    if (!fileSystem.exists(path + SUFFIX)) {
+      return new byte[0];
+    }
+    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.READ)) {
+      return chunk.readVerified(file);
+    }
+  }
+
+  /** Deletes the incomplete copies in {@code directory}, except that of the snapshot {@code keptPath}. */
+  static void deleteAll(FileSystem fileSystem, String directory, String keptPath) {
+    for (String name : fileSystem.list(directory)) {
+      if (name.endsWith(SUFFIX) && !(directory + "/" + name).equals(keptPath + SUFFIX)) {
+        fileSystem.delete(directory + "/" + name);
+      }
+    }
+  }
+
+  /** Creates the file if necessary, and returns the chunks that it lacks. */
+  List<SnapshotChunk> findMissingChunks() {
+    fileSystem.createDirectories(FileSystem.getParent(path));
+    deleteAll(fileSystem, FileSystem.getParent(path), path);
+    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+      return IntStream.range(0, snapshot.table().getChunkCount()).mapToObj(index -> SnapshotChunk.of(snapshot, index))
+          .filter(chunk -> chunk.readVerified(file).length == 0).toList();
+    }
+  }
+
+  void writeChunk(SnapshotChunk chunk, byte[] content) {
+    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+      file.write(chunk.offset(), ByteBuffer.wrap(content));
+      if ((chunk.offset() + chunk.length()) % ChecksummedFileWriter.SYNC_INTERVAL_BYTES == 0) {
+        syncOrDelete(file);
+      }
+    }
+  }
+
+  /** Makes the complete copy durable under the snapshot's name. */
+  void commit() {
+    ChunkTable table = snapshot.table();
+    try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+      file.truncate(table.getContentLength());
+      file.write(table.getContentLength(), ByteBuffer.wrap(table.getEncoded()));
+      syncOrDelete(file);
+    }
+    fileSystem.rename(path + SUFFIX, path);
+    fileSystem.syncDirectory(FileSystem.getParent(path));
+  }
+
+  /** After a failed sync, chunks could verify from the page cache and still be missing on disk. */
+  private void syncOrDelete(StorageFile file) {
+    try {
+      file.sync();
+    } catch (UncheckedIOException e) {
+      fileSystem.delete(path + SUFFIX);
+      throw e;
+    }
+  }
+}

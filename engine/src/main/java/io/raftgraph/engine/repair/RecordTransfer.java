@@ -1,0 +1,114 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Fetches a range of the committed log from several sources at once and hands it out in order.
+ *
+ * <p>Requests name entries, not file offsets, so a source serves them wherever its segments are cut,
+ * and also from its open segment. Each record carries its own checksum. Owned by one loop.
+ */
+final class RecordTransfer {
+  private static final int MAX_CHUNK_SIZE = 4 << 20;
+
+  /** Consumes the records in order. */
+  interface Sink {
+    /** Runs {@code onConsumed} in a later task, or calls {@link RecordTransfer#abort} instead. */
+    void accept(RecordTransfer transfer, List<SegmentRecord> records, Runnable onConsumed);
+  }
+
+  private final SourceSet sources;
+  private final int epoch;
+  private final long lastIndex;
+  private final int chunkSize;
+  private final Sink sink;
+  private final Consumer<Boolean> onFinished;
+  private final Map<Long, List<SegmentRecord>> receivedByFirstIndex = new HashMap<>();
+
+  /** The first and last index of each range that is not yet requested. */
+  private final TreeMap<Long, Long> missingRanges = new TreeMap<>();
+
+  private long nextIndex;
+  private long recordSizeEstimate;
+  private int inFlightCount;
+  private boolean isConsuming;
+  private boolean hasFailed;
+  private boolean isFinished;
+
+  /** {@code onFinished} is told, while the sink is idle, whether the whole range was consumed. */
+  RecordTransfer(Replica replica, SourceSet sources, long firstIndex, long lastIndex, Sink sink, Consumer<Boolean> onFinished) {
+    this.sources = sources;
+    this.epoch = HistoryEpochs.getEpoch(replica.getTerm());
+    this.nextIndex = firstIndex;
+    this.lastIndex = lastIndex;
+    this.chunkSize = Math.clamp(replica.getLoop().getSettings().get(RepairSettings.CHUNK_SIZE), 1, MAX_CHUNK_SIZE);
+    this.sink = sink;
+    this.onFinished = onFinished;
+  }
+
+  void start(long expectedBytes) {
+    if (nextIndex <= lastIndex) {
+      missingRanges.put(nextIndex, lastIndex);
+      recordSizeEstimate = Math.max(1, expectedBytes / (lastIndex - nextIndex + 1));
+    }
+    advance();
+  }
+
+  /** Ends the transfer after a failure of the sink. */
+  void abort() {
+    hasFailed = true;
+    finishConsuming();
+  }
+
+  private void finishConsuming() {
+    isConsuming = false;
+    advance();
+  }
+
+  private void advance() {
+    if (isFinished) {
+      return;
+    }
+    if (!isConsuming && (hasFailed || nextIndex > lastIndex)) {
+      isFinished = true;
+      onFinished.accept(!hasFailed);
+      return;
+    }
+    List<SegmentRecord> records = isConsuming ? null : receivedByFirstIndex.remove(nextIndex);
+    if (records != null) {
+      isConsuming = true;
+      nextIndex += records.size();
+      sink.accept(this, records, this::finishConsuming);
+    }
+    // The rest of a short reply is requested even with a full window, which would otherwise wait for it.
+    while (!hasFailed && !missingRanges.isEmpty() && (inFlightCount + receivedByFirstIndex.size() < SourceSet.WINDOW_SIZE || missingRanges.firstKey() == nextIndex)) {
+      requestNextRange();
+    }
+  }
+
+  private void requestNextRange() {
+    Map.Entry<Long, Long> range = missingRanges.pollFirstEntry();
+    long fromIndex = range.getKey();
+    long toIndex = Math.min(range.getValue(), fromIndex + chunkSize / recordSizeEstimate);
+    if (toIndex < range.getValue()) {
+      missingRanges.put(toIndex + 1, range.getValue());
+    }
+    inFlightCount++;
+    sources.fetch(new SourceSet.Request<>(RepairSource.READ_RECORDS, chunkSize,
+        request -> request.writeVarint(epoch).writeVarint(nextIndex).writeVarint(fromIndex).writeVarint(toIndex).writeVarint(2L * chunkSize),
+        bytes -> SegmentRecord.decodeAll("of a peer", bytes, fromIndex),
+        records -> onRecords(fromIndex, toIndex, records),
+        () -> {
+          hasFailed = true;
+          advance();
+        }));
+  }
+
+  private void onRecords(long fromIndex, long toIndex, List<SegmentRecord> records) {
+    inFlightCount--;
+    receivedByFirstIndex.put(fromIndex, records);
+    recordSizeEstimate = (recordSizeEstimate + records.stream().mapToLong(SegmentRecord::getEncodedSize).sum() / records.size()) / 2;
+    if (fromIndex + records.size() <= toIndex) {
+      missingRanges.put(fromIndex + records.size(), toIndex);
+    }
+    advance();
+  }
+}

@@ -1,0 +1,50 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * What a replica copies: {@code snapshot} if it is not null, and the log through {@code lastIndex}.
+ *
+ * @param logBytes the size of the log to copy
+ */
+record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, long logBytes) {
+  /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
+  private static final int LOG_BYTE_COST = 3;
+
+  /** Replicas write a snapshot at different times; one that only the leader has loads the leader. */
+  private static final int LEADER_BYTE_COST = 4;
+
+  /** Returns the cheapest plan, or null if no peer can extend a log that ends at {@code appliedIndex}. */
+  static @Nullable RepairPlan choose(List<Manifest> manifests, long appliedIndex) {
+    long lastIndex = manifests.stream().mapToLong(manifest -> manifest.end().index()).max().orElse(0);
+    RepairPlan best = null;
+    double bestCost = Double.MAX_VALUE;
+    for (Manifest manifest : manifests) {
+      for (RepairPlan plan : listPlans(manifest, appliedIndex)) {
+        // Comparing the cost per entry keeps a source that itself lags from looking cheap.
+        double cost = (double) (plan.logBytes * LOG_BYTE_COST + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
+            * (lastIndex - appliedIndex) / (plan.lastIndex - appliedIndex);
+        if (cost < bestCost) {
+          best = plan;
+          bestCost = cost;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static List<RepairPlan> listPlans(Manifest manifest, long appliedIndex) {
+    List<RepairPlan> plans = new ArrayList<>();
+    LogPosition end = manifest.end();
+    if (manifest.requested() != null && end.index() > appliedIndex) {
+      plans.add(new RepairPlan(null, end.index(), end.offset() - manifest.requested().offset()));
+    }
+    Manifest.SnapshotOffer snapshot = manifest.snapshot();
+    if (snapshot != null && snapshot.position().index() > appliedIndex) {
+      plans.add(new RepairPlan(snapshot, end.index(), end.offset() - snapshot.position().offset()));
+    }
+    return plans;
+  }
+
+  long getSnapshotBytes() {
+    return snapshot == null ? 0 : snapshot.table().getContentLength();
+  }
+}

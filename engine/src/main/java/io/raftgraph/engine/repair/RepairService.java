@@ -1,0 +1,54 @@
+package io.raftgraph.engine.repair;
+
+/** Queues and runs the repairs of one loop's replicas. */
+public final class RepairService implements Repairer {
+  /** Applying saturates the loop; a second repair fills the pauses of the first. */
+  private static final int MAX_RUNNING_COUNT = 2;
+  private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final EngineLoop loop;
+  private final RepairBudgets budgets;
+  private final List<RepairSession> waiting = new ArrayList<>();
+  private final List<RepairSession> running = new ArrayList<>();
+
+  private RepairService(EngineLoop loop, RepairBudgets budgets) {
+    this.loop = loop;
+    this.budgets = budgets;
+    loop.scheduleRepeating(PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
+  }
+
+  /** Installs repair, backfill and scrub on all loops of {@code node}. */
+  public static void install(Node node) {
+    RepairBudgets budgets = new RepairBudgets(node.getConfig().settings());
+    for (EngineLoop loop : node.getLoops()) {
+      RepairService service = new RepairService(loop, budgets);
+      budgets.monitor(loop);
+      loop.getServices().add(Repairer.class, service);
+      loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
+      loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
+      new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();
+    }
+  }
+
+  @Override
+  public void startRepair(Replica replica, int leaderId, long targetIndex, Configuration configuration) {
+    List<Integer> peers = loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER ? List.of(leaderId)
+        : Stream.concat(configuration.members().stream(), Stream.of(leaderId)).distinct().filter(nodeId -> nodeId != loop.getNodeId()).toList();
+    RepairSession session = new RepairSession(replica, peers, budgets, finished -> {
+      running.remove(finished);
+      startWaitingRepairs();
+    });
+    session.publishProgress();
+    waiting.add(session);
+    loop.runNextCycle(this::startWaitingRepairs);
+  }
+
+  private void startWaitingRepairs() {
+    while (running.size() < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
+      RepairSession session = Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank));
+      waiting.remove(session);
+      running.add(session);
+      session.start();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Serves the files of one loop's replicas to their peers.
+ *
+ * <p>Segments and snapshots hold only committed data, so a replica serves them in any role, also
+ * while it recovers or is itself being repaired.
+ */
+public final class RepairSource implements ReplicaListener {
+  static final MessageType GET_MANIFEST = new MessageType(120);
+  static final MessageType READ_RECORDS = new MessageType(121, true);
+  static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
+
+  /** A request that would wait longer for the budget is refused, well before it times out. */
+  private static final long MAX_BUDGET_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final EngineLoop loop;
+  private final FileSystem fileSystem;
+  private final RepairBudgets budgets;
+  private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
+
+  RepairSource(EngineLoop loop, RepairBudgets budgets) {
+    this.loop = loop;
+    this.fileSystem = loop.getNode().getPlatform().getFileSystem();
+    this.budgets = budgets;
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
+    replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
+    replicas.registerCallHandler(READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
+    replicas.addListener(this);
+    loop.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> pinsByShard.values().forEach(pins -> releasePins(pins, loop.getNowNs())));
+  }
+
+  /** Returns the first index that a transfer from {@code replica} needs, or {@link Long#MAX_VALUE}. */
+  public long getPinnedIndex(Replica replica) {
+    return getPins(replica).getPinnedIndex();
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    releasePins(getPins(replica), Long.MAX_VALUE);
+  }
+
+  private TransferPins getPins(Replica replica) {
+    return pinsByShard.computeIfAbsent(replica.getShard(), _ -> new TransferPins(fileSystem));
+  }
+
+  private void releasePins(TransferPins pins, long nowNs) {
+    if (!pins.isEmpty()) {
+      loop.getNode().getPlatform().runInBackground(Platform.Pool.BULK, () -> pins.releaseExpired(nowNs));
+    }
+  }
+
+  /** Committed entries from before and after an operator's override may conflict. */
+  private static void checkEpoch(Replica replica, WireReader request) {
+    if (request.readVarint() != HistoryEpochs.getEpoch(replica.getAppliedState().getTerm())) {
+      throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica has another history");
+    }
+  }
+
+  private void sendManifest(Replica replica, Caller caller, WireReader request) {
+    checkEpoch(replica, request);
+    long index = request.readVarint();
+    long nowNs = loop.getNowNs();
+    boolean isLeader = replica.getRaft().isLeader();
+    SegmentLog log = replica.getLog();
+    TransferPins pins = getPins(replica);
+    pins.pinLog(caller.getNodeId(), index, nowNs);
+    replica.getFileTasks().run(() -> {
+      LogPosition requested = findIntactSuffix(log, index);
+      LogPosition segmentStart = log.getSegmentRanges().stream().filter(range -> range.start().index() < index && index <= log.getLastIndex())
+          .map(SegmentRange::start).reduce((_, later) -> later).orElse(null);
+      Manifest.SnapshotOffer snapshot = offerSnapshot(replica.getShardLog(), index, pins, nowNs);
+      return new Manifest(loop.getNodeId(), isLeader, budgets.getWriteRate(), log.getEnd(), requested, segmentStart, snapshot);
+    }, manifest -> manifest.write(caller.reply()), _ -> {
+      loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
+      caller.redirect();
+    });
+  }
+
+  private static Manifest.@Nullable SnapshotOffer offerSnapshot(ShardLog log, long afterIndex, TransferPins pins, long nowNs) {
+    SnapshotId id = log.getSnapshots().getLatest();
+    if (id == null || id.index() <= afterIndex) {
+      return null;
+    }
+    String path = log.getSnapshots().getPath(id);
+    StorageFile file = pins.pinSnapshot(path, nowNs);
+    LogPosition position = findIntactSuffix(log.getSegments(), id.index());
+    return file == null || position == null ? null : new Manifest.SnapshotOffer(position, ChunkTable.read(path, file));
+  }
+
+  /** Returns the position after {@code index} if the log from there has no known damage. */
+  private static @Nullable LogPosition findIntactSuffix(SegmentLog log, long index) {
+    if (log.getCorruptRanges().stream().anyMatch(range -> range.end().index() > index)) {
+      return null;
+    }
+    LogPosition position = log.findPosition(candidate -> candidate.index() <= index);
+    return position != null && position.index() == index ? position : null;
+  }
+
+  private void sendRecords(Replica replica, Caller caller, WireReader request) {
+    checkEpoch(replica, request);
+    getPins(replica).pinLog(caller.getNodeId(), request.readVarint(), loop.getNowNs());
+    long fromIndex = request.readVarint();
+    long toIndex = request.readVarint();
+    int maxBytes = request.readVarint32();
+    sendContent(replica, caller, maxBytes / 2, () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
+  }
+
+  private void sendSnapshotChunk(Replica replica, Caller caller, WireReader request) {
+    SnapshotChunk chunk = SnapshotChunk.read(request);
+    String path = replica.getShardLog().getSnapshots().getPath(chunk.id());
+    long nowNs = loop.getNowNs();
+    TransferPins pins = getPins(replica);
+    pins.pinLog(caller.getNodeId(), chunk.id().index(), nowNs);
+    sendContent(replica, caller, chunk.length(), () -> {
+      StorageFile file = pins.pinSnapshot(path, nowNs);
+      if (file == null) {
+        return PartialSnapshot.readChunk(fileSystem, path, chunk);
+      }
+      byte[] content = chunk.readVerified(file);
+      if (content.length == 0) {
+        loop.execute(() -> loop.getServices().get(Scrubber.class).verifySnapshotNow(replica));
+      }
+      return content;
+    });
+  }
+
+  private void sendContent(Replica replica, Caller caller, int expectedBytes, Callable<byte[]> read) {
+    if (budgets.sending.getDelayNs(loop.getNowNs()) > MAX_BUDGET_DELAY_NS) {
+      caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
+      return;
+    }
+    budgets.sending.schedule(loop, expectedBytes, () -> replica.getFileTasks().run(read, content -> {
+      budgets.sending.reserve((long) content.length - expectedBytes, loop.getNowNs());
+      loop.getMeterRegistry().counter("raftgraph.repair.sent.bytes").increment(content.length);
+      if (replica.getRaft().isLeader()) {
+        loop.getMeterRegistry().counter("raftgraph.repair.leader.sent.bytes").increment(content.length);
+      }
+      caller.reply().writeBytes(content);
+    }, _ -> caller.redirect()));
+  }
+}

@@ -1,0 +1,96 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Reads the files of one loop's replicas in the background to find damage before it is needed.
+ *
+ * <p>A damaged segment is marked, and {@link SegmentRestorer} replaces it. A snapshot is the read
+ * structure itself, so a damaged one closes the replica, which is then repaired from its peers.
+ */
+final class Scrubber {
+  private static final long STEP_BYTES = 4 << 20;
+
+  private final EngineLoop loop;
+  private final Replicas replicas;
+  private final ByteBudget budget;
+  private final ArrayDeque<Replica> remainingReplicas = new ArrayDeque<>();
+  private final BitSet suspectedShards = new BitSet();
+
+  Scrubber(EngineLoop loop, ByteBudget budget) {
+    this.loop = loop;
+    this.replicas = loop.getServices().get(Replicas.class);
+    this.budget = budget;
+    scrubNextReplica();
+  }
+
+  /** Verifies the snapshot of {@code replica} outside the budget, after a read of it failed. */
+  void verifySnapshotNow(Replica replica) {
+    if (!suspectedShards.get(replica.getShard())) {
+      suspectedShards.set(replica.getShard());
+      scrubSnapshot(replica, 0, new ByteBudget(Long.MAX_VALUE), () -> suspectedShards.clear(replica.getShard()));
+    }
+  }
+
+  private void scrubNextReplica() {
+    Replica replica = remainingReplicas.poll();
+    if (replica != null) {
+      scrubSnapshot(replica, 0, budget, () -> scrubSegments(replica, replica.getLog().getSegmentRanges().iterator()));
+      return;
+    }
+    loop.schedule(loop.getSettings().get(RepairSettings.SCRUB_INTERVAL).toNanos(), () -> {
+      remainingReplicas.addAll(replicas.getAll());
+      scrubNextReplica();
+    });
+  }
+
+  private void scrubSnapshot(Replica replica, int firstChunk, ByteBudget pace, Runnable onFinished) {
+    SnapshotId id = replica.getAppliedState().getSnapshotId();
+    if (id.index() == 0 || replica.isClosed()) {
+      onFinished.run();
+      return;
+    }
+    long byteCount = Math.min(STEP_BYTES, replica.getState().getGraph().getSnapshotBytes());
+    SnapshotFiles snapshots = replica.getShardLog().getSnapshots();
+    scheduleStep(pace, byteCount, () -> replica.getFileTasks().run(() -> verifyUnlessSuperseded(snapshots, id, firstChunk),
+        nextChunk -> {
+          if (nextChunk == 0) {
+            onFinished.run();
+          } else {
+            scrubSnapshot(replica, nextChunk, pace, onFinished);
+          }
+        },
+        failure -> {
+          if (failure instanceof CorruptFileException corruption) {
+            replicas.quarantine(replica, corruption);
+          }
+          onFinished.run();
+        }));
+  }
+
+  /** A checkpoint or a repair deletes the previous snapshot before the loop learns of the next. */
+  private static int verifyUnlessSuperseded(SnapshotFiles snapshots, SnapshotId id, int firstChunk) {
+    try {
+      return snapshots.verify(id, firstChunk, STEP_BYTES);
+    } catch (CorruptFileException e) {
+      SnapshotId latest = snapshots.getLatest();
+      if (latest != null && latest.index() > id.index()) {
+        return 0;
+      }
+      throw e;
+    }
+  }
+
+  private void scrubSegments(Replica replica, Iterator<SegmentRange> ranges) {
+    if (!ranges.hasNext()) {
+      loop.runNextCycle(this::scrubNextReplica);
+      return;
+    }
+    SegmentRange range = ranges.next();
+    scheduleStep(budget, range.getSizeBytes(), () -> replica.getFileTasks().execute(
+        () -> replica.getLog().verifySegment(range.start()), () -> scrubSegments(replica, ranges), _ -> scrubNextReplica()));
+  }
+
+  private void scheduleStep(ByteBudget pace, long byteCount, Runnable step) {
+    loop.getMeterRegistry().counter("raftgraph.scrub.bytes").increment((double) byteCount);
+    pace.schedule(loop, byteCount, step);
+  }
+}

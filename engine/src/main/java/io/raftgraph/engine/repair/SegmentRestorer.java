@@ -1,0 +1,156 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Copies single segments for current replicas: those that are damaged, and, newest first, the
+ * retained history that precedes an installed snapshot. One copy runs per loop at a time.
+ */
+final class SegmentRestorer implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentRestorer.class);
+  private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final EngineLoop loop;
+  private final Replicas replicas;
+  private final ByteBudget budget;
+  private final BooleanSupplier isRepairIdle;
+  private final ArrayDeque<Replica> remainingReplicas = new ArrayDeque<>();
+
+  /** The shards that may have quarantined or partial files. */
+  private final BitSet shardsToClean = new BitSet();
+
+  /** Per shard, the last index at which a checkpoint was requested to supersede a damaged segment. */
+  private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
+
+  SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
+    this.loop = loop;
+    this.replicas = loop.getServices().get(Replicas.class);
+    this.budget = budget;
+    this.isRepairIdle = isRepairIdle;
+  }
+
+  void start() {
+    replicas.addListener(this);
+    loop.scheduleRepeating(PASS_INTERVAL_NS, () -> {
+      if (remainingReplicas.isEmpty()) {
+        remainingReplicas.addAll(replicas.getAll());
+        continuePass();
+      }
+    });
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    shardsToClean.set(replica.getShard());
+    checkpointIndexes.remove(replica.getShard());
+  }
+
+  @Override
+  public void onStateReplaced(Replica replica) {
+    shardsToClean.set(replica.getShard());
+  }
+
+  private void continuePass() {
+    while (!remainingReplicas.isEmpty() && !startStep(remainingReplicas.element())) {
+      remainingReplicas.remove();
+    }
+  }
+
+  /** After a success the replica gets another turn in this pass; after a failure, in the next. */
+  private void finishStep(boolean isSuccess) {
+    Replica replica = remainingReplicas.remove();
+    if (isSuccess) {
+      remainingReplicas.add(replica);
+    }
+    continuePass();
+  }
+
+  /** Returns false if {@code replica} needs nothing now. Otherwise {@link #finishStep} follows. */
+  private boolean startStep(Replica replica) {
+    if (!replica.isCurrent() || replica.getRaft().isRepairing()) {
+      shardsToClean.set(replica.getShard());
+      return false;
+    }
+    SegmentLog log = replica.getLog();
+    List<SegmentRange> corruptRanges = log.getCorruptRanges();
+    if (!corruptRanges.isEmpty()) {
+      replaceSegment(replica, corruptRanges.getLast());
+      return true;
+    }
+    if (log.getFirstIndex() > RetentionFloor.read(replica.getState()).getFirstNeededIndex()) {
+      if (!isRepairIdle.getAsBoolean()) {
+        return false;
+      }
+      startBackfill(replica);
+      return true;
+    }
+    if (shardsToClean.get(replica.getShard())) {
+      shardsToClean.clear(replica.getShard());
+      replica.getFileTasks().execute(() -> deleteUnusedFiles(replica), () -> finishStep(false), _ -> finishStep(false));
+      return true;
+    }
+    return false;
+  }
+
+  private void deleteUnusedFiles(Replica replica) {
+    PartialSnapshot.deleteAll(loop.getNode().getPlatform().getFileSystem(), ShardLog.getDirectory(replica.getShard()), "");
+    replica.getShardLog().deleteQuarantinedFiles();
+  }
+
+  private void replaceSegment(Replica replica, SegmentRange range) {
+    if (replica.getLog().getSegmentRanges().getLast().start().equals(range.start())) {
+      replica.getFileTasks().execute(replica.getLog()::sealActiveSegment, () -> finishStep(false), _ -> finishStep(false));
+      return;
+    }
+    queryPeers(replica, range.end().index(), manifests -> copySegment(replica, manifests, range, isAdopted -> {
+      if (isAdopted) {
+        LOG.warn("Replaced the damaged segment of shard {} that starts at index {}", replica.getShard(), range.start().index() + 1);
+        loop.getMeterRegistry().counter("raftgraph.repair.replaced.segments").increment();
+      } else {
+        supersedeSegment(replica, range);
+      }
+      finishStep(isAdopted);
+    }));
+  }
+
+  /** No peer has the entries, but their effects are in memory: a snapshot saves those. */
+  private void supersedeSegment(Replica replica, SegmentRange range) {
+    if (replica.isLeader() && checkpointIndexes.getOrDefault(replica.getShard(), 0L) < range.end().index()) {
+      replica.requestCheckpoint();
+      checkpointIndexes.put(replica.getShard(), replica.getLastEvaluatedIndex());
+    }
+  }
+
+  private void startBackfill(Replica replica) {
+    LogPosition end = replica.getLog().getStart();
+    Consumer<List<Manifest>> copyFromPeers = manifests -> manifests.stream().map(Manifest::segmentStart).filter(Objects::nonNull)
+        .map(Objects::requireNonNull).min(Comparator.comparingLong(LogPosition::index))
+        .ifPresentOrElse(start -> copySegment(replica, manifests, new SegmentRange(start, end), this::finishBackfill), () -> finishStep(false));
+    replica.getFileTasks().run(replica.getLog()::restoreQuarantinedSegment, isRestored -> {
+      if (isRestored) {
+        finishBackfill(true);
+      } else {
+        queryPeers(replica, end.index(), copyFromPeers);
+      }
+    }, _ -> finishStep(false));
+}
+
+private void finishBackfill(boolean isAdopted) {
+    loop.getMeterRegistry().counter("raftgraph.repair.backfilled.segments").increment(isAdopted ? 1 : 0);
+    finishStep(isAdopted);
+  }
+
+  private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
+    List<Integer> peers = replica.getRaft().configuration().members().stream().filter(nodeId -> nodeId != loop.getNodeId()).toList();
+    ManifestQuery.start(replica, peers, index, onResult);
+  }
+
+  private void copySegment(Replica replica, List<Manifest> manifests, SegmentRange range, Consumer<Boolean> onFinished) {
+    FileTasks tasks = replica.getFileTasks();
+    tasks.run(() -> replica.getLog().createCopy(range.start()), copy -> {
+      Consumer<Boolean> closeCopy = isAdopted -> loop.runInBackground(Platform.Pool.BULK, Executors.callable(copy::close, isAdopted), onFinished, _ -> onFinished.accept(false));
+      new RecordTransfer(replica, new SourceSet(replica, manifests, budget), range.start().index() + 1, range.end().index(),
+          (transfer, records, onConsumed) -> tasks.execute(() -> copy.append(records), onConsumed, _ -> transfer.abort()),
+          isComplete -> tasks.run(() -> isComplete && replica.getLog().adopt(copy), closeCopy, _ -> closeCopy.accept(false)))
+          .start(range.getSizeBytes());
+    }, _ -> onFinished.accept(false));
+  }
+}

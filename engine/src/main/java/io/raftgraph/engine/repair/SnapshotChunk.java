@@ -1,0 +1,31 @@
+package io.raftgraph.engine.repair;
+
+/** A range of a snapshot file and its expected checksum, by which any holder can check its copy. */
+record SnapshotChunk(SnapshotId id, long offset, int length, int checksum) {
+  static SnapshotChunk of(Manifest.SnapshotOffer snapshot, int chunkIndex) {
+    ChunkTable table = snapshot.table();
+    return new SnapshotChunk(snapshot.getId(), table.getChunkOffset(chunkIndex), table.getChunkLength(chunkIndex), table.getChunkChecksum(chunkIndex));
+  }
+
+  static SnapshotChunk read(WireReader input) {
+    return new SnapshotChunk(new SnapshotId(input.readVarint(), input.readVarint()), input.readVarint(), input.readVarint32(), input.readInt());
+  }
+
+  void write(WireWriter output) {
+    output.writeVarint(id.index()).writeVarint(id.term()).writeVarint(offset).writeVarint(length).writeInt(checksum);
+  }
+
+  boolean matches(byte[] content) {
+    return content.length == length && Buffers.computeChecksum(ByteBuffer.wrap(content), 0, length) == checksum;
+  }
+
+  /** Returns the content, or no bytes if {@code file} does not hold it intact. Blocks. */
+  byte[] readVerified(StorageFile file) {
+    if (file.getSize() < offset + length) {
+      return new byte[0];
+    }
+    byte[] content = new byte[length];
+    file.read(offset, ByteBuffer.wrap(content));
+    return matches(content) ? content : new byte[0];
+  }
+}

@@ -1,0 +1,125 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Spreads the requests of one transfer over the peers, and repeats a request at another peer if one
+ * lacks the data, sends damaged data or does not answer. Owned by one loop.
+ */
+final class SourceSet {
+  /** The requests that a transfer has in flight or has not yet consumed. */
+  static final int WINDOW_SIZE = 8;
+
+  private static final long REQUEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long FAILURE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** While a follower serves, the leader gets at most one of this many requests. */
+  private static final int REQUESTS_PER_LEADER_REQUEST = 6;
+
+  /**
+   * One piece of a file.
+   *
+   * @param verifier returns the decoded content, or throws {@link CorruptFileException}
+   */
+  record Request<T>(MessageType type, int expectedBytes, Consumer<WireWriter> body, Function<byte[], T> verifier, Consumer<T> onContent, Runnable onUnavailable) {}
+
+  private static final class Source {
+    final int nodeId;
+    final boolean isLeader;
+    int inFlightCount;
+    long backoffUntilNs;
+    long receivedBytes;
+
+    Source(Manifest manifest) {
+      nodeId = manifest.nodeId();
+      isLeader = manifest.isLeader();
+    }
+  }
+
+  private final Replica replica;
+  private final EngineLoop loop;
+  private final ByteBudget budget;
+  private final List<Source> sources;
+  private int requestsSinceLeaderRequest;
+
+  SourceSet(Replica replica, List<Manifest> manifests, ByteBudget budget) {
+    this.replica = replica;
+    this.loop = replica.getLoop();
+    this.budget = budget;
+    this.sources = manifests.stream().map(Source::new).toList();
+  }
+
+  long getReceivedBytes() {
+    return sources.stream().mapToLong(source -> source.receivedBytes).sum();
+  }
+
+  List<Integer> getContributingNodes() {
+    return sources.stream().filter(source -> source.receivedBytes > 0).map(source -> source.nodeId).sorted().toList();
+  }
+
+  <T> void fetch(Request<T> request) {
+    budget.schedule(loop, request.expectedBytes(), () -> send(request, new ArrayList<>(sources)));
+  }
+
+  private <T> void send(Request<T> request, List<Source> candidates) {
+    if (candidates.isEmpty() || replica.isClosed()) {
+      loop.runNextCycle(request.onUnavailable());
+      return;
+    }
+    requestsSinceLeaderRequest++;
+    Source source = Collections.min(candidates, Comparator.comparingInt(this::getRank));
+    if (source.isLeader) {
+      requestsSinceLeaderRequest = 0;
+    }
+    source.inFlightCount++;
+    LongConsumer tryOtherSource = backoffNs -> {
+      source.backoffUntilNs = loop.getNowNs() + backoffNs;
+      candidates.remove(source);
+      send(request, candidates);
+    };
+    loop.getCalls().callNode(source.nodeId, replica.getShard(), request.type(), loop.getNowNs() + REQUEST_TIMEOUT_NS,
+        ShardCall.of(request.body(),
+            reply -> {
+              source.inFlightCount--;
+              acceptReply(request, source, reply.readBytes(), tryOtherSource);
+            },
+            error -> {
+              source.inFlightCount--;
+              if (error.getCode() == ErrorCode.OVERLOADED) {
+                loop.schedule(RETRY_DELAY_NS, () -> send(request, candidates));
+              } else {
+                loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
+                tryOtherSource.accept(FAILURE_BACKOFF_NS);
+              }
+            }));
+  }
+
+  private <T> void acceptReply(Request<T> request, Source source, byte[] bytes, LongConsumer tryOtherSource) {
+    if (bytes.length == 0) {
+      // The source may get the data soon, from its own checkpoint or repair.
+      tryOtherSource.accept(RETRY_DELAY_NS);
+      return;
+    }
+    T content;
+    try {
+      content = request.verifier().apply(bytes);
+    } catch (CorruptFileException e) {
+      tryOtherSource.accept(FAILURE_BACKOFF_NS);
+      return;
+    }
+    budget.reserve((long) bytes.length - request.expectedBytes(), loop.getNowNs());
+    source.receivedBytes += bytes.length;
+    loop.getMeterRegistry().counter("raftgraph.repair.received.bytes").increment(bytes.length);
+    request.onContent().accept(content);
+  }
+
+  /** Returns the order of preference of {@code source}; the lowest is asked. */
+  private int getRank(Source source) {
+    if (source.backoffUntilNs > loop.getNowNs()) {
+      return Integer.MAX_VALUE;
+    }
+    if (!source.isLeader) {
+      return source.inFlightCount;
+    }
+    return requestsSinceLeaderRequest < REQUESTS_PER_LEADER_REQUEST ? Integer.MAX_VALUE - 1 : source.inFlightCount + 2;
+  }
+}

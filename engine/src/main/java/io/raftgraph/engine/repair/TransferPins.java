@@ -1,0 +1,57 @@
+package io.raftgraph.engine.repair;
+
+/**
+ * Keeps the files that a peer is copying from one replica, until shortly after its last request. A
+ * snapshot is pinned by keeping it open, so a checkpoint may delete it. Thread-safe.
+ */
+final class TransferPins {
+  private static final long DURATION_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private record LogPin(long index, long expiryNs) {}
+
+  private record SnapshotPin(StorageFile file, long expiryNs) {}
+
+  private final FileSystem fileSystem;
+  private final Map<Integer, LogPin> logPinsByNode = new ConcurrentHashMap<>();
+  private final Map<String, SnapshotPin> snapshotPinsByPath = new ConcurrentHashMap<>();
+
+  TransferPins(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
+  }
+
+  void pinLog(int nodeId, long firstIndex, long nowNs) {
+    logPinsByNode.put(nodeId, new LogPin(firstIndex, nowNs + DURATION_NS));
+  }
+
+  /** Returns the first pinned index, or {@link Long#MAX_VALUE}. Does not block. */
+  long getPinnedIndex() {
+    return logPinsByNode.values().stream().mapToLong(LogPin::index).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the open file {@code path}, or null if it neither exists nor is pinned. Blocks. */
+  synchronized @Nullable StorageFile pinSnapshot(String path, long nowNs) {
+    SnapshotPin pin = snapshotPinsByPath.get(path);
+    if (pin == null && !fileSystem.exists(path)) {
+      return null;
+    }
+    StorageFile file = pin != null ? pin.file() : fileSystem.open(path, FileSystem.OpenMode.READ);
+    snapshotPinsByPath.put(path, new SnapshotPin(file, nowNs + DURATION_NS));
+    return file;
+  }
+
+  boolean isEmpty() {
+    return logPinsByNode.isEmpty() && snapshotPinsByPath.isEmpty();
+  }
+
+  /** Blocks, because closing a deleted file frees its blocks. */
+  synchronized void releaseExpired(long nowNs) {
+    logPinsByNode.values().removeIf(pin -> pin.expiryNs() <= nowNs);
+    for (Iterator<SnapshotPin> pins = snapshotPinsByPath.values().iterator(); pins.hasNext(); ) {
+      SnapshotPin pin = pins.next();
+      if (pin.expiryNs() <= nowNs) {
+        pins.remove();
+        pin.file().close();
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.raftgraph.engine.shard;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Callable;
+
+/**
+ * Background tasks on the files of one replica. The files of a closed replica are deleted or
+ * quarantined only after these tasks have ended. Owned by the replica's loop.
+ */
+public final class FileTasks {
+  private final EngineLoop loop;
+  private int runningCount;
+  private @Nullable Runnable onStopped;
+
+  FileTasks(EngineLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Like {@link EngineLoop#runInBackground}, but fails without running once the replica is closed. */
+  public <T> void run(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    if (onStopped != null) {
+      loop.runNextCycle(() -> onFailure.accept(new CancellationException("the replica is closed")));
+      return;
+    }
+    runningCount++;
+    loop.runInBackground(Platform.Pool.BULK, task,
+        result -> {
+          finishTask();
+          onSuccess.accept(result);
+        },
+        failure -> {
+          finishTask();
+          onFailure.accept(failure);
+        });
+  }
+
+  /** Like {@link #run}, for a task without a result. */
+  public void execute(Runnable task, Runnable onSuccess, Consumer<Exception> onFailure) {
+    run(Executors.callable(task, this), _ -> onSuccess.run(), onFailure);
+  }
+
+  void close(Runnable callback) {
+    onStopped = callback;
+    if (runningCount == 0) {
+      callback.run();
+    }
+  }
+
+  private void finishTask() {
+    if (--runningCount == 0 && onStopped != null) {
+      onStopped.run();
+    }
+  }
+}
