@@ -2,6 +2,7 @@ package io.raftgraph.storage;
 
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRecovery;
 import io.raftgraph.storage.wal.WalAppender;

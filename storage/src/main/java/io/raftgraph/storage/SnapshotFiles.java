@@ -1,6 +1,11 @@
 package io.raftgraph.storage;
 
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;

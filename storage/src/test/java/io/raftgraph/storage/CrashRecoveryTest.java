@@ -1,15 +1,16 @@
 package io.raftgraph.storage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -40,7 +41,8 @@ class CrashRecoveryTest {
     for (int round = 0; round < 12; round++) {
       disk.scheduleCrash(random.nextInt(random.nextBoolean() ? 30 : 600));
       try {
-        FakeStorageHost host = new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
+        FakeStorageHost host =
+            new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
           verifyRecoveredShard(host, shard, models.get(shard));
         }
@@ -70,7 +72,9 @@ class CrashRecoveryTest {
     int choice = random.nextInt(20);
     if (choice == 0 || latest.term() == 0) {
       long term = latest.term() + 1;
-      model.versions.add(new Version(log.appendHardState(Long.toString(term).getBytes(UTF_8)), term, latest.entries()));
+      model.versions.add(
+          new Version(
+              log.appendHardState(Long.toString(term).getBytes(UTF_8)), term, latest.entries()));
     } else if (choice < 7) {
       int keptCount = latest.entries().size();
       if (keptCount > 0 && latest.entries().getLast().term() < latest.term()) {
@@ -81,21 +85,34 @@ class CrashRecoveryTest {
       List<LogEntry> entries = new ArrayList<>(latest.entries().subList(0, keptCount));
       entries.add(new LogEntry(keptCount + 1, latest.term(), (byte) 0, payload));
       model.versions.add(new Version(log.appendEntry(entries.getLast()), latest.term(), entries));
-    } else if (commitIndex < durable.size() && model.versions.stream().allMatch(version -> version.entries().contains(durable.get(commitIndex)))) {
+    } else if (commitIndex < durable.size()
+        && model.versions.stream()
+            .allMatch(version -> version.entries().contains(durable.get(commitIndex)))) {
       log.commitEntry(durable.get(commitIndex), 0);
     }
   }
 
   private static void verifyRecoveredShard(FakeStorageHost host, int shard, ShardModel model) {
     byte[] hardState = host.getLog(shard).getHardState();
-    Version recovered = new Version(0, hardState == null ? 0 : Long.parseLong(new String(hardState, UTF_8)), host.readAllEntries(shard));
-    assertThat(model.versions.stream().map(CrashRecoveryTest::describeVersion)).contains(describeVersion(recovered));
+    Version recovered =
+        new Version(
+            0,
+            hardState == null ? 0 : Long.parseLong(new String(hardState, UTF_8)),
+            host.readAllEntries(shard));
+    assertThat(model.versions.stream().map(CrashRecoveryTest::describeVersion))
+        .contains(describeVersion(recovered));
     assertThat(host.getLog(shard).isCurrent()).isEqualTo(hardState != null);
     model.versions.clear();
     model.versions.add(recovered);
   }
 
   private static String describeVersion(Version version) {
-    return version.term() + ":" + version.entries().stream().map(entry -> entry.index() + "/" + entry.term() + "/" + Arrays.hashCode(entry.payload())).toList();
+    return version.term()
+        + ":"
+        + version.entries().stream()
+            .map(
+                entry ->
+                    entry.index() + "/" + entry.term() + "/" + Arrays.hashCode(entry.payload()))
+            .toList();
   }
 }

@@ -1,12 +1,13 @@
 package io.raftgraph.storage;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.storage.file.FileSystem;
-import java.util.List;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Runs a {@link NodeStorage} on the calling thread, one chosen step at a time. */
@@ -21,9 +22,10 @@ final class FakeStorageHost implements StorageHost {
   private final long[] durablePositions = new long[LOOP_COUNT];
   private final RandomGenerator random;
   private boolean syncPending;
-private boolean writerAwake;
+  private boolean writerAwake;
 
-  FakeStorageHost(FileSystem disk, FileSystem witness, StorageOptions options, RandomGenerator random) {
+  FakeStorageHost(
+      FileSystem disk, FileSystem witness, StorageOptions options, RandomGenerator random) {
     this.random = random;
     storage = NodeStorage.open(disk, witness, options, random, this);
   }
@@ -41,7 +43,9 @@ private boolean writerAwake;
     SegmentLog segments = getLog(shard).getSegments();
     List<LogEntry> entries = new ArrayList<>();
     while (segments.getFirstIndex() + entries.size() <= segments.getLastIndex()) {
-      assertThat(entries.addAll(segments.readEntries(segments.getFirstIndex() + entries.size(), 1000))).isTrue();
+      assertThat(
+              entries.addAll(segments.readEntries(segments.getFirstIndex() + entries.size(), 1000)))
+          .isTrue();
     }
     entries.addAll(getLog(shard).getUncommittedEntries());
     return entries;
@@ -69,13 +73,16 @@ private boolean writerAwake;
         return true;
       }
       syncPending = writerAwake && storage.getWal().writeBatch();
- writerAwake = syncPending;
+      writerAwake = syncPending;
       return syncPending;
     }
     if (kind == 1 ? loopTasks.isEmpty() : backgroundTasks.isEmpty()) {
       return false;
     }
-    (kind == 1 ? loopTasks.remove() : backgroundTasks.remove(random.nextInt(backgroundTasks.size()))).run();
+    (kind == 1
+            ? loopTasks.remove()
+            : backgroundTasks.remove(random.nextInt(backgroundTasks.size())))
+        .run();
     return true;
   }
 
@@ -100,7 +107,9 @@ private boolean writerAwake;
   }
 
   @Override
-  public void wakeWalWriter() { writerAwake = true; }
+  public void wakeWalWriter() {
+    writerAwake = true;
+  }
 
   @Override
   public void onDurable(int loopIndex, long position) {

@@ -1,17 +1,18 @@
 package io.raftgraph.storage;
 
-import io.raftgraph.storage.file.CorruptFileException;
-import io.raftgraph.storage.file.FileSystem;
-import java.util.List;
-import io.raftgraph.storage.file.LocalFileSystem;
-import io.raftgraph.storage.segment.LogEntry;
-import java.nio.file.Path;
-import io.raftgraph.storage.simulation.SimulatedFileSystem;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.storage.wal.WalRecovery.DiskState;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeStorageTest {
@@ -20,7 +21,8 @@ class NodeStorageTest {
   private final Random random = new Random(1);
   private final SimulatedFileSystem disk = new SimulatedFileSystem();
   private final SimulatedFileSystem witness = new SimulatedFileSystem();
-  private FakeStorageHost host = new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
+  private FakeStorageHost host =
+      new FakeStorageHost(disk, witness, FakeStorageHost.TINY_FILES, random);
 
   @Test
   void realFilesSurviveARestart(@TempDir Path directory) {
@@ -28,7 +30,9 @@ class NodeStorageTest {
     FileSystem localWitness = new LocalFileSystem(directory.resolve("witness"));
     host = new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random);
     commitEntries(40);
-    assertThatThrownBy(() -> new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random)).hasMessageContaining("in use");
+    assertThatThrownBy(
+            () -> new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random))
+        .hasMessageContaining("in use");
     host.storage.close();
 
     host = new FakeStorageHost(localDisk, localWitness, FakeStorageHost.TINY_FILES, random);
@@ -104,7 +108,11 @@ class NodeStorageTest {
     disk.flipBit("shards/0/" + disk.list("shards/0").get(2), 1000);
     disk.crashProcess();
     List<String> paths = disk.getFilePaths();
-    assertThatThrownBy(() -> new FakeStorageHost(disk, witness, new StorageOptions(4096, 4096, 4096, false), random)).isInstanceOf(CorruptFileException.class);
+    assertThatThrownBy(
+            () ->
+                new FakeStorageHost(
+                    disk, witness, new StorageOptions(4096, 4096, 4096, false), random))
+        .isInstanceOf(CorruptFileException.class);
     assertThat(disk.getFilePaths()).isEqualTo(paths);
   }
 

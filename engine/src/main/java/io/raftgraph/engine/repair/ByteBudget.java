@@ -1,5 +1,8 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import java.util.concurrent.TimeUnit;
+
 /** Paces transfers to a rate. Thread-safe. */
 final class ByteBudget {
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -24,10 +27,14 @@ final class ByteBudget {
     return Math.max(0, spentUntilNs - nowNs);
   }
 
-  /** Reserves {@code byteCount} bytes and returns the delay before their transfer. Negative refunds. */
+  /**
+   * Reserves {@code byteCount} bytes and returns the delay before their transfer. Negative refunds.
+   */
   synchronized long reserve(long byteCount, long nowNs) {
     long delayNs = getDelayNs(nowNs);
-    spentUntilNs = Math.max(spentUntilNs, nowNs - BURST_NS) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    spentUntilNs =
+        Math.max(spentUntilNs, nowNs - BURST_NS)
+            + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
     return delayNs;
   }
 

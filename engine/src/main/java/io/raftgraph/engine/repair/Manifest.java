@@ -1,5 +1,15 @@
 package io.raftgraph.engine.repair;
 
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.segment.LogPosition;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one replica can serve to a replica that asked about an index.
  *
@@ -8,7 +18,14 @@ package io.raftgraph.engine.repair;
  * @param segmentStart the start of the source's segment that holds the requested index, if any
  * @param writeRate the log bytes per second on the source's node
  */
-record Manifest(int nodeId, boolean isLeader, long writeRate, LogPosition end, @Nullable LogPosition requested, @Nullable LogPosition segmentStart, @Nullable SnapshotOffer snapshot) {
+record Manifest(
+    int nodeId,
+    boolean isLeader,
+    long writeRate,
+    LogPosition end,
+    @Nullable LogPosition requested,
+    @Nullable LogPosition segmentStart,
+    @Nullable SnapshotOffer snapshot) {
   private static final String SOURCE = "manifest";
 
   /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
@@ -30,12 +47,21 @@ record Manifest(int nodeId, boolean isLeader, long writeRate, LogPosition end, @
   }
 
   static Manifest read(WireReader input) {
-    return new Manifest(input.readVarint32(), input.readBoolean(), input.readVarint(), requireNonNull(readPosition(input)), readPosition(input), readPosition(input), readSnapshot(input));
+    return new Manifest(
+        input.readVarint32(),
+        input.readBoolean(),
+        input.readVarint(),
+        requireNonNull(readPosition(input)),
+        readPosition(input),
+        readPosition(input),
+        readSnapshot(input));
   }
 
   private static @Nullable SnapshotOffer readSnapshot(WireReader input) {
     LogPosition position = readPosition(input);
-    return position == null ? null : new SnapshotOffer(position, ChunkTable.decode(SOURCE, input.readBytes()));
+    return position == null
+        ? null
+        : new SnapshotOffer(position, ChunkTable.decode(SOURCE, input.readBytes()));
   }
 
   private static void writePosition(@Nullable LogPosition position, WireWriter output) {

@@ -1,6 +1,17 @@
 package io.raftgraph.engine.repair;
 
-/** Asks the peers of a replica for their manifests. A silent peer delays the result only briefly. */
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.raft.HistoryEpochs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Asks the peers of a replica for their manifests. A silent peer delays the result only briefly.
+ */
 final class ManifestQuery {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long STRAGGLER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -15,24 +26,33 @@ final class ManifestQuery {
     this.onResult = onResult;
   }
 
-  static void start(Replica replica, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
+  static void start(
+      Replica replica, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
     EngineLoop loop = replica.getLoop();
     ManifestQuery query = new ManifestQuery(peers.size(), onResult);
     if (peers.isEmpty()) {
       loop.runNextCycle(query::finish);
     }
     for (int peer : peers) {
-      loop.getCalls().callNode(peer, replica.getShard(), RepairSource.GET_MANIFEST, loop.getNowNs() + TIMEOUT_NS,
-          ShardCall.of(
-              request -> request.writeVarint(HistoryEpochs.getEpoch(replica.getTerm())).writeVarint(index),
-              reply -> {
-                query.manifests.add(Manifest.read(reply));
-                if (query.manifests.getLast().isLeader()) {
-                  loop.schedule(STRAGGLER_TIMEOUT_NS, query::finish);
-                }
-                query.countAnswer();
-              },
-              _ -> query.countAnswer()));
+      loop.getCalls()
+          .callNode(
+              peer,
+              replica.getShard(),
+              RepairSource.GET_MANIFEST,
+              loop.getNowNs() + TIMEOUT_NS,
+              ShardCall.of(
+                  request ->
+                      request
+                          .writeVarint(HistoryEpochs.getEpoch(replica.getTerm()))
+                          .writeVarint(index),
+                  reply -> {
+                    query.manifests.add(Manifest.read(reply));
+                    if (query.manifests.getLast().isLeader()) {
+                      loop.schedule(STRAGGLER_TIMEOUT_NS, query::finish);
+                    }
+                    query.countAnswer();
+                  },
+                  _ -> query.countAnswer()));
     }
   }
 

@@ -1,5 +1,14 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The file of a snapshot that is being copied. It needs no record of progress: after a restart the
  * chunk checksums tell which chunks it holds. Thread-safe; all methods block.
@@ -27,7 +36,10 @@ final class PartialSnapshot {
     }
   }
 
-  /** Deletes the incomplete copies in {@code directory}, except that of the snapshot {@code keptPath}. */
+  /**
+   * Deletes the incomplete copies in {@code directory}, except that of the snapshot {@code
+   * keptPath}.
+   */
   static void deleteAll(FileSystem fileSystem, String directory, String keptPath) {
     for (String name : fileSystem.list(directory)) {
       if (name.endsWith(SUFFIX) && !(directory + "/" + name).equals(keptPath + SUFFIX)) {
@@ -41,8 +53,10 @@ final class PartialSnapshot {
     fileSystem.createDirectories(FileSystem.getParent(path));
     deleteAll(fileSystem, FileSystem.getParent(path), path);
     try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
-      return IntStream.range(0, snapshot.table().getChunkCount()).mapToObj(index -> SnapshotChunk.of(snapshot, index))
-          .filter(chunk -> chunk.readVerified(file).length == 0).toList();
+      return IntStream.range(0, snapshot.table().getChunkCount())
+          .mapToObj(index -> SnapshotChunk.of(snapshot, index))
+          .filter(chunk -> chunk.readVerified(file).length == 0)
+          .toList();
     }
   }
 

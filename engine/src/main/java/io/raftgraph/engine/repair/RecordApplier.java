@@ -1,5 +1,12 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.segment.SegmentRecord;
+import java.util.Iterator;
+import java.util.List;
+
 /** Applies copied records to a replica in slices, so that its loop keeps serving live traffic. */
 final class RecordApplier implements RecordTransfer.Sink {
   private static final int SLICE_BYTES = 32 << 10;
@@ -23,7 +30,8 @@ final class RecordApplier implements RecordTransfer.Sink {
     }
   }
 
-  private void applySlice(RecordTransfer transfer, Iterator<SegmentRecord> records, Runnable onConsumed) {
+  private void applySlice(
+      RecordTransfer transfer, Iterator<SegmentRecord> records, Runnable onConsumed) {
     if (replica.isClosed()) {
       transfer.abort();
       return;
@@ -36,7 +44,9 @@ final class RecordApplier implements RecordTransfer.Sink {
       replica.applyCopiedEntry(record.entry());
       byteCount += record.getEncodedSize();
     }
-    loop.getMeterRegistry().counter("raftgraph.repair.apply.seconds").increment((platform.getMonotonicTimeNs() - startNs) / 1e9);
+    loop.getMeterRegistry()
+        .counter("raftgraph.repair.apply.seconds")
+        .increment((platform.getMonotonicTimeNs() - startNs) / 1e9);
     if (records.hasNext()) {
       loop.runNextCycle(() -> applySlice(transfer, records, onConsumed));
     } else {

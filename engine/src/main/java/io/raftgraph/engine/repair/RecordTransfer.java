@@ -1,10 +1,19 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.storage.segment.SegmentRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
 /**
  * Fetches a range of the committed log from several sources at once and hands it out in order.
  *
- * <p>Requests name entries, not file offsets, so a source serves them wherever its segments are cut,
- * and also from its open segment. Each record carries its own checksum. Owned by one loop.
+ * <p>Requests name entries, not file offsets, so a source serves them wherever its segments are
+ * cut, and also from its open segment. Each record carries its own checksum. Owned by one loop.
  */
 final class RecordTransfer {
   private static final int MAX_CHUNK_SIZE = 4 << 20;
@@ -34,12 +43,20 @@ final class RecordTransfer {
   private boolean isFinished;
 
   /** {@code onFinished} is told, while the sink is idle, whether the whole range was consumed. */
-  RecordTransfer(Replica replica, SourceSet sources, long firstIndex, long lastIndex, Sink sink, Consumer<Boolean> onFinished) {
+  RecordTransfer(
+      Replica replica,
+      SourceSet sources,
+      long firstIndex,
+      long lastIndex,
+      Sink sink,
+      Consumer<Boolean> onFinished) {
     this.sources = sources;
     this.epoch = HistoryEpochs.getEpoch(replica.getTerm());
     this.nextIndex = firstIndex;
     this.lastIndex = lastIndex;
-    this.chunkSize = Math.clamp(replica.getLoop().getSettings().get(RepairSettings.CHUNK_SIZE), 1, MAX_CHUNK_SIZE);
+    this.chunkSize =
+        Math.clamp(
+            replica.getLoop().getSettings().get(RepairSettings.CHUNK_SIZE), 1, MAX_CHUNK_SIZE);
     this.sink = sink;
     this.onFinished = onFinished;
   }
@@ -78,8 +95,12 @@ final class RecordTransfer {
       nextIndex += records.size();
       sink.accept(this, records, this::finishConsuming);
     }
-    // The rest of a short reply is requested even with a full window, which would otherwise wait for it.
-    while (!hasFailed && !missingRanges.isEmpty() && (inFlightCount + receivedByFirstIndex.size() < SourceSet.WINDOW_SIZE || missingRanges.firstKey() == nextIndex)) {
+    // The rest of a short reply is requested even with a full window, which would otherwise wait
+    // for it.
+    while (!hasFailed
+        && !missingRanges.isEmpty()
+        && (inFlightCount + receivedByFirstIndex.size() < SourceSet.WINDOW_SIZE
+            || missingRanges.firstKey() == nextIndex)) {
       requestNextRange();
     }
   }
@@ -92,20 +113,32 @@ final class RecordTransfer {
       missingRanges.put(toIndex + 1, range.getValue());
     }
     inFlightCount++;
-    sources.fetch(new SourceSet.Request<>(RepairSource.READ_RECORDS, chunkSize,
-        request -> request.writeVarint(epoch).writeVarint(nextIndex).writeVarint(fromIndex).writeVarint(toIndex).writeVarint(2L * chunkSize),
-        bytes -> SegmentRecord.decodeAll("of a peer", bytes, fromIndex),
-        records -> onRecords(fromIndex, toIndex, records),
-        () -> {
-          hasFailed = true;
-          advance();
-        }));
+    sources.fetch(
+        new SourceSet.Request<>(
+            RepairSource.READ_RECORDS,
+            chunkSize,
+            request ->
+                request
+                    .writeVarint(epoch)
+                    .writeVarint(nextIndex)
+                    .writeVarint(fromIndex)
+                    .writeVarint(toIndex)
+                    .writeVarint(2L * chunkSize),
+            bytes -> SegmentRecord.decodeAll("of a peer", bytes, fromIndex),
+            records -> onRecords(fromIndex, toIndex, records),
+            () -> {
+              hasFailed = true;
+              advance();
+            }));
   }
 
   private void onRecords(long fromIndex, long toIndex, List<SegmentRecord> records) {
     inFlightCount--;
     receivedByFirstIndex.put(fromIndex, records);
-    recordSizeEstimate = (recordSizeEstimate + records.stream().mapToLong(SegmentRecord::getEncodedSize).sum() / records.size()) / 2;
+    recordSizeEstimate =
+        (recordSizeEstimate
+                + records.stream().mapToLong(SegmentRecord::getEncodedSize).sum() / records.size())
+            / 2;
     if (fromIndex + records.size() <= toIndex) {
       missingRanges.put(fromIndex + records.size(), toIndex);
     }

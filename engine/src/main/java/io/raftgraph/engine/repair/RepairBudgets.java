@@ -1,5 +1,13 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.raft.Entry;
+import java.util.concurrent.TimeUnit;
+
 /**
  * The budgets of one node. Thread-safe.
  *
@@ -32,23 +40,26 @@ final class RepairBudgets {
 
   /** Starts to sample the timer delay and the live writes of {@code loop}. */
   void monitor(EngineLoop loop) {
-    var counter = new ReplicaListener() {
-      long byteCount;
+    var counter =
+        new ReplicaListener() {
+          long byteCount;
 
-      @Override
-      public void onEntryApplied(Replica replica, Entry entry) {
-        byteCount += replica.getRaft().isRepairing() ? 0 : entry.sizeBytes();
-      }
-    };
+          @Override
+          public void onEntryApplied(Replica replica, Entry entry) {
+            byteCount += replica.getRaft().isRepairing() ? 0 : entry.sizeBytes();
+          }
+        };
     loop.getServices().get(Replicas.class).addListener(counter);
-    loop.scheduleRepeating(PERIOD_NS, () -> {
-      // Repeating timers are due at multiples of their period.
-      addSample(counter.byteCount, loop.getNowNs() % PERIOD_NS);
-      counter.byteCount = 0;
-      if (loop.getIndex() == 0) {
-        adjustRates();
-      }
-    });
+    loop.scheduleRepeating(
+        PERIOD_NS,
+        () -> {
+          // Repeating timers are due at multiples of their period.
+          addSample(counter.byteCount, loop.getNowNs() % PERIOD_NS);
+          counter.byteCount = 0;
+          if (loop.getIndex() == 0) {
+            adjustRates();
+          }
+        });
   }
 
   /** Returns the log bytes per second of all replicas of this node. */
@@ -69,7 +80,9 @@ final class RepairBudgets {
   synchronized void adjustRates() {
     writeRate = (3 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 4;
     long step = configuredRate / RATE_STEP_COUNT;
-    long rate = Math.clamp(isCongested ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
+    long rate =
+        Math.clamp(
+            isCongested ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
     sending.setRate(Math.max(rate, 2 * writeRate));
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate));
     writtenBytes = 0;

@@ -1,5 +1,10 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.storage.segment.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a replica copies: {@code snapshot} if it is not null, and the log through {@code lastIndex}.
  *
@@ -9,19 +14,29 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
   /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
   private static final int LOG_BYTE_COST = 3;
 
-  /** Replicas write a snapshot at different times; one that only the leader has loads the leader. */
+  /**
+   * Replicas write a snapshot at different times; one that only the leader has loads the leader.
+   */
   private static final int LEADER_BYTE_COST = 4;
 
-  /** Returns the cheapest plan, or null if no peer can extend a log that ends at {@code appliedIndex}. */
+  /**
+   * Returns the cheapest plan, or null if no peer can extend a log that ends at {@code
+   * appliedIndex}.
+   */
   static @Nullable RepairPlan choose(List<Manifest> manifests, long appliedIndex) {
-    long lastIndex = manifests.stream().mapToLong(manifest -> manifest.end().index()).max().orElse(0);
+    long lastIndex =
+        manifests.stream().mapToLong(manifest -> manifest.end().index()).max().orElse(0);
     RepairPlan best = null;
     double bestCost = Double.MAX_VALUE;
     for (Manifest manifest : manifests) {
       for (RepairPlan plan : listPlans(manifest, appliedIndex)) {
         // Comparing the cost per entry keeps a source that itself lags from looking cheap.
-        double cost = (double) (plan.logBytes * LOG_BYTE_COST + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
-            * (lastIndex - appliedIndex) / (plan.lastIndex - appliedIndex);
+        double cost =
+            (double)
+                    (plan.logBytes * LOG_BYTE_COST
+                        + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
+                * (lastIndex - appliedIndex)
+                / (plan.lastIndex - appliedIndex);
         if (cost < bestCost) {
           best = plan;
           bestCost = cost;

@@ -1,9 +1,22 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.Repairer;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.raft.Configuration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
 /** Queues and runs the repairs of one loop's replicas. */
 public final class RepairService implements Repairer {
   /** Applying saturates the loop; a second repair fills the pauses of the first. */
   private static final int MAX_RUNNING_COUNT = 2;
+
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EngineLoop loop;
@@ -14,7 +27,8 @@ public final class RepairService implements Repairer {
   private RepairService(EngineLoop loop, RepairBudgets budgets) {
     this.loop = loop;
     this.budgets = budgets;
-    loop.scheduleRepeating(PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
+    loop.scheduleRepeating(
+        PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
   }
 
   /** Installs repair, backfill and scrub on all loops of {@code node}. */
@@ -23,6 +37,7 @@ public final class RepairService implements Repairer {
     for (EngineLoop loop : node.getLoops()) {
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop);
+      LeaderOverride.install(loop);
       loop.getServices().add(Repairer.class, service);
       loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
       loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
@@ -31,13 +46,24 @@ public final class RepairService implements Repairer {
   }
 
   @Override
-  public void startRepair(Replica replica, int leaderId, long targetIndex, Configuration configuration) {
-    List<Integer> peers = loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER ? List.of(leaderId)
-        : Stream.concat(configuration.members().stream(), Stream.of(leaderId)).distinct().filter(nodeId -> nodeId != loop.getNodeId()).toList();
-    RepairSession session = new RepairSession(replica, peers, budgets, finished -> {
-      running.remove(finished);
-      startWaitingRepairs();
-    });
+  public void startRepair(
+      Replica replica, int leaderId, long targetIndex, Configuration configuration) {
+    List<Integer> peers =
+        loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER
+            ? List.of(leaderId)
+            : Stream.concat(configuration.members().stream(), Stream.of(leaderId))
+                .distinct()
+                .filter(nodeId -> nodeId != loop.getNodeId())
+                .toList();
+    RepairSession session =
+        new RepairSession(
+            replica,
+            peers,
+            budgets,
+            finished -> {
+              running.remove(finished);
+              startWaitingRepairs();
+            });
     session.publishProgress();
     waiting.add(session);
     loop.runNextCycle(this::startWaitingRepairs);
@@ -45,7 +71,8 @@ public final class RepairService implements Repairer {
 
   private void startWaitingRepairs() {
     while (running.size() < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
-      RepairSession session = Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank));
+      RepairSession session =
+          Collections.min(waiting, Comparator.comparingLong(RepairSession::getRank));
       waiting.remove(session);
       running.add(session);
       session.start();

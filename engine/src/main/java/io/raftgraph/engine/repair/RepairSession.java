@@ -1,5 +1,17 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.AppliedState;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.protocol.v1.RepairProgress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The repair of one replica. Each round asks for manifests, copies and applies; rounds repeat until
  * the rest is small enough for the leader to resend. Owned by the replica's loop.
@@ -19,7 +31,11 @@ final class RepairSession {
   private long earlierRoundBytes;
   private long resumedBytes;
 
-  RepairSession(Replica replica, List<Integer> peers, RepairBudgets budgets, Consumer<RepairSession> onFinished) {
+  RepairSession(
+      Replica replica,
+      List<Integer> peers,
+      RepairBudgets budgets,
+      Consumer<RepairSession> onFinished) {
     this.replica = replica;
     this.loop = replica.getLoop();
     this.peers = peers;
@@ -28,9 +44,13 @@ final class RepairSession {
     this.sources = new SourceSet(replica, List.of(), budgets.receiving);
   }
 
-  /** Returns the order of repairs: the metadata group, then the shards with the fewest live peers. */
+  /**
+   * Returns the order of repairs: the metadata group, then the shards with the fewest live peers.
+   */
   long getRank() {
-    return replica.isMetadataGroup() ? -1 : peers.stream().filter(loop.getTopology()::isConnected).count();
+    return replica.isMetadataGroup()
+        ? -1
+        : peers.stream().filter(loop.getTopology()::isConnected).count();
   }
 
   void start() {
@@ -42,12 +62,14 @@ final class RepairSession {
     long receivedBytes = earlierRoundBytes + sources.getReceivedBytes();
     long remainingBytes = Math.max(0, totalBytes - resumedBytes - receivedBytes);
     double elapsedMs = (loop.getNowNs() - startNs) / 1e6;
-    replica.setRepairProgress(RepairProgress.newBuilder()
-        .setCopiedBytes(totalBytes - remainingBytes)
-        .setTotalBytes(totalBytes)
-        .addAllSources(sources.getContributingNodes())
-        .setRemainingMs(receivedBytes == 0 ? 0 : (long) (elapsedMs * remainingBytes / receivedBytes))
-        .build());
+    replica.setRepairProgress(
+        RepairProgress.newBuilder()
+            .setCopiedBytes(totalBytes - remainingBytes)
+            .setTotalBytes(totalBytes)
+            .addAllSources(sources.getContributingNodes())
+            .setRemainingMs(
+                receivedBytes == 0 ? 0 : (long) (elapsedMs * remainingBytes / receivedBytes))
+            .build());
   }
 
   private void startRound() {
@@ -68,47 +90,80 @@ final class RepairSession {
       copyLog(plan);
       return;
     }
-    new SnapshotTransfer(replica, sources, plan.snapshot(), isInstalled -> {
-      if (isInstalled) {
-        copyLog(plan);
-      } else {
-        syncAndFinish();
-      }
-    }).start(byteCount -> {
-      resumedBytes += byteCount;
-      loop.getMeterRegistry().counter("raftgraph.repair.resumed.bytes").increment((double) byteCount);
-    });
+    new SnapshotTransfer(
+            replica,
+            sources,
+            plan.snapshot(),
+            isInstalled -> {
+              if (isInstalled) {
+                copyLog(plan);
+              } else {
+                syncAndFinish();
+              }
+            })
+        .start(
+            byteCount -> {
+              resumedBytes += byteCount;
+              loop.getMeterRegistry()
+                  .counter("raftgraph.repair.resumed.bytes")
+                  .increment((double) byteCount);
+            });
   }
 
   private void copyLog(RepairPlan plan) {
-    boolean isLongRound = plan.getSnapshotBytes() + plan.logBytes() > loop.getSettings().get(ShardSettings.TAIL_SIZE);
-    new RecordTransfer(replica, sources, replica.getAppliedIndex() + 1, plan.lastIndex(), new RecordApplier(replica), isComplete -> {
-      if (isComplete && isLongRound) {
-        replica.getFileTasks().execute(replica.getLog()::sync, this::startRound, _ -> syncAndFinish());
-      } else {
-        syncAndFinish();
-      }
-    }).start(plan.logBytes());
+    boolean isLongRound =
+        plan.getSnapshotBytes() + plan.logBytes() > loop.getSettings().get(ShardSettings.TAIL_SIZE);
+    new RecordTransfer(
+            replica,
+            sources,
+            replica.getAppliedIndex() + 1,
+            plan.lastIndex(),
+            new RecordApplier(replica),
+            isComplete -> {
+              if (isComplete && isLongRound) {
+                replica
+                    .getFileTasks()
+                    .execute(replica.getLog()::sync, this::startRound, _ -> syncAndFinish());
+              } else {
+                syncAndFinish();
+              }
+            })
+        .start(plan.logBytes());
   }
 
-  /** Copied entries bypass the WAL, so Raft may learn of them only after the segments are synced. */
+  /**
+   * Copied entries bypass the WAL, so Raft may learn of them only after the segments are synced.
+   */
   private void syncAndFinish() {
     if (replica.isClosed() || replica.getAppliedIndex() == replica.getRaft().appliedIndex()) {
       finish();
     } else {
-      replica.getFileTasks().execute(replica.getLog()::sync, this::finish, _ -> loop.schedule(RETRY_DELAY_NS, this::syncAndFinish));
+      replica
+          .getFileTasks()
+          .execute(
+              replica.getLog()::sync,
+              this::finish,
+              _ -> loop.schedule(RETRY_DELAY_NS, this::syncAndFinish));
     }
   }
 
   private void finish() {
     AppliedState applied = replica.getAppliedState();
     if (!replica.isClosed() && applied.getIndex() > replica.getRaft().appliedIndex()) {
-      LOG.info("Repaired shard {} from index {} to {}: {} bytes in {} ms", replica.getShard(), replica.getRaft().appliedIndex(), applied.getIndex(),
-          earlierRoundBytes + sources.getReceivedBytes(), TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
+      LOG.info(
+          "Repaired shard {} from index {} to {}: {} bytes in {} ms",
+          replica.getShard(),
+          replica.getRaft().appliedIndex(),
+          applied.getIndex(),
+          earlierRoundBytes + sources.getReceivedBytes(),
+          TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
       loop.getMeterRegistry().counter("raftgraph.repairs").increment();
       replica.getShardLog().recordRepairedPrefix(applied.getIndex(), applied.getTerm());
       loop.getServices().get(Replicas.class).requestWalFlush();
-      replica.getRaft().installCommittedPrefix(applied.getIndex(), applied.getTerm(), applied.getConfiguration());
+      replica
+          .getRaft()
+          .installCommittedPrefix(
+              applied.getIndex(), applied.getTerm(), applied.getConfiguration());
     }
     replica.setRepairProgress(null);
     onFinished.accept(this);

@@ -1,5 +1,30 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRange;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Serves the files of one loop's replicas to their peers.
  *
@@ -28,10 +53,14 @@ public final class RepairSource implements ReplicaListener {
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
     replicas.registerCallHandler(READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
     replicas.addListener(this);
-    loop.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> pinsByShard.values().forEach(pins -> releasePins(pins, loop.getNowNs())));
+    loop.scheduleRepeating(
+        TimeUnit.SECONDS.toNanos(1),
+        () -> pinsByShard.values().forEach(pins -> releasePins(pins, loop.getNowNs())));
   }
 
-  /** Returns the first index that a transfer from {@code replica} needs, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns the first index that a transfer from {@code replica} needs, or {@link Long#MAX_VALUE}.
+   */
   public long getPinnedIndex(Replica replica) {
     return getPins(replica).getPinnedIndex();
   }
@@ -47,7 +76,9 @@ public final class RepairSource implements ReplicaListener {
 
   private void releasePins(TransferPins pins, long nowNs) {
     if (!pins.isEmpty()) {
-      loop.getNode().getPlatform().runInBackground(Platform.Pool.BULK, () -> pins.releaseExpired(nowNs));
+      loop.getNode()
+          .getPlatform()
+          .runInBackground(Platform.Pool.BULK, () -> pins.releaseExpired(nowNs));
     }
   }
 
@@ -66,19 +97,37 @@ public final class RepairSource implements ReplicaListener {
     SegmentLog log = replica.getLog();
     TransferPins pins = getPins(replica);
     pins.pinLog(caller.getNodeId(), index, nowNs);
-    replica.getFileTasks().run(() -> {
-      LogPosition requested = findIntactSuffix(log, index);
-      LogPosition segmentStart = log.getSegmentRanges().stream().filter(range -> range.start().index() < index && index <= log.getLastIndex())
-          .map(SegmentRange::start).reduce((_, later) -> later).orElse(null);
-      Manifest.SnapshotOffer snapshot = offerSnapshot(replica.getShardLog(), index, pins, nowNs);
-      return new Manifest(loop.getNodeId(), isLeader, budgets.getWriteRate(), log.getEnd(), requested, segmentStart, snapshot);
-    }, manifest -> manifest.write(caller.reply()), _ -> {
-      loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
-      caller.redirect();
-    });
+    replica
+        .getFileTasks()
+        .run(
+            () -> {
+              LogPosition requested = findIntactSuffix(log, index);
+              LogPosition segmentStart =
+                  log.getSegmentRanges().stream()
+                      .filter(range -> range.start().index() < index && index <= log.getLastIndex())
+                      .map(SegmentRange::start)
+                      .reduce((_, later) -> later)
+                      .orElse(null);
+              Manifest.SnapshotOffer snapshot =
+                  offerSnapshot(replica.getShardLog(), index, pins, nowNs);
+              return new Manifest(
+                  loop.getNodeId(),
+                  isLeader,
+                  budgets.getWriteRate(),
+                  log.getEnd(),
+                  requested,
+                  segmentStart,
+                  snapshot);
+            },
+            manifest -> manifest.write(caller.reply()),
+            _ -> {
+              loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
+              caller.redirect();
+            });
   }
 
-  private static Manifest.@Nullable SnapshotOffer offerSnapshot(ShardLog log, long afterIndex, TransferPins pins, long nowNs) {
+  private static Manifest.@Nullable SnapshotOffer offerSnapshot(
+      ShardLog log, long afterIndex, TransferPins pins, long nowNs) {
     SnapshotId id = log.getSnapshots().getLatest();
     if (id == null || id.index() <= afterIndex) {
       return null;
@@ -86,7 +135,9 @@ public final class RepairSource implements ReplicaListener {
     String path = log.getSnapshots().getPath(id);
     StorageFile file = pins.pinSnapshot(path, nowNs);
     LogPosition position = findIntactSuffix(log.getSegments(), id.index());
-    return file == null || position == null ? null : new Manifest.SnapshotOffer(position, ChunkTable.read(path, file));
+    return file == null || position == null
+        ? null
+        : new Manifest.SnapshotOffer(position, ChunkTable.read(path, file));
   }
 
   /** Returns the position after {@code index} if the log from there has no known damage. */
@@ -104,7 +155,11 @@ public final class RepairSource implements ReplicaListener {
     long fromIndex = request.readVarint();
     long toIndex = request.readVarint();
     int maxBytes = request.readVarint32();
-    sendContent(replica, caller, maxBytes / 2, () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
+    sendContent(
+        replica,
+        caller,
+        maxBytes / 2,
+        () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
   }
 
   private void sendSnapshotChunk(Replica replica, Caller caller, WireReader request) {
@@ -113,31 +168,50 @@ public final class RepairSource implements ReplicaListener {
     long nowNs = loop.getNowNs();
     TransferPins pins = getPins(replica);
     pins.pinLog(caller.getNodeId(), chunk.id().index(), nowNs);
-    sendContent(replica, caller, chunk.length(), () -> {
-      StorageFile file = pins.pinSnapshot(path, nowNs);
-      if (file == null) {
-        return PartialSnapshot.readChunk(fileSystem, path, chunk);
-      }
-      byte[] content = chunk.readVerified(file);
-      if (content.length == 0) {
-        loop.execute(() -> loop.getServices().get(Scrubber.class).verifySnapshotNow(replica));
-      }
-      return content;
-    });
+    sendContent(
+        replica,
+        caller,
+        chunk.length(),
+        () -> {
+          StorageFile file = pins.pinSnapshot(path, nowNs);
+          if (file == null) {
+            return PartialSnapshot.readChunk(fileSystem, path, chunk);
+          }
+          byte[] content = chunk.readVerified(file);
+          if (content.length == 0) {
+            loop.execute(() -> loop.getServices().get(Scrubber.class).verifySnapshotNow(replica));
+          }
+          return content;
+        });
   }
 
-  private void sendContent(Replica replica, Caller caller, int expectedBytes, Callable<byte[]> read) {
+  private void sendContent(
+      Replica replica, Caller caller, int expectedBytes, Callable<byte[]> read) {
     if (budgets.sending.getDelayNs(loop.getNowNs()) > MAX_BUDGET_DELAY_NS) {
       caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
       return;
     }
-    budgets.sending.schedule(loop, expectedBytes, () -> replica.getFileTasks().run(read, content -> {
-      budgets.sending.reserve((long) content.length - expectedBytes, loop.getNowNs());
-      loop.getMeterRegistry().counter("raftgraph.repair.sent.bytes").increment(content.length);
-      if (replica.getRaft().isLeader()) {
-        loop.getMeterRegistry().counter("raftgraph.repair.leader.sent.bytes").increment(content.length);
-      }
-      caller.reply().writeBytes(content);
-    }, _ -> caller.redirect()));
+    budgets.sending.schedule(
+        loop,
+        expectedBytes,
+        () ->
+            replica
+                .getFileTasks()
+                .run(
+                    read,
+                    content -> {
+                      budgets.sending.reserve(
+                          (long) content.length - expectedBytes, loop.getNowNs());
+                      loop.getMeterRegistry()
+                          .counter("raftgraph.repair.sent.bytes")
+                          .increment(content.length);
+                      if (replica.getRaft().isLeader()) {
+                        loop.getMeterRegistry()
+                            .counter("raftgraph.repair.leader.sent.bytes")
+                            .increment(content.length);
+                      }
+                      caller.reply().writeBytes(content);
+                    },
+                    _ -> caller.redirect()));
   }
 }

@@ -1,5 +1,16 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.storage.SnapshotFiles;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.segment.SegmentRange;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Iterator;
+
 /**
  * Reads the files of one loop's replicas in the background to find damage before it is needed.
  *
@@ -26,23 +37,34 @@ final class Scrubber {
   void verifySnapshotNow(Replica replica) {
     if (!suspectedShards.get(replica.getShard())) {
       suspectedShards.set(replica.getShard());
-      scrubSnapshot(replica, 0, new ByteBudget(Long.MAX_VALUE), () -> suspectedShards.clear(replica.getShard()));
+      scrubSnapshot(
+          replica,
+          0,
+          new ByteBudget(Long.MAX_VALUE),
+          () -> suspectedShards.clear(replica.getShard()));
     }
   }
 
   private void scrubNextReplica() {
     Replica replica = remainingReplicas.poll();
     if (replica != null) {
-      scrubSnapshot(replica, 0, budget, () -> scrubSegments(replica, replica.getLog().getSegmentRanges().iterator()));
+      scrubSnapshot(
+          replica,
+          0,
+          budget,
+          () -> scrubSegments(replica, replica.getLog().getSegmentRanges().iterator()));
       return;
     }
-    loop.schedule(loop.getSettings().get(RepairSettings.SCRUB_INTERVAL).toNanos(), () -> {
-      remainingReplicas.addAll(replicas.getAll());
-      scrubNextReplica();
-    });
+    loop.schedule(
+        loop.getSettings().get(RepairSettings.SCRUB_INTERVAL).toNanos(),
+        () -> {
+          remainingReplicas.addAll(replicas.getAll());
+          scrubNextReplica();
+        });
   }
 
-  private void scrubSnapshot(Replica replica, int firstChunk, ByteBudget pace, Runnable onFinished) {
+  private void scrubSnapshot(
+      Replica replica, int firstChunk, ByteBudget pace, Runnable onFinished) {
     SnapshotId id = replica.getAppliedState().getSnapshotId();
     if (id.index() == 0 || replica.isClosed()) {
       onFinished.run();
@@ -50,24 +72,32 @@ final class Scrubber {
     }
     long byteCount = Math.min(STEP_BYTES, replica.getState().getGraph().getSnapshotBytes());
     SnapshotFiles snapshots = replica.getShardLog().getSnapshots();
-    scheduleStep(pace, byteCount, () -> replica.getFileTasks().run(() -> verifyUnlessSuperseded(snapshots, id, firstChunk),
-        nextChunk -> {
-          if (nextChunk == 0) {
-            onFinished.run();
-          } else {
-            scrubSnapshot(replica, nextChunk, pace, onFinished);
-          }
-        },
-        failure -> {
-          if (failure instanceof CorruptFileException corruption) {
-            replicas.quarantine(replica, corruption);
-          }
-          onFinished.run();
-        }));
+    scheduleStep(
+        pace,
+        byteCount,
+        () ->
+            replica
+                .getFileTasks()
+                .run(
+                    () -> verifyUnlessSuperseded(snapshots, id, firstChunk),
+                    nextChunk -> {
+                      if (nextChunk == 0) {
+                        onFinished.run();
+                      } else {
+                        scrubSnapshot(replica, nextChunk, pace, onFinished);
+                      }
+                    },
+                    failure -> {
+                      if (failure instanceof CorruptFileException corruption) {
+                        replicas.quarantine(replica, corruption);
+                      }
+                      onFinished.run();
+                    }));
   }
 
   /** A checkpoint or a repair deletes the previous snapshot before the loop learns of the next. */
-  private static int verifyUnlessSuperseded(SnapshotFiles snapshots, SnapshotId id, int firstChunk) {
+  private static int verifyUnlessSuperseded(
+      SnapshotFiles snapshots, SnapshotId id, int firstChunk) {
     try {
       return snapshots.verify(id, firstChunk, STEP_BYTES);
     } catch (CorruptFileException e) {
@@ -85,8 +115,16 @@ final class Scrubber {
       return;
     }
     SegmentRange range = ranges.next();
-    scheduleStep(budget, range.getSizeBytes(), () -> replica.getFileTasks().execute(
-        () -> replica.getLog().verifySegment(range.start()), () -> scrubSegments(replica, ranges), _ -> scrubNextReplica()));
+    scheduleStep(
+        budget,
+        range.getSizeBytes(),
+        () ->
+            replica
+                .getFileTasks()
+                .execute(
+                    () -> replica.getLog().verifySegment(range.start()),
+                    () -> scrubSegments(replica, ranges),
+                    _ -> scrubNextReplica()));
   }
 
   private void scheduleStep(ByteBudget pace, long byteCount, Runnable step) {

@@ -1,5 +1,30 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.FileTasks;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRange;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Copies single segments for current replicas: those that are damaged, and, newest first, the
  * retained history that precedes an installed snapshot. One copy runs per loop at a time.
@@ -17,7 +42,9 @@ final class SegmentRestorer implements ReplicaListener {
   /** The shards that may have quarantined or partial files. */
   private final BitSet shardsToClean = new BitSet();
 
-  /** Per shard, the last index at which a checkpoint was requested to supersede a damaged segment. */
+  /**
+   * Per shard, the last index at which a checkpoint was requested to supersede a damaged segment.
+   */
   private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
 
   SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
@@ -29,12 +56,14 @@ final class SegmentRestorer implements ReplicaListener {
 
   void start() {
     replicas.addListener(this);
-    loop.scheduleRepeating(PASS_INTERVAL_NS, () -> {
-      if (remainingReplicas.isEmpty()) {
-        remainingReplicas.addAll(replicas.getAll());
-        continuePass();
-      }
-    });
+    loop.scheduleRepeating(
+        PASS_INTERVAL_NS,
+        () -> {
+          if (remainingReplicas.isEmpty()) {
+            remainingReplicas.addAll(replicas.getAll());
+            continuePass();
+          }
+        });
   }
 
   @Override
@@ -75,7 +104,7 @@ final class SegmentRestorer implements ReplicaListener {
       replaceSegment(replica, corruptRanges.getLast());
       return true;
     }
-    if (log.getFirstIndex() > RetentionFloor.read(replica.getState()).getFirstNeededIndex()) {
+    if (log.getFirstIndex() > RetentionFloor.read(replica.getState()).index()) {
       if (!isRepairIdle.getAsBoolean()) {
         return false;
       }
@@ -84,36 +113,59 @@ final class SegmentRestorer implements ReplicaListener {
     }
     if (shardsToClean.get(replica.getShard())) {
       shardsToClean.clear(replica.getShard());
-      replica.getFileTasks().execute(() -> deleteUnusedFiles(replica), () -> finishStep(false), _ -> finishStep(false));
+      replica
+          .getFileTasks()
+          .execute(
+              () -> deleteUnusedFiles(replica), () -> finishStep(false), _ -> finishStep(false));
       return true;
     }
     return false;
   }
 
   private void deleteUnusedFiles(Replica replica) {
-    PartialSnapshot.deleteAll(loop.getNode().getPlatform().getFileSystem(), ShardLog.getDirectory(replica.getShard()), "");
+    PartialSnapshot.deleteAll(
+        loop.getNode().getPlatform().getFileSystem(),
+        ShardLog.getDirectory(replica.getShard()),
+        "");
     replica.getShardLog().deleteQuarantinedFiles();
   }
 
   private void replaceSegment(Replica replica, SegmentRange range) {
     if (replica.getLog().getSegmentRanges().getLast().start().equals(range.start())) {
-      replica.getFileTasks().execute(replica.getLog()::sealActiveSegment, () -> finishStep(false), _ -> finishStep(false));
+      replica
+          .getFileTasks()
+          .execute(
+              replica.getLog()::sealActiveSegment, () -> finishStep(false), _ -> finishStep(false));
       return;
     }
-    queryPeers(replica, range.end().index(), manifests -> copySegment(replica, manifests, range, isAdopted -> {
-      if (isAdopted) {
-        LOG.warn("Replaced the damaged segment of shard {} that starts at index {}", replica.getShard(), range.start().index() + 1);
-        loop.getMeterRegistry().counter("raftgraph.repair.replaced.segments").increment();
-      } else {
-        supersedeSegment(replica, range);
-      }
-      finishStep(isAdopted);
-    }));
+    queryPeers(
+        replica,
+        range.end().index(),
+        manifests ->
+            copySegment(
+                replica,
+                manifests,
+                range,
+                isAdopted -> {
+                  if (isAdopted) {
+                    LOG.warn(
+                        "Replaced the damaged segment of shard {} that starts at index {}",
+                        replica.getShard(),
+                        range.start().index() + 1);
+                    loop.getMeterRegistry()
+                        .counter("raftgraph.repair.replaced.segments")
+                        .increment();
+                  } else {
+                    supersedeSegment(replica, range);
+                  }
+                  finishStep(isAdopted);
+                }));
   }
 
   /** No peer has the entries, but their effects are in memory: a snapshot saves those. */
   private void supersedeSegment(Replica replica, SegmentRange range) {
-    if (replica.isLeader() && checkpointIndexes.getOrDefault(replica.getShard(), 0L) < range.end().index()) {
+    if (replica.isLeader()
+        && checkpointIndexes.getOrDefault(replica.getShard(), 0L) < range.end().index()) {
       replica.requestCheckpoint();
       checkpointIndexes.put(replica.getShard(), replica.getLastEvaluatedIndex());
     }
@@ -121,36 +173,74 @@ final class SegmentRestorer implements ReplicaListener {
 
   private void startBackfill(Replica replica) {
     LogPosition end = replica.getLog().getStart();
-    Consumer<List<Manifest>> copyFromPeers = manifests -> manifests.stream().map(Manifest::segmentStart).filter(Objects::nonNull)
-        .map(Objects::requireNonNull).min(Comparator.comparingLong(LogPosition::index))
-        .ifPresentOrElse(start -> copySegment(replica, manifests, new SegmentRange(start, end), this::finishBackfill), () -> finishStep(false));
-    replica.getFileTasks().run(replica.getLog()::restoreQuarantinedSegment, isRestored -> {
-      if (isRestored) {
-        finishBackfill(true);
-      } else {
-        queryPeers(replica, end.index(), copyFromPeers);
-      }
-    }, _ -> finishStep(false));
-}
+    Consumer<List<Manifest>> copyFromPeers =
+        manifests ->
+            manifests.stream()
+                .map(Manifest::segmentStart)
+                .filter(Objects::nonNull)
+                .map(Objects::requireNonNull)
+                .min(Comparator.comparingLong(LogPosition::index))
+                .ifPresentOrElse(
+                    start ->
+                        copySegment(
+                            replica, manifests, new SegmentRange(start, end), this::finishBackfill),
+                    () -> finishStep(false));
+    replica
+        .getFileTasks()
+        .run(
+            replica.getLog()::restoreQuarantinedSegment,
+            isRestored -> {
+              if (isRestored) {
+                finishBackfill(true);
+              } else {
+                queryPeers(replica, end.index(), copyFromPeers);
+              }
+            },
+            _ -> finishStep(false));
+  }
 
-private void finishBackfill(boolean isAdopted) {
-    loop.getMeterRegistry().counter("raftgraph.repair.backfilled.segments").increment(isAdopted ? 1 : 0);
+  private void finishBackfill(boolean isAdopted) {
+    loop.getMeterRegistry()
+        .counter("raftgraph.repair.backfilled.segments")
+        .increment(isAdopted ? 1 : 0);
     finishStep(isAdopted);
   }
 
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
-    List<Integer> peers = replica.getRaft().configuration().members().stream().filter(nodeId -> nodeId != loop.getNodeId()).toList();
+    List<Integer> peers =
+        replica.getRaft().configuration().members().stream()
+            .filter(nodeId -> nodeId != loop.getNodeId())
+            .toList();
     ManifestQuery.start(replica, peers, index, onResult);
   }
 
-  private void copySegment(Replica replica, List<Manifest> manifests, SegmentRange range, Consumer<Boolean> onFinished) {
+  private void copySegment(
+      Replica replica, List<Manifest> manifests, SegmentRange range, Consumer<Boolean> onFinished) {
     FileTasks tasks = replica.getFileTasks();
-    tasks.run(() -> replica.getLog().createCopy(range.start()), copy -> {
-      Consumer<Boolean> closeCopy = isAdopted -> loop.runInBackground(Platform.Pool.BULK, Executors.callable(copy::close, isAdopted), onFinished, _ -> onFinished.accept(false));
-      new RecordTransfer(replica, new SourceSet(replica, manifests, budget), range.start().index() + 1, range.end().index(),
-          (transfer, records, onConsumed) -> tasks.execute(() -> copy.append(records), onConsumed, _ -> transfer.abort()),
-          isComplete -> tasks.run(() -> isComplete && replica.getLog().adopt(copy), closeCopy, _ -> closeCopy.accept(false)))
-          .start(range.getSizeBytes());
-    }, _ -> onFinished.accept(false));
+    tasks.run(
+        () -> replica.getLog().createCopy(range.start()),
+        copy -> {
+          Consumer<Boolean> closeCopy =
+              isAdopted ->
+                  loop.runInBackground(
+                      Platform.Pool.BULK,
+                      Executors.callable(copy::close, isAdopted),
+                      onFinished,
+                      _ -> onFinished.accept(false));
+          new RecordTransfer(
+                  replica,
+                  new SourceSet(replica, manifests, budget),
+                  range.start().index() + 1,
+                  range.end().index(),
+                  (transfer, records, onConsumed) ->
+                      tasks.execute(() -> copy.append(records), onConsumed, _ -> transfer.abort()),
+                  isComplete ->
+                      tasks.run(
+                          () -> isComplete && replica.getLog().adopt(copy),
+                          closeCopy,
+                          _ -> closeCopy.accept(false)))
+              .start(range.getSizeBytes());
+        },
+        _ -> onFinished.accept(false));
   }
 }

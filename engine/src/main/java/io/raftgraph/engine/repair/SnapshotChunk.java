@@ -1,22 +1,44 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
+
 /** A range of a snapshot file and its expected checksum, by which any holder can check its copy. */
 record SnapshotChunk(SnapshotId id, long offset, int length, int checksum) {
   static SnapshotChunk of(Manifest.SnapshotOffer snapshot, int chunkIndex) {
     ChunkTable table = snapshot.table();
-    return new SnapshotChunk(snapshot.getId(), table.getChunkOffset(chunkIndex), table.getChunkLength(chunkIndex), table.getChunkChecksum(chunkIndex));
+    return new SnapshotChunk(
+        snapshot.getId(),
+        table.getChunkOffset(chunkIndex),
+        table.getChunkLength(chunkIndex),
+        table.getChunkChecksum(chunkIndex));
   }
 
   static SnapshotChunk read(WireReader input) {
-    return new SnapshotChunk(new SnapshotId(input.readVarint(), input.readVarint()), input.readVarint(), input.readVarint32(), input.readInt());
+    return new SnapshotChunk(
+        new SnapshotId(input.readVarint(), input.readVarint()),
+        input.readVarint(),
+        input.readVarint32(),
+        input.readInt());
   }
 
   void write(WireWriter output) {
-    output.writeVarint(id.index()).writeVarint(id.term()).writeVarint(offset).writeVarint(length).writeInt(checksum);
+    output
+        .writeVarint(id.index())
+        .writeVarint(id.term())
+        .writeVarint(offset)
+        .writeVarint(length)
+        .writeInt(checksum);
   }
 
   boolean matches(byte[] content) {
-    return content.length == length && Buffers.computeChecksum(ByteBuffer.wrap(content), 0, length) == checksum;
+    return content.length == length
+        && Buffers.computeChecksum(ByteBuffer.wrap(content), 0, length) == checksum;
   }
 
   /** Returns the content, or no bytes if {@code file} does not hold it intact. Blocks. */

@@ -1,5 +1,16 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.AppliedState;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.file.CorruptFileException;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Copies a snapshot and makes it the state of a replica. Owned by the replica's loop.
  *
@@ -20,22 +31,37 @@ final class SnapshotTransfer {
   private boolean hasFailed;
 
   /** {@code onFinished} is told whether the snapshot was installed. */
-  SnapshotTransfer(Replica replica, SourceSet sources, Manifest.SnapshotOffer snapshot, Consumer<Boolean> onFinished) {
+  SnapshotTransfer(
+      Replica replica,
+      SourceSet sources,
+      Manifest.SnapshotOffer snapshot,
+      Consumer<Boolean> onFinished) {
     this.replica = replica;
     this.platform = replica.getLoop().getNode().getPlatform();
     this.sources = sources;
     this.snapshot = snapshot;
-    this.file = new PartialSnapshot(platform.getFileSystem(), replica.getShardLog().getSnapshots().getPath(snapshot.getId()), snapshot);
+    this.file =
+        new PartialSnapshot(
+            platform.getFileSystem(),
+            replica.getShardLog().getSnapshots().getPath(snapshot.getId()),
+            snapshot);
     this.onFinished = onFinished;
   }
 
   /** {@code onResumed} is told the bytes that an earlier attempt has already copied. */
   void start(LongConsumer onResumed) {
-    replica.getFileTasks().run(file::findMissingChunks, chunks -> {
-      missingChunks.addAll(chunks);
-      onResumed.accept(snapshot.table().getContentLength() - chunks.stream().mapToLong(SnapshotChunk::length).sum());
-      advance();
-    }, this::fail);
+    replica
+        .getFileTasks()
+        .run(
+            file::findMissingChunks,
+            chunks -> {
+              missingChunks.addAll(chunks);
+              onResumed.accept(
+                  snapshot.table().getContentLength()
+                      - chunks.stream().mapToLong(SnapshotChunk::length).sum());
+              advance();
+            },
+            this::fail);
   }
 
   private void advance() {
@@ -50,20 +76,35 @@ final class SnapshotTransfer {
       onFinished.accept(false);
     } else {
       int shardCount = replica.getLoop().getTopology().getShardCount();
-      replica.cancelCheckpoint(() -> replica.getFileTasks().run(() -> installFiles(shardCount), this::installState, this::fail));
+      replica.cancelCheckpoint(
+          () ->
+              replica
+                  .getFileTasks()
+                  .run(() -> installFiles(shardCount), this::installState, this::fail));
     }
   }
 
   private void copyChunk(SnapshotChunk chunk) {
-    sources.fetch(new SourceSet.Request<byte[]>(RepairSource.READ_SNAPSHOT_CHUNK, chunk.length(), chunk::write,
-        content -> {
-          if (!chunk.matches(content)) {
-            throw new CorruptFileException("of a peer", "checksum mismatch at offset " + chunk.offset());
-          }
-          return content;
-        },
-        content -> replica.getFileTasks().execute(() -> file.writeChunk(chunk, content), () -> finishChunk(true), _ -> finishChunk(false)),
-        () -> finishChunk(false)));
+    sources.fetch(
+        new SourceSet.Request<byte[]>(
+            RepairSource.READ_SNAPSHOT_CHUNK,
+            chunk.length(),
+            chunk::write,
+            content -> {
+              if (!chunk.matches(content)) {
+                throw new CorruptFileException(
+                    "of a peer", "checksum mismatch at offset " + chunk.offset());
+              }
+              return content;
+            },
+            content ->
+                replica
+                    .getFileTasks()
+                    .execute(
+                        () -> file.writeChunk(chunk, content),
+                        () -> finishChunk(true),
+                        _ -> finishChunk(false)),
+            () -> finishChunk(false)));
   }
 
   private void finishChunk(boolean isWritten) {
@@ -77,7 +118,9 @@ final class SnapshotTransfer {
     AppliedState state;
     try {
       file.commit();
-      state = AppliedState.openSnapshot(platform, log, snapshot.getId(), replica.getShard(), shardCount);
+      state =
+          AppliedState.openSnapshot(
+              platform, log, snapshot.getId(), replica.getShard(), shardCount);
     } catch (RuntimeException e) {
       log.getSnapshots().delete(snapshot.getId());
       throw e;

@@ -1,5 +1,21 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
 /**
  * Spreads the requests of one transfer over the peers, and repeats a request at another peer if one
  * lacks the data, sends damaged data or does not answer. Owned by one loop.
@@ -20,7 +36,13 @@ final class SourceSet {
    *
    * @param verifier returns the decoded content, or throws {@link CorruptFileException}
    */
-  record Request<T>(MessageType type, int expectedBytes, Consumer<WireWriter> body, Function<byte[], T> verifier, Consumer<T> onContent, Runnable onUnavailable) {}
+  record Request<T>(
+      MessageType type,
+      int expectedBytes,
+      Consumer<WireWriter> body,
+      Function<byte[], T> verifier,
+      Consumer<T> onContent,
+      Runnable onUnavailable) {}
 
   private static final class Source {
     final int nodeId;
@@ -53,7 +75,11 @@ final class SourceSet {
   }
 
   List<Integer> getContributingNodes() {
-    return sources.stream().filter(source -> source.receivedBytes > 0).map(source -> source.nodeId).sorted().toList();
+    return sources.stream()
+        .filter(source -> source.receivedBytes > 0)
+        .map(source -> source.nodeId)
+        .sorted()
+        .toList();
   }
 
   <T> void fetch(Request<T> request) {
@@ -71,29 +97,37 @@ final class SourceSet {
       requestsSinceLeaderRequest = 0;
     }
     source.inFlightCount++;
-    LongConsumer tryOtherSource = backoffNs -> {
-      source.backoffUntilNs = loop.getNowNs() + backoffNs;
-      candidates.remove(source);
-      send(request, candidates);
-    };
-    loop.getCalls().callNode(source.nodeId, replica.getShard(), request.type(), loop.getNowNs() + REQUEST_TIMEOUT_NS,
-        ShardCall.of(request.body(),
-            reply -> {
-              source.inFlightCount--;
-              acceptReply(request, source, reply.readBytes(), tryOtherSource);
-            },
-            error -> {
-              source.inFlightCount--;
-              if (error.getCode() == ErrorCode.OVERLOADED) {
-                loop.schedule(RETRY_DELAY_NS, () -> send(request, candidates));
-              } else {
-                loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
-                tryOtherSource.accept(FAILURE_BACKOFF_NS);
-              }
-            }));
+    LongConsumer tryOtherSource =
+        backoffNs -> {
+          source.backoffUntilNs = loop.getNowNs() + backoffNs;
+          candidates.remove(source);
+          send(request, candidates);
+        };
+    loop.getCalls()
+        .callNode(
+            source.nodeId,
+            replica.getShard(),
+            request.type(),
+            loop.getNowNs() + REQUEST_TIMEOUT_NS,
+            ShardCall.of(
+                request.body(),
+                reply -> {
+                  source.inFlightCount--;
+                  acceptReply(request, source, reply.readBytes(), tryOtherSource);
+                },
+                error -> {
+                  source.inFlightCount--;
+                  if (error.getCode() == ErrorCode.OVERLOADED) {
+                    loop.schedule(RETRY_DELAY_NS, () -> send(request, candidates));
+                  } else {
+                    loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
+                    tryOtherSource.accept(FAILURE_BACKOFF_NS);
+                  }
+                }));
   }
 
-  private <T> void acceptReply(Request<T> request, Source source, byte[] bytes, LongConsumer tryOtherSource) {
+  private <T> void acceptReply(
+      Request<T> request, Source source, byte[] bytes, LongConsumer tryOtherSource) {
     if (bytes.length == 0) {
       // The source may get the data soon, from its own checkpoint or repair.
       tryOtherSource.accept(RETRY_DELAY_NS);
@@ -120,6 +154,8 @@ final class SourceSet {
     if (!source.isLeader) {
       return source.inFlightCount;
     }
-    return requestsSinceLeaderRequest < REQUESTS_PER_LEADER_REQUEST ? Integer.MAX_VALUE - 1 : source.inFlightCount + 2;
+    return requestsSinceLeaderRequest < REQUESTS_PER_LEADER_REQUEST
+        ? Integer.MAX_VALUE - 1
+        : source.inFlightCount + 2;
   }
 }

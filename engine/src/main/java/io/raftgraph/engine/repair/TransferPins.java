@@ -1,5 +1,13 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the files that a peer is copying from one replica, until shortly after its last request. A
  * snapshot is pinned by keeping it open, so a checkpoint may delete it. Thread-safe.

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -100,8 +101,9 @@ final class Checkpointer {
 
   private boolean isDue() {
     SystemValue marker = replica.getEvaluator().getSystemValue(Checkpoint.MARKER_KEY);
+    // A replica whose segments were lost counts offsets from its snapshot, below the marker's.
     long logBytes =
-        getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong());
+        Math.abs(getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong()));
     return logBytes
         > thresholdFactor
             * Math.max(
@@ -150,6 +152,9 @@ final class Checkpointer {
                 failure.getMessage());
             retryAtNs = loop.getNowNs() + RETRY_DELAY_NS;
             finish();
+          } else if (failure instanceof CorruptFileException corruption) {
+            finish();
+            loop.getServices().get(Replicas.class).quarantine(replica, corruption);
           } else {
             platform.halt(failure);
           }

@@ -1,7 +1,12 @@
 package io.raftgraph.engine.shard;
 
-import java.util.concurrent.CancellationException;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Background tasks on the files of one replica. The files of a closed replica are deleted or
@@ -16,14 +21,18 @@ public final class FileTasks {
     this.loop = loop;
   }
 
-  /** Like {@link EngineLoop#runInBackground}, but fails without running once the replica is closed. */
+  /**
+   * Like {@link EngineLoop#runInBackground}, but fails without running once the replica is closed.
+   */
   public <T> void run(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     if (onStopped != null) {
       loop.runNextCycle(() -> onFailure.accept(new CancellationException("the replica is closed")));
       return;
     }
     runningCount++;
-    loop.runInBackground(Platform.Pool.BULK, task,
+    loop.runInBackground(
+        Platform.Pool.BULK,
+        task,
         result -> {
           finishTask();
           onSuccess.accept(result);

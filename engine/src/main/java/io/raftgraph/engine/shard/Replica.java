@@ -30,6 +30,7 @@ public final class Replica {
   private final RaftNode raft;
   private final Proposer proposer;
   private final Checkpointer checkpointer;
+  private final FileTasks fileTasks;
   private final WaiterQueue readWaiters = new WaiterQueue();
   private final WaiterQueue appliedWaiters = new WaiterQueue();
   private final Runnable flushTask = this::flush;
@@ -47,6 +48,7 @@ public final class Replica {
     this.host = new ReplicaRaftHost(this, replicas);
     this.proposer = new Proposer(this);
     this.checkpointer = new Checkpointer(this);
+    this.fileTasks = new FileTasks(loop);
     this.raft =
         new RaftNode(
             loop.getNodeId(),
@@ -89,6 +91,10 @@ public final class Replica {
   /** Returns all files of the replica. Call {@link Replicas#requestWalFlush} after a WAL append. */
   public ShardLog getShardLog() {
     return log;
+  }
+
+  public FileTasks getFileTasks() {
+    return fileTasks;
   }
 
   public long getTerm() {
@@ -304,7 +310,7 @@ public final class Replica {
     appliedWaiters.abortAll();
     replicas.notifyListeners(listener -> listener.onClosed(this));
     closeInBackground(applied);
-    checkpointer.cancel(onStopped);
+    checkpointer.cancel(() -> fileTasks.close(onStopped));
   }
 
   /** Frees native memory after the loop has stopped. */

@@ -1,5 +1,12 @@
 package io.raftgraph.storage.segment;
 
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Finds history among the segment files that a reset or a recovery set aside. */
 final class QuarantinedSegments {
   private static final String SUFFIX = Segment.SUFFIX + SegmentRecovery.QUARANTINE_SUFFIX;
@@ -10,14 +17,21 @@ final class QuarantinedSegments {
    * Returns the verified and synced segment that ends at {@code end}, or null. An equal index and
    * term of its last entry imply that all its entries belong to the same log.
    */
-  static @Nullable Segment findPredecessor(FileSystem fileSystem, String directory, LogPosition end) {
-    String path = fileSystem.list(directory).stream().filter(name -> name.endsWith(SUFFIX)).map(name -> directory + "/" + name)
-        .collect(Collectors.toCollection(TreeSet::new)).lower(Segment.formatPath(directory, end.index() + 1));
+  static @Nullable Segment findPredecessor(
+      FileSystem fileSystem, String directory, LogPosition end) {
+    String path =
+        fileSystem.list(directory).stream()
+            .filter(name -> name.endsWith(SUFFIX))
+            .map(name -> directory + "/" + name)
+            .collect(Collectors.toCollection(TreeSet::new))
+            .lower(Segment.formatPath(directory, end.index() + 1));
     if (path == null) {
       return null;
     }
     try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
-      Segment segment = new Segment(directory, LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE)));
+      Segment segment =
+          new Segment(
+              directory, LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE)));
       SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
       cursor.advanceToEnd();
       if (!cursor.getPosition().equals(end) || !path.startsWith(segment.getPath())) {

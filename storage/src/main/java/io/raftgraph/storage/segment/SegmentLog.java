@@ -157,11 +157,11 @@ public final class SegmentLog implements AutoCloseable {
     modifyFiles(
         () -> {
           writeBufferedRecords();
-      if (files.getSegments().isEmpty() && getStart().index() > 0) {
-        // The header keeps the offset of a log that was reset.
-        writer.startSegment(getStart());
-      }
-      writer.sync();
+          if (files.getSegments().isEmpty() && getStart().index() > 0) {
+            // The header keeps the offset of a log that was reset.
+            writer.startSegment(getStart());
+          }
+          writer.sync();
         });
   }
 
@@ -317,7 +317,8 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Prepends the quarantined segment that ends where the log starts, if an intact one exists. */
   public boolean restoreQuarantinedSegment() {
-    Segment segment = QuarantinedSegments.findPredecessor(environment.fileSystem(), directory, getStart());
+    Segment segment =
+        QuarantinedSegments.findPredecessor(environment.fileSystem(), directory, getStart());
     if (segment == null) {
       return false;
     }

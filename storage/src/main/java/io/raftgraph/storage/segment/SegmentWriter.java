@@ -122,7 +122,7 @@ final class SegmentWriter {
   /** Deletes the first {@code count} segments, which must be sealed. */
   void deleteSegments(int count) {
     List<Segment> segments = files.getSegments();
-    
+
     if (count > 0) {
       files.setSegments(segments.subList(count, segments.size()));
       segments.subList(0, count).forEach(segment -> fileSystem.delete(segment.getPath()));

@@ -1,12 +1,13 @@
 package io.raftgraph.storage.file;
 
-import java.util.List;
-import io.raftgraph.storage.simulation.SimulatedCrashError;
-import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.storage.simulation.SimulatedCrashError;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -14,26 +15,33 @@ import net.jqwik.api.constraints.IntRange;
 
 class ChecksummedFileTest {
   @Property(tries = 500, seed = "1")
-  void contentRoundTripsAndAnyDamageIsDetected(@ForAll byte[] content, @ForAll @IntRange(min = 1, max = 100) int chunkSize, @ForAll long seed) {
+  void contentRoundTripsAndAnyDamageIsDetected(
+      @ForAll byte[] content,
+      @ForAll @IntRange(min = 1, max = 100) int chunkSize,
+      @ForAll long seed) {
     SimulatedFileSystem disk = new SimulatedFileSystem();
     try (ChecksummedFileWriter writer = new ChecksummedFileWriter(disk, "file", chunkSize)) {
       writer.write(content);
       writer.commit();
     }
-    try (Arena arena = Arena.ofConfined(); StorageFile file = disk.open("file", FileSystem.OpenMode.WRITE)) {
-      assertThat(ChecksummedFile.map(disk, "file", arena).content().toArray(ValueLayout.JAVA_BYTE)).isEqualTo(content);
+    try (Arena arena = Arena.ofConfined();
+        StorageFile file = disk.open("file", FileSystem.OpenMode.WRITE)) {
+      assertThat(ChecksummedFile.map(disk, "file", arena).content().toArray(ValueLayout.JAVA_BYTE))
+          .isEqualTo(content);
       Random random = new Random(seed);
       if (seed % 2 == 0) {
         disk.flipRandomBit("file", random);
       } else {
         file.truncate(random.nextLong(file.getSize()));
       }
-      assertThatThrownBy(() -> ChecksummedFile.map(disk, "file", arena)).isInstanceOf(CorruptFileException.class);
+      assertThatThrownBy(() -> ChecksummedFile.map(disk, "file", arena))
+          .isInstanceOf(CorruptFileException.class);
     }
   }
 
   @Property(tries = 300, seed = "1")
-  void replacementIsAtomicUnderPowerLoss(@ForAll @IntRange(max = 8) int mutationCount, @ForAll long seed) {
+  void replacementIsAtomicUnderPowerLoss(
+      @ForAll @IntRange(max = 8) int mutationCount, @ForAll long seed) {
     SimulatedFileSystem disk = new SimulatedFileSystem();
     SmallFiles.write(disk, "file", new byte[1000]);
     disk.scheduleCrash(mutationCount);

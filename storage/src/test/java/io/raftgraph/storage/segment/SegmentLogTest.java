@@ -1,18 +1,20 @@
 package io.raftgraph.storage.segment;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Random;
 
 class SegmentLogTest {
   private final SimulatedFileSystem disk = new SimulatedFileSystem();
-  private final SegmentLog.Environment environment = new SegmentLog.Environment(disk, 1000, Runnable::run, failure -> {});
+  private final SegmentLog.Environment environment =
+      new SegmentLog.Environment(disk, 1000, Runnable::run, failure -> {});
   private final SegmentLog source = new SegmentLog(environment, "source");
   private final SegmentLog replica = new SegmentLog(environment, "replica");
 
@@ -23,8 +25,11 @@ class SegmentLogTest {
       long timeMs = index * 10L + 5;
       LogPosition position = source.findPosition(candidate -> candidate.timeMs() <= timeMs);
       assertThat(position.index()).isEqualTo(index);
-      assertThat(source.findPosition(candidate -> candidate.offset() <= position.offset())).isEqualTo(position);
-      assertThat(source.readEntries(index, 1)).extracting(LogEntry::index).containsExactly((long) index);
+      assertThat(source.findPosition(candidate -> candidate.offset() <= position.offset()))
+          .isEqualTo(position);
+      assertThat(source.readEntries(index, 1))
+          .extracting(LogEntry::index)
+          .containsExactly((long) index);
     }
     assertThat(source.readEntries(204, 100)).isEmpty();
   }
@@ -47,7 +52,11 @@ class SegmentLogTest {
     source.sync();
     replica.sync();
     Map<String, byte[]> files = disk.captureImage().files();
-    assertThat(disk.list("replica").stream().skip(1)).isNotEmpty().allSatisfy(name -> assertThat(files.get("replica/" + name)).isEqualTo(files.get("source/" + name)));
+    assertThat(disk.list("replica").stream().skip(1))
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThat(files.get("replica/" + name)).isEqualTo(files.get("source/" + name)));
   }
 
   @Test
@@ -98,26 +107,34 @@ class SegmentLogTest {
   @Test
   void concurrentReaderSeesEveryEntryOnce() throws Exception {
     try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
-      SegmentLog log = new SegmentLog(new SegmentLog.Environment(disk, 100_000, executor, failure -> {}), "concurrent");
-      Future<?> reader = executor.submit(() -> {
-        for (long next = 1; next <= 20_000; ) {
-          long lastIndex = log.getLastIndex();
-          List<LogEntry> entries = log.readEntries(next, 5000);
-          assertThat(entries.isEmpty() && next <= lastIndex).isFalse();
-          for (LogEntry entry : entries) {
-            assertThat(entry.index()).isEqualTo(next++);
-          }
-        }
-      });
+      SegmentLog log =
+          new SegmentLog(
+              new SegmentLog.Environment(disk, 100_000, executor, failure -> {}), "concurrent");
+      Future<?> reader =
+          executor.submit(
+              () -> {
+                for (long next = 1; next <= 20_000; ) {
+                  long lastIndex = log.getLastIndex();
+                  List<LogEntry> entries = log.readEntries(next, 5000);
+                  assertThat(entries.isEmpty() && next <= lastIndex).isFalse();
+                  for (LogEntry entry : entries) {
+                    assertThat(entry.index()).isEqualTo(next++);
+                  }
+                }
+              });
       appendThrough(log, 20_000);
       reader.get();
     }
   }
 
   private boolean copyRange(long afterIndex, long lastIndex) {
-    try (SegmentCopy copy = replica.createCopy(source.findPosition(position -> position.index() <= afterIndex))) {
-      for (long next = afterIndex + 1; next <= lastIndex; next = copy.getRange().end().index() + 1) {
-        copy.append(SegmentRecord.decodeAll("source", source.readRecords(next, lastIndex, 300), next));
+    try (SegmentCopy copy =
+        replica.createCopy(source.findPosition(position -> position.index() <= afterIndex))) {
+      for (long next = afterIndex + 1;
+          next <= lastIndex;
+          next = copy.getRange().end().index() + 1) {
+        copy.append(
+            SegmentRecord.decodeAll("source", source.readRecords(next, lastIndex, 300), next));
       }
       return replica.adopt(copy);
     }

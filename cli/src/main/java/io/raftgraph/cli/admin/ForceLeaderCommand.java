@@ -1,0 +1,64 @@
+package io.raftgraph.cli.admin;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.StorageServiceGrpc;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code raftgraph admin force-leader}. */
+@Command(
+    name = "force-leader",
+    description = {
+      "Make one replica the only voter of a shard that has lost its majority for good.",
+      "Saved writes that this replica lacks are lost, the shard's resume tokens become invalid, and other replicas discard their data when they return."
+    })
+public final class ForceLeaderCommand implements Runnable {
+  @Option(
+      names = "--shard",
+      required = true,
+      split = ",",
+      paramLabel = "N",
+      description = "The shards. The number of shards names the metadata group.")
+  List<Integer> shards = new ArrayList<>();
+
+  @Option(
+      names = "--node",
+      required = true,
+      paramLabel = "ID",
+      description = "The surviving node; choose the highest applied index in 'raftgraph status'.")
+  int nodeId;
+
+  @Option(names = "--accept-data-loss", required = true, description = "Confirm the override.")
+  boolean acceptDataLoss;
+
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public void run() {
+    try (RaftGraphClient client = connection.connect()) {
+      for (int shard : shards) {
+        ForceLeaderResponse response =
+            client.call(
+                StorageServiceGrpc.getForceLeaderMethod(),
+                ForceLeaderRequest.newBuilder()
+                    .setShard(shard)
+                    .setNode(nodeId)
+                    .setAcceptDataLoss(acceptDataLoss)
+                    .build());
+        output.printMessage(
+            response,
+            () ->
+                "Node %d continues shard %d after index %d, in a new history."
+                    .formatted(nodeId, shard, response.getLastIndex()));
+      }
+    }
+  }
+}

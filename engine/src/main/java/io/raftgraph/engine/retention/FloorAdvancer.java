@@ -1,0 +1,102 @@
+package io.raftgraph.engine.retention;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import java.util.function.Predicate;
+
+/** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
+final class FloorAdvancer {
+  /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
+  private static final String PIN_PREFIX = "pin/";
+
+  private final Replica replica;
+  private final SegmentLog log;
+  private boolean isSearching;
+
+  FloorAdvancer(Replica replica) {
+    this.replica = replica;
+    this.log = replica.getLog();
+  }
+
+  /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
+  long getPinnedIndex(long timeMs) {
+    long pinnedIndex = Long.MAX_VALUE;
+    for (SystemValue pin : replica.getState().listSystemValues(PIN_PREFIX).values()) {
+      WireReader input = new WireReader(pin.bytes());
+      long index = input.readLong();
+      if (input.readLong() > timeMs) {
+        pinnedIndex = Math.min(pinnedIndex, index);
+      }
+    }
+    return pinnedIndex;
+  }
+
+  /**
+   * Expires the entries that are older than {@code retentionMs} or not in the last {@code
+   * sizeBytes}.
+   */
+  void advance(long timeMs, long retentionMs, long sizeBytes) {
+    if (isSearching) {
+      return;
+    }
+    isSearching = true;
+    LogPosition end = log.getEnd();
+    RetentionFloor highestFloor =
+        new RetentionFloor(end.index() + 1, replica.getState().getNextSequence());
+    long indexLimit = Math.min(highestFloor.index(), getPinnedIndex(timeMs));
+    Predicate<LogPosition> isExpired =
+        position ->
+            position.index() < indexLimit
+                && (timeMs - position.timeMs() >= retentionMs
+                    || end.offset() - position.offset() >= sizeBytes);
+    RetentionFloor currentFloor = RetentionFloor.read(replica.getState());
+    replica
+        .getFileTasks()
+        .run(
+            () -> findFloor(isExpired, currentFloor, highestFloor),
+            floor -> {
+              isSearching = false;
+              if (replica.isWritable()
+                  && floor.index() <= getPinnedIndex(timeMs)
+                  && isWorthLogging(floor)) {
+                replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
+              }
+            },
+            _ -> isSearching = false);
+  }
+
+  private RetentionFloor findFloor(
+      Predicate<LogPosition> isExpired, RetentionFloor lowest, RetentionFloor highest) {
+    LogPosition lastExpired = log.findPosition(isExpired);
+    if (lastExpired == null || lastExpired.index() < lowest.index()) {
+      return lowest;
+    }
+    long floorIndex = lastExpired.index() + 1;
+    for (long index = floorIndex; index < highest.index(); index++) {
+      LogEntry entry = log.readEntries(index, 1).getFirst();
+      if (entry.type() == Entry.COMMAND) {
+        return new RetentionFloor(
+            floorIndex, new EntryReader().wrap(entry.payload()).firstSequence());
+      }
+    }
+    return new RetentionFloor(floorIndex, highest.sequence());
+  }
+
+  /** A new floor is itself an entry, so an idle shard stops once no change or segment expires. */
+  private boolean isWorthLogging(RetentionFloor floor) {
+    RetentionFloor current =
+        RetentionFloor.decode(replica.getEvaluator().getSystemValue(RetentionFloor.KEY));
+    return floor.sequence() > current.sequence()
+        || log.getSegmentRanges().stream()
+            .anyMatch(
+                range ->
+                    current.index() <= range.start().index()
+                        && range.start().index() < floor.index());
+  }
+}

@@ -1,0 +1,33 @@
+package io.raftgraph.engine.retention;
+
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated start of a shard's retained log. It never moves back.
+ *
+ * @param index the first retained entry
+ * @param sequence the first retained change, or the next change if none is retained
+ */
+public record RetentionFloor(long index, long sequence) {
+  public static final String KEY = "retention/floor";
+
+  public static RetentionFloor read(ShardState state) {
+    return decode(state.getSystemValue(KEY));
+  }
+
+  static RetentionFloor decode(@Nullable SystemValue value) {
+    if (value == null) {
+      return new RetentionFloor(1, 1);
+    }
+    WireReader input = new WireReader(value.bytes());
+    return new RetentionFloor(input.readLong(), input.readLong());
+  }
+
+  byte[] encode() {
+    return new WireWriter().writeLong(index).writeLong(sequence).toByteArray();
+  }
+}

@@ -1,0 +1,116 @@
+package io.raftgraph.engine.retention;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.repair.RepairSource;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.RetentionPolicy;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Applies the retention policy to the replicas of one loop. */
+public final class RetentionService implements ReplicaListener, Topology.Listener {
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private record ReplicaRetention(
+      Replica replica, FloorAdvancer advancer, SegmentCleaner cleaner) {}
+
+  private final EngineLoop loop;
+  private final DiskSpace diskSpace;
+  private final RetentionPolicies policies;
+  private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
+  private long hostReplicaCount;
+
+  private RetentionService(EngineLoop loop, DiskSpace diskSpace) {
+    this.loop = loop;
+    this.diskSpace = diskSpace;
+    this.policies = new RetentionPolicies(loop);
+  }
+
+  /** Installs retention on all loops of {@code node}, and its {@link DiskSpace} service. */
+  public static void install(Node node) {
+    DiskSpace diskSpace = new DiskSpace(node);
+    node.getServices().add(DiskSpace.class, diskSpace);
+    for (EngineLoop loop : node.getLoops()) {
+      RetentionService service = new RetentionService(loop, diskSpace);
+      service.onMapChanged();
+      loop.getServices().add(RetentionPolicies.class, service.policies);
+      loop.getServices().get(Replicas.class).addListener(service);
+      loop.getTopology().addListener(service);
+      loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
+    }
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    retentionByShard.put(
+        replica.getShard(),
+        new ReplicaRetention(replica, new FloorAdvancer(replica), new SegmentCleaner(replica)));
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    retentionByShard.remove(replica.getShard());
+  }
+
+  @Override
+  public void onRoleChanged(Replica replica) {
+    ReplicaRetention retention = retentionByShard.get(replica.getShard());
+    if (retention != null) {
+      retention.cleaner().onRoleChanged();
+    }
+  }
+
+  /** Nodes with one host name are assumed to share a disk, as those of a local cluster do. */
+  @Override
+  public void onMapChanged() {
+    Topology topology = loop.getTopology();
+    Map<Integer, String> hosts =
+        topology.getClusterMap().getNodesList().stream()
+            .collect(
+                Collectors.toMap(
+                    NodeInfo::getId, node -> node.getPeerAddress().replaceFirst(":\\d+$", "")));
+    hostReplicaCount =
+        Math.max(
+            1,
+            IntStream.range(0, topology.getShardCount())
+                .mapToObj(topology::getReplicaNodes)
+                .flatMap(List::stream)
+                .filter(nodeId -> Objects.equals(hosts.get(nodeId), hosts.get(loop.getNodeId())))
+                .count());
+  }
+
+  private void applyPolicy() {
+    ClusterClock clock = loop.getServices().get(ClusterClock.class);
+    RepairSource repairSource = loop.getServices().get(RepairSource.class);
+    RetentionPolicy policy = policies.getPolicy();
+    long timeMs = clock.getTimeMs();
+    for (ReplicaRetention retention : retentionByShard.values()) {
+      Replica replica = retention.replica();
+      if (replica.isLeader() && clock.isConfirmed() && policies.isLoaded()) {
+        long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
+        long sizeBytes =
+            policy.getSizeBytes() == RetentionSettings.AUTO
+                ? diskSpace.getLogShare(logBytes, hostReplicaCount)
+                : policy.getSizeBytes();
+        retention.advancer().advance(timeMs, policy.getTimeMs(), sizeBytes);
+      }
+      retention
+          .cleaner()
+          .clean(
+              Math.min(
+                  retention.advancer().getPinnedIndex(timeMs),
+                  repairSource.getPinnedIndex(replica)));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.raftgraph.engine.retention;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.storage.segment.SegmentRange;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Deletes the segments of one replica that are below the floor, its snapshot and every pin. */
+final class SegmentCleaner {
+  /** Checkpoints that only serve retention write at most this much per shard on average. */
+  private static final long CHECKPOINT_BYTES_PER_SECOND = 256 << 10;
+
+  private final Replica replica;
+  private final SegmentLog log;
+  private boolean isBusy;
+  private long sequenceAtLastSeal = 1;
+  private long blockedSinceNs = Long.MAX_VALUE;
+  private long requestedCheckpointIndex;
+
+  SegmentCleaner(Replica replica) {
+    this.replica = replica;
+    this.log = replica.getLog();
+  }
+
+  void clean(long pinnedIndex) {
+    RetentionFloor floor = RetentionFloor.read(replica.getState());
+    long retainedIndex = Math.min(floor.index(), pinnedIndex);
+    if (isBusy || retainedIndex <= log.getFirstIndex() || replica.getRaft().isRepairing()) {
+      return;
+    }
+    List<SegmentRange> ranges = log.getSegmentRanges();
+    if (ranges.size() <= 1) {
+      // Expired changes in the open segment would otherwise stay until later writes fill it.
+      if (floor.sequence() > sequenceAtLastSeal) {
+        sequenceAtLastSeal = replica.getState().getNextSequence();
+        runTask(log::sealActiveSegment);
+      }
+      return;
+    }
+    long oldestEndIndex = ranges.getFirst().end().index();
+    long snapshotIndex = replica.getAppliedState().getSnapshotId().index();
+    if (oldestEndIndex >= retainedIndex) {
+      return;
+    }
+    if (oldestEndIndex <= snapshotIndex) {
+      blockedSinceNs = Long.MAX_VALUE;
+      replica.getLoop().getMeterRegistry().counter("raftgraph.retention.truncations").increment();
+      runTask(() -> log.truncatePrefix(Math.min(retainedIndex, snapshotIndex + 1)));
+    } else {
+      requestCheckpointIfDue(oldestEndIndex);
+    }
+  }
+
+  /** A checkpoint that was requested in an earlier term may not have committed. */
+  void onRoleChanged() {
+    requestedCheckpointIndex = 0;
+  }
+
+  private void requestCheckpointIfDue(long neededIndex) {
+    long nowNs = replica.getLoop().getNowNs();
+    blockedSinceNs = Math.min(blockedSinceNs, nowNs);
+    long delayNs =
+        TimeUnit.SECONDS.toNanos(
+            replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);
+    if (replica.isWritable()
+        && requestedCheckpointIndex < neededIndex
+        && nowNs - blockedSinceNs >= delayNs) {
+      replica.requestCheckpoint();
+      requestedCheckpointIndex = replica.getLastEvaluatedIndex();
+    }
+  }
+
+  private void runTask(Runnable task) {
+    isBusy = true;
+    replica
+        .getFileTasks()
+        .execute(
+            task,
+            () -> isBusy = false,
+            _ -> {
+              isBusy = false;
+              sequenceAtLastSeal = 1;
+            });
+  }
+}
