@@ -1,0 +1,124 @@
+package io.raftgraph.bench.repair;
+
+import java.util.function.ToDoubleFunction;
+
+/** Kills nodes, writes while they are down, and times their catch-up under a checked live load. */
+public final class RepairBenchmark {
+  private static final Duration MAX_RUN_TIME = Duration.ofMinutes(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
+  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * What to measure.
+   *
+   * @param steadyTime the warm-up of the live load, and its measured time before the restart
+   * @param missedWrites per shard; null selects a tenth of a shard's edges
+   */
+  public record Plan(SortedSet<RepairScenario> scenarios, SortedSet<RepairMethod> methods, int rate, Duration steadyTime, @Nullable Long missedWrites) {}
+
+  private final BenchmarkSession session;
+  private final Plan plan;
+  private final MissedWrites missedWrites;
+  private final int shardCount;
+  private final long edgesPerShard;
+  private final long missedWritesPerShard;
+
+  public RepairBenchmark(BenchmarkSession session, Plan plan) {
+    this.session = session;
+    this.plan = plan;
+    missedWrites = new MissedWrites(session);
+    shardCount = session.getAdminClient().getTopology().getShardCount();
+    edgesPerShard = session.getWorkload().getDataSet().getTotalEdgeCount() / shardCount;
+    missedWritesPerShard = Objects.requireNonNullElse(plan.missedWrites(), edgesPerShard / 10);
+  }
+
+  public RepairReport run() throws IOException, InterruptedException {
+    session.loadDataSet();
+    List<RepairReport.Trial> trials = new ArrayList<>();
+    Map<RepairMethod, RepairReport.Trial> largestTrials = new EnumMap<>(RepairMethod.class);
+    for (RepairMethod method : plan.methods()) {
+      selectMethod(method);
+      for (RepairScenario scenario : plan.scenarios()) {
+        trials.add(runTrial(scenario, method));
+        largestTrials.put(method, trials.getLast());
+      }
+    }
+    RepairReport.Trial peers = largestTrials.get(RepairMethod.PEERS);
+    RepairReport.Trial replay = largestTrials.get(RepairMethod.REPLAY);
+    return new RepairReport(
+        peers == null || replay == null ? null : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
+        peers == null ? null : peers.leaderByteShare(),
+        peers == null ? null : peers.liveP99Ratio(),
+        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum() + countDivergentShards(),
+        session.getOptions().seed(), edgesPerShard, missedWritesPerShard, plan.rate(), trials);
+  }
+
+  private void selectMethod(RepairMethod method) throws IOException, InterruptedException {
+    ClusterControl control = session.getControl();
+    List<Integer> nodeIds = session.getAdminClient().getTopology().getNodes().stream().map(NodeInfo::getId).toList();
+    nodeIds.forEach(nodeId -> control.updateSettings(nodeId, method.settings));
+    // Leaders decide on replay. The other settings matter only to the nodes that each trial restarts.
+    if (method == RepairMethod.REPLAY) {
+      control.killNodes(nodeIds);
+      control.restartNodes(nodeIds);
+      awaitStatus(() -> Optional.of(session.getAdminClient().getStatus()), ClusterStatuses::isFullyReplicated);
+    }
+  }
+
+  private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method) throws IOException, InterruptedException {
+    StatusResponse initialStatus = session.getAdminClient().getStatus();
+    List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
+    session.reportProgress("%s, %s: nodes %s miss %,d writes per shard".formatted(method, scenario, nodeIds, missedWritesPerShard));
+    session.getControl().killNodes(nodeIds);
+    missedWrites.write(missedWritesPerShard * shardCount);
+
+    Schedule schedule = new Schedule(plan.rate(), plan.steadyTime(), MAX_RUN_TIME);
+    PaymentRun run = session.startRun(schedule);
+    run.waitUntil(plan.steadyTime());
+    session.getControl().restartNodes(nodeIds);
+    awaitStatus(run::sampleStatus, status -> RepairScenario.listReplicas(status, nodeIds).stream().anyMatch(replica -> replica.getAppliedIndex() > 0));
+    Duration loadedTime = schedule.getMeasuredTime();
+    StatusResponse finalStatus = awaitStatus(run::sampleStatus, ClusterStatuses::isFullyReplicated);
+    Duration repairedTime = schedule.getMeasuredTime();
+    int endSecond = (int) repairedTime.toSeconds() + 1;
+    run.waitUntil(Duration.ofSeconds(endSecond));
+    run.stopLoad();
+    PaymentRun.Result result = run.finish();
+
+    PaymentsReport.Period before = PaymentsReport.Period.summarize(result, 0, (int) plan.steadyTime().toSeconds());
+    PaymentsReport.Period during = PaymentsReport.Period.summarize(result, (int) loadedTime.toSeconds(), endSecond);
+    ToDoubleFunction<String> sumOverReceivers = name -> finalStatus.getNodesList().stream().filter(node -> nodeIds.contains(node.getId()))
+        .mapToDouble(node -> node.getCountersOrDefault(name, 0)).sum();
+    double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
+    double leaderBytes = result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
+    long repairMs = repairedTime.minus(loadedTime).toMillis();
+    session.reportProgress("Caught up in %,d ms".formatted(repairMs));
+    return new RepairReport.Trial(scenario, method, RepairScenario.listReplicas(initialStatus, nodeIds).size(),
+        loadedTime.minus(plan.steadyTime()).toMillis(), repairMs, (long) sentBytes,
+        (long) sumOverReceivers.applyAsDouble("raftgraph.repair.snapshots"),
+        (long) (1000 * sumOverReceivers.applyAsDouble("raftgraph.repair.apply.seconds")),
+        sentBytes == 0 ? 1 : leaderBytes / sentBytes,
+        Math.max(during.write().p99Ms() / before.write().p99Ms(), during.check().p99Ms() / before.check().p99Ms()),
+        before, during, result.violations().getCount(), result.violations().getExamples());
+  }
+
+  private static StatusResponse awaitStatus(Supplier<Optional<StatusResponse>> sampler, Predicate<StatusResponse> condition) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + MAX_RUN_TIME.toNanos();
+    while (System.nanoTime() < deadlineNs) {
+      Optional<StatusResponse> status = sampler.get().filter(condition);
+      if (status.isPresent()) {
+        return status.get();
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    throw new IOException("the replicas did not catch up within " + MAX_RUN_TIME.toSeconds() + " s");
+  }
+
+  private long countDivergentShards() {
+    session.reportProgress("Comparing the digests of all replicas");
+    return IntStream.range(0, shardCount)
+        .mapToObj(shard -> session.getAdminClient().call(MaintenanceServiceGrpc.getVerifyReplicasMethod(), VerifyReplicasRequest.newBuilder().setShard(shard).build(), VERIFY_TIMEOUT))
+        .map(response -> response.getReplicasList().stream().map(ReplicaDigest::getDigest).collect(Collectors.toSet()))
+        .filter(digests -> digests.size() != 1 || digests.contains("")).count();
+  }
+}
