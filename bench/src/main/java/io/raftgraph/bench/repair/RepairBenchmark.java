@@ -1,6 +1,31 @@
 package io.raftgraph.bench.repair;
 
+import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.cluster.ClusterStatuses;
+import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.payments.BenchmarkSession;
+import io.raftgraph.bench.payments.PaymentRun;
+import io.raftgraph.bench.payments.PaymentsReport;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.ReplicaDigest;
+import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.VerifyReplicasRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Kills nodes, writes while they are down, and times their catch-up under a checked live load. */
 public final class RepairBenchmark {
@@ -14,7 +39,12 @@ public final class RepairBenchmark {
    * @param steadyTime the warm-up of the live load, and its measured time before the restart
    * @param missedWrites per shard; null selects a tenth of a shard's edges
    */
-  public record Plan(SortedSet<RepairScenario> scenarios, SortedSet<RepairMethod> methods, int rate, Duration steadyTime, @Nullable Long missedWrites) {}
+  public record Plan(
+      SortedSet<RepairScenario> scenarios,
+      SortedSet<RepairMethod> methods,
+      int rate,
+      Duration steadyTime,
+      @Nullable Long missedWrites) {}
 
   private final BenchmarkSession session;
   private final Plan plan;
@@ -46,29 +76,43 @@ public final class RepairBenchmark {
     RepairReport.Trial peers = largestTrials.get(RepairMethod.PEERS);
     RepairReport.Trial replay = largestTrials.get(RepairMethod.REPLAY);
     return new RepairReport(
-        peers == null || replay == null ? null : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
+        peers == null || replay == null
+            ? null
+            : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
         peers == null ? null : peers.leaderByteShare(),
         peers == null ? null : peers.liveP99Ratio(),
-        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum() + countDivergentShards(),
-        session.getOptions().seed(), edgesPerShard, missedWritesPerShard, plan.rate(), trials);
+        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum()
+            + countDivergentShards(),
+        session.getOptions().seed(),
+        edgesPerShard,
+        missedWritesPerShard,
+        plan.rate(),
+        trials);
   }
 
   private void selectMethod(RepairMethod method) throws IOException, InterruptedException {
     ClusterControl control = session.getControl();
-    List<Integer> nodeIds = session.getAdminClient().getTopology().getNodes().stream().map(NodeInfo::getId).toList();
+    List<Integer> nodeIds =
+        session.getAdminClient().getTopology().getNodes().stream().map(NodeInfo::getId).toList();
     nodeIds.forEach(nodeId -> control.updateSettings(nodeId, method.settings));
-    // Leaders decide on replay. The other settings matter only to the nodes that each trial restarts.
+    // Leaders decide on replay. The other settings matter only to the nodes that each trial
+    // restarts.
     if (method == RepairMethod.REPLAY) {
       control.killNodes(nodeIds);
       control.restartNodes(nodeIds);
-      awaitStatus(() -> Optional.of(session.getAdminClient().getStatus()), ClusterStatuses::isFullyReplicated);
+      awaitStatus(
+          () -> Optional.of(session.getAdminClient().getStatus()),
+          ClusterStatuses::isFullyReplicated);
     }
   }
 
-  private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method) throws IOException, InterruptedException {
+  private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method)
+      throws IOException, InterruptedException {
     StatusResponse initialStatus = session.getAdminClient().getStatus();
     List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
-    session.reportProgress("%s, %s: nodes %s miss %,d writes per shard".formatted(method, scenario, nodeIds, missedWritesPerShard));
+    session.reportProgress(
+        "%s, %s: nodes %s miss %,d writes per shard"
+            .formatted(method, scenario, nodeIds, missedWritesPerShard));
     session.getControl().killNodes(nodeIds);
     missedWrites.write(missedWritesPerShard * shardCount);
 
@@ -76,7 +120,11 @@ public final class RepairBenchmark {
     PaymentRun run = session.startRun(schedule);
     run.waitUntil(plan.steadyTime());
     session.getControl().restartNodes(nodeIds);
-    awaitStatus(run::sampleStatus, status -> RepairScenario.listReplicas(status, nodeIds).stream().anyMatch(replica -> replica.getAppliedIndex() > 0));
+    awaitStatus(
+        run::sampleStatus,
+        status ->
+            RepairScenario.listReplicas(status, nodeIds).stream()
+                .anyMatch(replica -> replica.getAppliedIndex() > 0));
     Duration loadedTime = schedule.getMeasuredTime();
     StatusResponse finalStatus = awaitStatus(run::sampleStatus, ClusterStatuses::isFullyReplicated);
     Duration repairedTime = schedule.getMeasuredTime();
@@ -85,24 +133,43 @@ public final class RepairBenchmark {
     run.stopLoad();
     PaymentRun.Result result = run.finish();
 
-    PaymentsReport.Period before = PaymentsReport.Period.summarize(result, 0, (int) plan.steadyTime().toSeconds());
-    PaymentsReport.Period during = PaymentsReport.Period.summarize(result, (int) loadedTime.toSeconds(), endSecond);
-    ToDoubleFunction<String> sumOverReceivers = name -> finalStatus.getNodesList().stream().filter(node -> nodeIds.contains(node.getId()))
-        .mapToDouble(node -> node.getCountersOrDefault(name, 0)).sum();
+    PaymentsReport.Period before =
+        PaymentsReport.Period.summarize(result, 0, (int) plan.steadyTime().toSeconds());
+    PaymentsReport.Period during =
+        PaymentsReport.Period.summarize(result, (int) loadedTime.toSeconds(), endSecond);
+    ToDoubleFunction<String> sumOverReceivers =
+        name ->
+            finalStatus.getNodesList().stream()
+                .filter(node -> nodeIds.contains(node.getId()))
+                .mapToDouble(node -> node.getCountersOrDefault(name, 0))
+                .sum();
     double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
-    double leaderBytes = result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
+    double leaderBytes =
+        result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
     long repairMs = repairedTime.minus(loadedTime).toMillis();
     session.reportProgress("Caught up in %,d ms".formatted(repairMs));
-    return new RepairReport.Trial(scenario, method, RepairScenario.listReplicas(initialStatus, nodeIds).size(),
-        loadedTime.minus(plan.steadyTime()).toMillis(), repairMs, (long) sentBytes,
+    return new RepairReport.Trial(
+        scenario,
+        method,
+        RepairScenario.listReplicas(initialStatus, nodeIds).size(),
+        loadedTime.minus(plan.steadyTime()).toMillis(),
+        repairMs,
+        (long) sentBytes,
         (long) sumOverReceivers.applyAsDouble("raftgraph.repair.snapshots"),
         (long) (1000 * sumOverReceivers.applyAsDouble("raftgraph.repair.apply.seconds")),
         sentBytes == 0 ? 1 : leaderBytes / sentBytes,
-        Math.max(during.write().p99Ms() / before.write().p99Ms(), during.check().p99Ms() / before.check().p99Ms()),
-        before, during, result.violations().getCount(), result.violations().getExamples());
+        Math.max(
+            during.write().p99Ms() / before.write().p99Ms(),
+            during.check().p99Ms() / before.check().p99Ms()),
+        before,
+        during,
+        result.violations().getCount(),
+        result.violations().getExamples());
   }
 
-  private static StatusResponse awaitStatus(Supplier<Optional<StatusResponse>> sampler, Predicate<StatusResponse> condition) throws IOException, InterruptedException {
+  private static StatusResponse awaitStatus(
+      Supplier<Optional<StatusResponse>> sampler, Predicate<StatusResponse> condition)
+      throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + MAX_RUN_TIME.toNanos();
     while (System.nanoTime() < deadlineNs) {
       Optional<StatusResponse> status = sampler.get().filter(condition);
@@ -111,14 +178,27 @@ public final class RepairBenchmark {
       }
       Thread.sleep(POLL_INTERVAL);
     }
-    throw new IOException("the replicas did not catch up within " + MAX_RUN_TIME.toSeconds() + " s");
+    throw new IOException(
+        "the replicas did not catch up within " + MAX_RUN_TIME.toSeconds() + " s");
   }
 
   private long countDivergentShards() {
     session.reportProgress("Comparing the digests of all replicas");
     return IntStream.range(0, shardCount)
-        .mapToObj(shard -> session.getAdminClient().call(MaintenanceServiceGrpc.getVerifyReplicasMethod(), VerifyReplicasRequest.newBuilder().setShard(shard).build(), VERIFY_TIMEOUT))
-        .map(response -> response.getReplicasList().stream().map(ReplicaDigest::getDigest).collect(Collectors.toSet()))
-        .filter(digests -> digests.size() != 1 || digests.contains("")).count();
+        .mapToObj(
+            shard ->
+                session
+                    .getAdminClient()
+                    .call(
+                        MaintenanceServiceGrpc.getVerifyReplicasMethod(),
+                        VerifyReplicasRequest.newBuilder().setShard(shard).build(),
+                        VERIFY_TIMEOUT))
+        .map(
+            response ->
+                response.getReplicasList().stream()
+                    .map(ReplicaDigest::getDigest)
+                    .collect(Collectors.toSet()))
+        .filter(digests -> digests.size() != 1 || digests.contains(""))
+        .count();
   }
 }

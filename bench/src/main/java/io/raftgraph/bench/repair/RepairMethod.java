@@ -1,5 +1,7 @@
 package io.raftgraph.bench.repair;
 
+import java.util.Map;
+
 /** A way to catch up, and the node settings that select it. */
 public enum RepairMethod {
   /** The default: the replica pulls files from all peers. */

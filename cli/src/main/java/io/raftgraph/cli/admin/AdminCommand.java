@@ -26,6 +26,8 @@ import picocli.CommandLine.Command;
       RebalanceCommand.class,
       TransferLeaderCommand.class,
       SafeToStopCommand.class,
+      RetentionCommand.class,
+      ForceLeaderCommand.class,
       CertificatesCommand.class,
       TokenCommand.class,
     })

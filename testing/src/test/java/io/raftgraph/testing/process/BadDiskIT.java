@@ -2,7 +2,17 @@ package io.raftgraph.testing.process;
 
 import static io.raftgraph.testing.process.RepairFixture.flipBit;
 import static io.raftgraph.testing.process.RepairFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Mutations;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** P10: old, damaged, lost and full disks. */
@@ -23,8 +33,14 @@ class BadDiskIT {
       cluster.getDisk(2).restoreImage();
       cluster.startNodes(2, 3);
 
-      waitUntil("node 2 recovers", () -> fixture.getReplica(2).getRole() == ReplicaStatus.Role.RECOVERING);
-      assertThat(cluster.sendPost(3, "/v1/get", "{\"vertex\": {\"label\": \"padded\", \"key\": \"v7\"}}").getErrorCode()).isEqualTo("NO_QUORUM");
+      waitUntil(
+          "node 2 recovers",
+          () -> fixture.getReplica(2).getRole() == ReplicaStatus.Role.RECOVERING);
+      assertThat(
+              cluster
+                  .sendPost(3, "/v1/get", "{\"vertex\": {\"label\": \"padded\", \"key\": \"v7\"}}")
+                  .getErrorCode())
+          .isEqualTo("NO_QUORUM");
       cluster.startNodes(1);
       fixture.assertAllReplicasHoldAllWrites();
     }
@@ -32,7 +48,8 @@ class BadDiskIT {
 
   @Test
   void flippedBitInEachFileTypeIsRepairedFromPeers() throws IOException {
-    try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=512KiB", "scrub.interval=100ms")) {
+    try (RepairFixture fixture =
+        new RepairFixture(directory, "checkpoint.log.size=512KiB", "scrub.interval=100ms")) {
       TestCluster cluster = fixture.cluster;
       fixture.writeVertices(260);
       List.of(1, 2, 3).forEach(nodeId -> fixture.awaitCounter(nodeId, "checkpoints"));
@@ -47,9 +64,11 @@ class BadDiskIT {
       fixture.awaitCounter(1, "replicas.quarantined");
       fixture.assertAllReplicasHoldAllWrites();
 
-      for (String pattern : List.of("shards/0:.snapshot", "shards/0:.segment", "wal:.wal", "wal:control", ".:")) {
+      for (String pattern :
+          List.of("shards/0:.snapshot", "shards/0:.segment", "wal:.wal", "wal:control", ".:")) {
         cluster.killNodes(2);
-        for (Path file : fixture.listFiles(2, pattern.split(":", -1)[0], pattern.split(":", -1)[1])) {
+        for (Path file :
+            fixture.listFiles(2, pattern.split(":", -1)[0], pattern.split(":", -1)[1])) {
           if (Files.size(file) > 45) {
             flipBit(file, 45);
           }
@@ -65,10 +84,23 @@ class BadDiskIT {
   void overrideRevivesAShardWithoutAMajorityInANewHistory() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
-      String[] override = {"admin", "force-leader", "--shard=0,1", "--node=3", "--accept-data-loss"};
+      String[] override = {
+        "admin", "force-leader", "--shard=0,1", "--node=3", "--accept-data-loss"
+      };
       fixture.writeVertices(8);
       fixture.assertAllReplicasHoldAllWrites();
-      String token = new HttpResult(200, cluster.sendGet(3, "/v1/shards/0/changes?from=latest&follow=false").body().lines().toList().getLast()).parseJson().get("token").asText();
+      String token =
+          new HttpResult(
+                  200,
+                  cluster
+                      .sendGet(3, "/v1/shards/0/changes?from=latest&follow=false")
+                      .body()
+                      .lines()
+                      .toList()
+                      .getLast())
+              .parseJson()
+              .get("token")
+              .asText();
       assertThat(cluster.runCommand(override).errorOutput()).contains("needs no override");
       cluster.killNodes(3);
       fixture.writeVertices(4);
@@ -80,7 +112,8 @@ class BadDiskIT {
       cluster.startNodes(1, 2);
 
       assertThat(fixture.awaitEqualDigests()).isEqualTo(9);
-      assertThat(cluster.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body()).contains("TOKEN_HISTORY_MISMATCH");
+      assertThat(cluster.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body())
+          .contains("TOKEN_HISTORY_MISMATCH");
     }
   }
 
@@ -89,7 +122,15 @@ class BadDiskIT {
     try (RepairFixture fixture = new RepairFixture(directory, "disk.reserve=100000TiB")) {
       RaftGraphClient client = fixture.cluster.getClient();
       VertexId vertex = RepairFixture.createVertexId(0);
-      assertThat(fixture.cluster.sendPost(1, "/v1/write", "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}").getErrorCode()).isEqualTo("STORAGE_FULL");
+      assertThat(
+              fixture
+                  .cluster
+                  .sendPost(
+                      1,
+                      "/v1/write",
+                      "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}")
+                  .getErrorCode())
+          .isEqualTo("STORAGE_FULL");
       assertThat(client.get(vertex).getFound()).isFalse();
       assertThat(client.write(Mutations.deleteVertex(vertex)).getResultsCount()).isOne();
     }

@@ -1,7 +1,12 @@
 package io.raftgraph.testing.process;
 
 import static io.raftgraph.testing.process.RepairFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.protocol.v1.RepairProgress;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** P7: a lagging replica catches up from its peers' files, whatever fails meanwhile. */
@@ -10,7 +15,8 @@ class RepairIT {
 
   @Test
   void laggingReplicaCopiesSegmentsMostlyFromTheFollowerUnderLoad() {
-    try (RepairFixture fixture = new RepairFixture(directory, "repair.chunk.size=1KiB"); CheckedLoad load = new CheckedLoad(fixture.cluster, 11)) {
+    try (RepairFixture fixture = new RepairFixture(directory, "repair.chunk.size=1KiB");
+        CheckedLoad load = new CheckedLoad(fixture.cluster, 11)) {
       int leader = fixture.cluster.getLeader(0);
       int receiver = leader % 3 + 1;
       fixture.cluster.killNodes(receiver);
@@ -20,7 +26,8 @@ class RepairIT {
 
       assertThat(load.stopAndCheck()).isPositive();
       assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
-      assertThat(fixture.getCounter(leader, "repair.sent.bytes")).isLessThan(fixture.getCounter(receiver, "repair.received.bytes") / 2);
+      assertThat(fixture.getCounter(leader, "repair.sent.bytes"))
+          .isLessThan(fixture.getCounter(receiver, "repair.received.bytes") / 2);
     }
   }
 
@@ -37,28 +44,38 @@ class RepairIT {
 
       fixture.assertAllReplicasHoldAllWrites();
       assertThat(fixture.getCounter(3, "repair.snapshots")).isPositive();
-      waitUntil("the first segment is backfilled", () -> !fixture.listFiles(3, "shards/0", "00001.segment").isEmpty());
-      assertThat(fixture.listFiles(3, "shards/0", ".segment").getFirst()).hasSameBinaryContentAs(fixture.listFiles(1, "shards/0", ".segment").getFirst());
+      waitUntil(
+          "the first segment is backfilled",
+          () -> !fixture.listFiles(3, "shards/0", "00001.segment").isEmpty());
+      assertThat(fixture.listFiles(3, "shards/0", ".segment").getFirst())
+          .hasSameBinaryContentAs(fixture.listFiles(1, "shards/0", ".segment").getFirst());
     }
   }
 
   @Test
   void transferSurvivesTheReceiverTheLeaderAndRetention() {
-    try (RepairFixture fixture = new RepairFixture(directory, "repair.rate=1MiB", "log.retention.time=1s")) {
+    try (RepairFixture fixture =
+        new RepairFixture(directory, "repair.rate=1MiB", "log.retention.time=1s")) {
       TestCluster cluster = fixture.cluster;
       int leader = cluster.getLeader(0);
       int follower = leader % 3 + 1;
       int receiver = follower % 3 + 1;
       cluster.killNodes(receiver);
       fixture.writeVertices(2000);
-      waitUntil("the missed entries are deleted", () -> fixture.listFiles(leader, "shards/0", "00001.segment").isEmpty() && fixture.listFiles(follower, "shards/0", "00001.segment").isEmpty());
+      waitUntil(
+          "the missed entries are deleted",
+          () ->
+              fixture.listFiles(leader, "shards/0", "00001.segment").isEmpty()
+                  && fixture.listFiles(follower, "shards/0", "00001.segment").isEmpty());
       cluster.startNodes(receiver);
       awaitTransferProgress(fixture, receiver);
 
       cluster.killNodes(receiver);
       cluster.startNodes(receiver);
       fixture.awaitCounter(receiver, "repair.resumed.bytes");
-      cluster.runCommand("admin", "transfer-leader", "--shard=0", "--node=" + follower).requireSuccess();
+      cluster
+          .runCommand("admin", "transfer-leader", "--shard=0", "--node=" + follower)
+          .requireSuccess();
       fixture.writeVertices(40);
       awaitTransferProgress(fixture, receiver);
       // The former leader is now the main source.
@@ -74,25 +91,37 @@ class RepairIT {
 
   @Test
   void transferEndsAlthoughItsFilesExpireUnderContinuousWrites() {
-    try (RepairFixture fixture = new RepairFixture(directory, "repair.rate=1MiB", "log.retention.size=64KiB", "checkpoint.log.size=64KiB")) {
+    try (RepairFixture fixture =
+        new RepairFixture(
+            directory,
+            "repair.rate=1MiB",
+            "log.retention.size=64KiB",
+            "checkpoint.log.size=64KiB")) {
       fixture.cluster.killNodes(3);
       fixture.writeVertices(1000);
       fixture.awaitCounter(1, "retention.truncations");
       fixture.awaitCounter(2, "retention.truncations");
       fixture.cluster.startNodes(3);
-      waitUntil("the repair ends", () -> {
-        fixture.writeVertices(8);
-        return fixture.getCounter(3, "repair.snapshots") > 0 && !fixture.getReplica(3).hasRepair();
-      });
+      waitUntil(
+          "the repair ends",
+          () -> {
+            fixture.writeVertices(8);
+            return fixture.getCounter(3, "repair.snapshots") > 0
+                && !fixture.getReplica(3).hasRepair();
+          });
 
       fixture.assertAllReplicasHoldAllWrites();
     }
   }
 
   private static void awaitTransferProgress(RepairFixture fixture, int receiver) {
-    waitUntil("status shows a transfer in progress", () -> {
-      RepairProgress progress = fixture.getReplica(receiver).getRepair();
-      return progress.getCopiedBytes() > 512 << 10 && progress.getSourcesCount() > 0 && progress.getRemainingMs() > 0;
-    });
+    waitUntil(
+        "status shows a transfer in progress",
+        () -> {
+          RepairProgress progress = fixture.getReplica(receiver).getRepair();
+          return progress.getCopiedBytes() > 512 << 10
+              && progress.getSourcesCount() > 0
+              && progress.getRemainingMs() > 0;
+        });
   }
 }
