@@ -37,7 +37,6 @@ record ConsumerContext(
     return client.getExecutor();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Each task checks whether it is still needed.
   void schedule(long delayMs, Runnable task) {
     getIoExecutor().schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }

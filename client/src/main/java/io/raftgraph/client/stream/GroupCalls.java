@@ -31,7 +31,7 @@ final class GroupCalls {
     List<NodeInfo> nodes = context.client().getTopology().getNodes();
     Channel channel =
         context.getChannel(nodes.get(Math.floorMod(attemptIndex, nodes.size())).getId());
-    var unused =
+    
         UnaryCalls.sendCall(channel, method, request, CALL_TIMEOUT.toMillis())
             .whenCompleteAsync(
                 (response, failure) -> {

@@ -64,7 +64,7 @@ final class GroupMember implements ShardSet {
         () -> {
           isLeaving = true;
           // A join that arrived after the leave would hold shards until its session timed out.
-          var unused = lastJoin.thenRun(() -> sendLeave(onStopped));
+          lastJoin.thenRun(() -> sendLeave(onStopped));
         });
   }
 

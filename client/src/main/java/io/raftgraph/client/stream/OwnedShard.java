@@ -89,7 +89,7 @@ final class OwnedShard {
 
   private void revoke() {
     subscription.stop();
-    var unused =
+    
         subscription
             .getEnded()
             .thenRun(

@@ -21,7 +21,6 @@ interface ShardSet {
   void stop(Runnable onStopped);
 
   /** Runs {@code action} when the {@code future} of each of {@code items} has completed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // These futures never fail.
   static <T> void runAfterAll(
       Collection<T> items, Function<T, CompletableFuture<?>> future, Runnable action) {
     CompletableFuture.allOf(items.stream().map(future).toArray(CompletableFuture<?>[]::new))

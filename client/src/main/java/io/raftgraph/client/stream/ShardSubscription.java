@@ -194,7 +194,7 @@ final class ShardSubscription {
           error.getMessage());
     }
     if (failureCount > 1) {
-      var unused = context.client().refreshTopology();
+      context.client().refreshTopology();
     }
   }
 

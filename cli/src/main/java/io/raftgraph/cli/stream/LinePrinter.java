@@ -1,0 +1,61 @@
+package io.raftgraph.cli.stream;
+
+/** Prints events as JSON Lines, a batch at a time. A token counts only once its batch is written. */
+final class LinePrinter implements ChangeHandler {
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final StreamLineWriter lines = new StreamLineWriter(buffer);
+  private final PrintWriter output;
+  private final boolean printsHeartbeats;
+  private final Map<Integer, String> printedTokens;
+
+  LinePrinter(PrintWriter output, boolean printsHeartbeats, Map<Integer, String> startTokens) throws IOException {
+    this.output = output;
+    this.printsHeartbeats = printsHeartbeats;
+    this.printedTokens = new ConcurrentHashMap<>(startTokens);
+  }
+
+  /** Returns a live, thread-safe view of each shard's last printed position. */
+  Map<Integer, String> getPrintedTokens() {
+    return printedTokens;
+  }
+
+  @Override
+  public void onChange(ChangeEvent event) throws IOException {
+    lines.writeChange(event.getShard(), event.getToken(), event.getChange());
+  }
+
+  @Override
+  public void onSnapshotBegin(int shard, String token) throws IOException {
+    lines.writeMarker(shard, token, StreamBatch.Type.SNAPSHOT_BEGIN);
+  }
+
+  @Override
+  public void onSnapshotRow(int shard, SnapshotRow row) throws IOException {
+    lines.writeRow(shard, row);
+  }
+
+  @Override
+  public void onSnapshotEnd(int shard, String token) throws IOException {
+    lines.writeMarker(shard, token, StreamBatch.Type.SNAPSHOT_END);
+  }
+
+  @Override
+  public void onEnd(int shard, String token) throws IOException {
+    lines.writeMarker(shard, token, StreamBatch.Type.END);
+  }
+
+  @Override
+  public void onToken(int shard, String token) throws IOException {
+    lines.flush();
+    if (printsHeartbeats && buffer.size() == 0) {
+      lines.writeMarker(shard, token, StreamBatch.Type.HEARTBEAT);
+      lines.flush();
+    }
+    output.write(buffer.toString(UTF_8));
+    buffer.reset();
+    if (output.checkError()) {
+      throw new CommandException("cannot write to standard output");
+    }
+    printedTokens.put(shard, token);
+  }
+}

@@ -1,0 +1,142 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.raft.Entry;
+import io.raftgraph.engine.stream.FetchReply.Progress;
+
+/**
+ * One fetch of changes on a replica. It reads the tail cache or one block of history. At the end of
+ * the log it waits for a change or its deadline. Only applied, and so committed, entries are read.
+ */
+final class ChangeFetch implements HistoryScheduler.Read {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeFetch.class);
+
+  private final FetchService service;
+  private final ShardFeed feed;
+  private final Replica replica;
+  private final SegmentLog segments;
+  private final Caller caller;
+  private final FetchRequest request;
+  private final LogScanner scanner;
+  private final long deadlineNs;
+  private @Nullable EntryBlock historyBlock;
+
+  ChangeFetch(FetchService service, ShardFeed feed, Caller caller, FetchRequest request) {
+    this.service = service;
+    this.feed = feed;
+    this.replica = feed.getReplica();
+    this.segments = replica.getLog();
+    this.caller = caller;
+    this.request = request;
+    this.scanner = new LogScanner(request);
+    this.deadlineNs = replica.getLoop().getNowNs() + request.waitNs();
+  }
+
+  /** Continues until the fetch is answered, waits for a change, or waits for a history read. */
+  void run() {
+    if (!service.checkServing(replica, caller)) {
+      return;
+    }
+    try {
+      WireWriter output = service.clearOutput();
+      if (request.position().index() > replica.getAppliedIndex() || scanner.getSequence() >= replica.getState().getNextSequence()) {
+        waitOrReply(Progress.AHEAD, output);
+      } else {
+        scanner.skipTo(PositionFinder.checkRetained(replica, scanner.getSequence(), "the changes after token"));
+        scanLog(output);
+      }
+    } catch (RaftGraphException e) {
+      caller.fail(e.getDetail());
+    }
+  }
+
+  private void scanLog(WireWriter output) {
+    long startSequence = request.position().sequence();
+    boolean hasReadHistory = false;
+    while (!scanner.isFull() && scanner.getNextIndex() <= replica.getAppliedIndex()) {
+      EntryBlock block = feed.getTailCache().findBlock(scanner.getNextIndex());
+      if (block != null) {
+        scanner.scanBlock(block, output);
+      } else if (hasReadHistory || scanner.getSequence() > startSequence) {
+        break;
+      } else if (scanHistory(output)) {
+        hasReadHistory = true;
+      } else {
+        requestHistory(output);
+        return;
+      }
+    }
+    if (scanner.isFull() || scanner.getNextIndex() <= replica.getAppliedIndex()) {
+      reply(Progress.BEHIND, output);
+    } else if (scanner.getSequence() > startSequence) {
+      reply(Progress.CAUGHT_UP, output);
+    } else {
+      waitOrReply(Progress.CAUGHT_UP, output);
+    }
+  }
+
+  /** Returns whether a history block with the next entry was in memory. */
+  private boolean scanHistory(WireWriter output) {
+    LargeBlockCache largeBlocks = service.getLargeBlocks();
+    EntryBlock block = historyBlock != null ? historyBlock : largeBlocks.takeBlock(replica.getShard(), scanner.getNextIndex());
+    historyBlock = null;
+    if (block == null) {
+      return false;
+    }
+    scanner.scanBlock(block, output);
+    if (block.contains(scanner.getNextIndex()) && block.getByteCount() > 2 * output.size()) {
+      largeBlocks.putBlock(replica.getShard(), block);
+    }
+    return true;
+  }
+
+  private void requestHistory(WireWriter output) {
+    if (scanner.getNextIndex() >= segments.getFirstIndex()) {
+      service.getHistory().submitRead(this);
+    } else if (scanner.getSequence() + 1 == replica.getState().getNextSequence()) {
+      // The entries that this replica replaced by a snapshot hold no change after the position.
+      scanner.skipTo(replica.getAppliedIndex() + 1);
+      waitOrReply(Progress.CAUGHT_UP, output);
+    } else {
+      redirectForHistory();
+    }
+  }
+
+  @Override
+  public int readBytes(int maxBytes) {
+    EntryBlock block = new EntryBlock().reset(scanner.getNextIndex());
+    int readBytes = Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryScheduler.MIN_READ_BYTES));
+    for (LogEntry entry : segments.readEntries(scanner.getNextIndex(), readBytes)) {
+      block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload());
+    }
+    historyBlock = block;
+    return block.getByteCount();
+  }
+
+  @Override
+  public void onDone(@Nullable Exception failure) {
+    if (failure != null) {
+      LOG.warn("shard {}: a stream cannot read entry {}: {}", replica.getShard(), scanner.getNextIndex(), failure.toString());
+    }
+    if (historyBlock == null || !historyBlock.contains(scanner.getNextIndex())) {
+      redirectForHistory();
+    } else {
+      run();
+    }
+  }
+
+  private void redirectForHistory() {
+    caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "holds the log from index " + scanner.getNextIndex()));
+  }
+
+  private void waitOrReply(Progress progress, WireWriter output) {
+    if (replica.getLoop().getNowNs() < deadlineNs) {
+      feed.addWaitingFetch(this);
+    } else {
+      reply(progress, output);
+    }
+  }
+
+  private void reply(Progress progress, WireWriter output) {
+    new FetchReply(scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output)).writeTo(caller.reply());
+  }
+}

@@ -1,0 +1,37 @@
+package io.raftgraph.engine.stream;
+
+/** Waits for a number of concurrent steps, then reports success or the first error. */
+final class CompletionCounter {
+  private final Runnable onSuccess;
+  private final Consumer<ErrorDetail> onFailure;
+  private int remainingCount;
+  private @Nullable ErrorDetail firstError;
+
+  CompletionCounter(int stepCount, Runnable onSuccess, Consumer<ErrorDetail> onFailure) {
+    this.remainingCount = stepCount;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+  }
+
+  void succeed() {
+    finishStep();
+  }
+
+  void fail(ErrorDetail error) {
+    if (firstError == null) {
+      firstError = error;
+    }
+    finishStep();
+  }
+
+  private void finishStep() {
+    if (--remainingCount > 0) {
+      return;
+    }
+    if (firstError == null) {
+      onSuccess.run();
+    } else {
+      onFailure.accept(firstError);
+    }
+  }
+}

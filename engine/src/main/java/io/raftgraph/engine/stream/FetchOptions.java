@@ -1,0 +1,22 @@
+package io.raftgraph.engine.stream;
+
+/**
+ * The parameters that all fetches of one subscription share.
+ *
+ * @param endSequence no later change is returned
+ * @param maxBytes a reply ends with the item that reaches this size
+ * @param group if not empty, the fetch fails once an epoch above {@code epoch} owns the shard
+ */
+record FetchOptions(
+    ChangeFilter filter, long endSequence, int maxBytes, String group, long epoch, boolean hasRowTokens) {
+
+  void writeTo(WireWriter output) {
+    filter.writeTo(output);
+    output.writeLong(endSequence).writeVarint(maxBytes).writeString(group).writeVarint(epoch).writeBoolean(hasRowTokens);
+  }
+
+  static FetchOptions readFrom(WireReader input) {
+    return new FetchOptions(
+        ChangeFilter.readFrom(input), input.readLong(), input.readVarint32(), input.readString(), input.readVarint(), input.readBoolean());
+  }
+}

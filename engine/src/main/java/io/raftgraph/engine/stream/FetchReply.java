@@ -1,0 +1,29 @@
+package io.raftgraph.engine.stream;
+
+/**
+ * The answer to a {@link FetchRequest}.
+ *
+ * @param position the position after {@code items}
+ * @param items encoded {@code changes} or {@code rows} fields of a {@code StreamBatch}; valid only
+ *     while the reply is being handled
+ */
+record FetchReply(ResumeToken position, long nextIndex, Progress progress, Slice items) {
+  /** How the position compares to what the replica can serve. */
+  enum Progress {
+    BEHIND,
+    CAUGHT_UP,
+    AHEAD
+  }
+
+  private static final List<Progress> PROGRESS_BY_CODE = List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD);
+
+  void writeTo(WireWriter output) {
+    position.writeTo(output);
+    items.writeDelimited(output.writeVarint(nextIndex).writeByte(PROGRESS_BY_CODE.indexOf(progress)));
+  }
+
+  static FetchReply readFrom(WireReader input) {
+    return new FetchReply(
+        ResumeToken.readFrom(input), input.readVarint(), PROGRESS_BY_CODE.get(input.readByte()), new Slice().readDelimited(input));
+  }
+}

@@ -1,0 +1,24 @@
+package io.raftgraph.engine.stream;
+
+/**
+ * Asks a replica for the changes or snapshot rows after {@code position}.
+ *
+ * @param nextIndex the first entry to read: that of {@code position}, or the one after it
+ * @param waitNs how long the replica may wait for a change before it replies with none
+ */
+record FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOptions options) {
+  void writeTo(WireWriter output) {
+    position.writeTo(output);
+    options.writeTo(output.writeVarint(nextIndex).writeVarint(waitNs));
+  }
+
+  static FetchRequest readFrom(WireReader input) {
+    return new FetchRequest(ResumeToken.readFrom(input), input.readVarint(), input.readVarint(), FetchOptions.readFrom(input));
+  }
+
+  /** Sends this request to the local replica or, if that cannot serve it, to the others in turn. */
+  void send(EngineLoop loop, Consumer<FetchReply> onReply, Consumer<ErrorDetail> onFailure) {
+    ShardCall call = ShardCall.of(this::writeTo, reply -> onReply.accept(FetchReply.readFrom(reply)), onFailure);
+    loop.getCalls().callAnyReplica(position.shard(), StreamCalls.FETCH, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
+  }
+}

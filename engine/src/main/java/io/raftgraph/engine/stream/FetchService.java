@@ -1,0 +1,108 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.raft.Entry;
+/** Serves fetches from the replicas of one loop. */
+final class FetchService implements ReplicaListener {
+  private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final @Nullable ShardFeed[] feedsByShard;
+  private final List<ShardFeed> feeds = new ArrayList<>();
+  private final HistoryScheduler history;
+  private final LargeBlockCache largeBlocks = new LargeBlockCache();
+  private final WireWriter output = new WireWriter();
+  private final long cacheBytes;
+  private final long maxLagMs;
+
+  private FetchService(EngineLoop loop) {
+    feedsByShard = new ShardFeed[loop.getTopology().getMetadataShard() + 1];
+    history = new HistoryScheduler(loop);
+    cacheBytes = loop.getSettings().get(StreamSettings.CACHE_SIZE) / loop.getNode().getConfig().loopCount();
+    maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
+  }
+
+  static void install(EngineLoop loop) {
+    FetchService service = new FetchService(loop);
+    loop.getServices().add(FetchService.class, service);
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    replicas.addListener(service);
+    replicas.registerCallHandler(StreamCalls.FETCH, service::handleFetch);
+    loop.scheduleRepeating(TICK_INTERVAL_NS, service::runTick);
+  }
+
+  HistoryScheduler getHistory() {
+    return history;
+  }
+
+  LargeBlockCache getLargeBlocks() {
+    return largeBlocks;
+  }
+
+  /** Returns the empty buffer for the items of a reply that is sent before the caller returns. */
+  WireWriter clearOutput() {
+    return output.clear();
+  }
+
+  /** Returns whether {@code replica} may serve streams; if not, redirects {@code caller}. */
+  boolean checkServing(Replica replica, Caller caller) {
+    boolean isServing = replica.isCurrent() && replica.getLagMs() <= maxLagMs;
+    if (!isServing) {
+      caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "is in contact with a majority and caught up"));
+    }
+    return isServing;
+  }
+
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    ShardFeed feed = feedsByShard[replica.getShard()];
+    if (feed != null) {
+      feed.onEntryApplied(entry, cacheBytes / feeds.size());
+    }
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    ShardFeed feed = feedsByShard[replica.getShard()];
+    if (feed != null) {
+      removeFeed(feed);
+      feed.runWaitingFetches();
+    }
+  }
+
+  private void handleFetch(Replica replica, Caller caller, WireReader input) {
+    if (!checkServing(replica, caller)) {
+      return;
+    }
+    FetchRequest request = FetchRequest.readFrom(input);
+    StreamErrors.checkHistory(replica, request.position());
+    FetchOptions options = request.options();
+    if (!options.group().isEmpty() && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
+      caller.fail(StreamErrors.createFencedError(replica.getShard(), options.epoch()));
+    } else if (request.position().isInSnapshot()) {
+      SnapshotFetch.start(replica, caller, request, history);
+    } else {
+      new ChangeFetch(this, openFeed(replica), caller, request).run();
+    }
+  }
+
+  private ShardFeed openFeed(Replica replica) {
+    ShardFeed feed = feedsByShard[replica.getShard()];
+    if (feed == null) {
+      feed = new ShardFeed(replica);
+      feedsByShard[replica.getShard()] = feed;
+      feeds.add(feed);
+    }
+    feed.recordFetch();
+    return feed;
+  }
+
+  private void removeFeed(ShardFeed feed) {
+    feedsByShard[feed.getReplica().getShard()] = null;
+    feeds.remove(feed);
+    largeBlocks.clear();
+  }
+
+  private void runTick() {
+    feeds.forEach(ShardFeed::runWaitingFetches);
+    feeds.stream().filter(ShardFeed::isIdle).toList().forEach(this::removeFeed);
+  }
+}

@@ -1,0 +1,190 @@
+package io.raftgraph.engine.stream;
+
+/**
+ * Manages consumer groups on the leader of the metadata group. Assignments are replicated; sessions
+ * are only in memory and restart with each leader, so a member's heartbeat writes nothing.
+ */
+final class GroupCoordinator {
+  private static final String KEY_PREFIX = "group/";
+
+  /** Holds the highest generation of a deleted group, so that a group's epochs never repeat. */
+  private static final String DELETED_GENERATION_KEY = "group-generation";
+
+  private static final int MAX_GROUP_COUNT = 4096;
+  private static final int MAX_MEMBER_COUNT = 1024;
+  private static final int HEARTBEATS_PER_SESSION = 10;
+  private static final int REBALANCE_HEARTBEAT_INTERVAL_MS = 100;
+
+  private final EngineLoop loop;
+  private final Duration sessionTimeout;
+
+  /** The time of each member's last call, by group and member. */
+  private final Map<String, Map<String, Long>> lastCallTimesNs = new TreeMap<>();
+
+  /** The term in which {@code lastCallTimesNs} was loaded. */
+  private long sessionTerm;
+
+  private GroupCoordinator(EngineLoop loop) {
+    this.loop = loop;
+    this.sessionTimeout = loop.getSettings().get(StreamSettings.SESSION_TIMEOUT);
+  }
+
+  static void install(EngineLoop loop) {
+    if (!loop.equals(loop.getNode().getControlLoop())) {
+      return;
+    }
+    GroupCoordinator coordinator = new GroupCoordinator(loop);
+    LeaderCommand.register(loop, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
+    LeaderCommand.register(loop, StreamCalls.LEAVE_GROUP,
+        (replica, request, _) -> coordinator.removeMember(replica, request.readString(), request.readString()));
+    LeaderCommand.register(loop, StreamCalls.GET_GROUP,
+        (replica, request, reply) -> reply.writeBytes(getGroup(replica, request.readString()).encode()));
+    LeaderCommand.register(loop, StreamCalls.LIST_GROUPS, (replica, _, reply) -> coordinator.listGroups(replica, reply));
+    LeaderCommand.register(loop, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
+    LeaderCommand.register(loop, StreamCalls.DELETE_GROUP,
+        (replica, request, _) -> coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
+    loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()), coordinator::expireSessions);
+  }
+
+  private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
+    JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
+    SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
+    GroupState existing = findGroup(replica, request.getGroup());
+    GroupState state = existing != null ? existing : createGroup(replica, start);
+    long previousGeneration = state.getGeneration();
+    state.addMember(request.getMemberId(), request.getAppliedGeneration());
+    if (state.getMembers().size() > MAX_MEMBER_COUNT) {
+      throw new RaftGraphException(ErrorCode.LIMIT_EXCEEDED, "a group can have at most " + MAX_MEMBER_COUNT + " members");
+    }
+    if (state.getGeneration() != previousGeneration) {
+      saveGroup(replica, request.getGroup(), state);
+    }
+    getSessions(replica).computeIfAbsent(request.getGroup(), _ -> new TreeMap<>()).put(request.getMemberId(), loop.getNowNs());
+    int intervalMs = getHeartbeatIntervalMs();
+    reply.writeRaw(
+        JoinGroupResponse.newBuilder()
+            .setGeneration(state.getGeneration())
+            .addAllAssignments(state.getAssignments(request.getMemberId()))
+            .setRebalancing(state.isRebalancing())
+            .setHeartbeatIntervalMs(state.isRebalancing() ? Math.min(intervalMs, REBALANCE_HEARTBEAT_INTERVAL_MS) : intervalMs)
+            .setSessionTimeoutMs(Math.clamp(sessionTimeout.toMillis(), 1, Integer.MAX_VALUE))
+            .build()
+            .toByteArray());
+  }
+
+  private GroupState createGroup(Replica replica, SubscribeRequest start) {
+    if (StreamErrors.countStartFields(start) == 0) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "a new group must say where it starts: set from (earliest, latest or snapshot) or from_time_ms");
+    }
+    if (getSessions(replica).size() >= MAX_GROUP_COUNT) {
+      throw new RaftGraphException(ErrorCode.LIMIT_EXCEEDED, "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
+    }
+    return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica));
+  }
+
+  private void removeMember(Replica replica, String group, String member) {
+    GroupState state = findGroup(replica, group);
+    if (state != null && state.getMembers().contains(member)) {
+      requireNonNull(getSessions(replica).get(group)).remove(member);
+      state.removeMember(member);
+      saveGroup(replica, group, state);
+    }
+  }
+
+  private void listGroups(Replica replica, WireWriter reply) {
+    ListGroupsResponse.Builder response = ListGroupsResponse.newBuilder();
+    getSessions(replica).forEach((group, members) -> response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
+    reply.writeRaw(response.build().toByteArray());
+  }
+
+  /** Starts a generation without owners, whose number then fences every former owner. */
+  private static void fenceGroup(Replica replica, WireReader request, WireWriter reply) {
+    String group = request.readString();
+    GroupState state = getGroup(replica, group);
+    if (!state.getMembers().isEmpty()) {
+      throw createInUseError(group);
+    }
+    state.rebalance();
+    saveGroup(replica, group, state);
+    reply.writeBytes(state.encode());
+  }
+
+  private void deleteGroup(Replica replica, String group, long fencedGeneration) {
+    GroupState state = findGroup(replica, group);
+    if (state == null) {
+      return;
+    }
+    if (state.getGeneration() != fencedGeneration) {
+      throw createInUseError(group);
+    }
+    long generation = Math.max(fencedGeneration, getDeletedGeneration(replica));
+    getSessions(replica).remove(group);
+    replica.getEvaluator().setSystemValue(DELETED_GENERATION_KEY, new WireWriter().writeLong(generation).toByteArray());
+    replica.getEvaluator().setSystemValue(KEY_PREFIX + group, null);
+  }
+
+  private void expireSessions() {
+    Replica replica = loop.getServices().get(Replicas.class).get(loop.getTopology().getMetadataShard());
+    if (replica != null && replica.isLeader()) {
+      replica.awaitWritable(Waiter.of(() -> removeSilentMembers(replica), () -> {}));
+    }
+  }
+
+  private void removeSilentMembers(Replica replica) {
+    long oldestValidNs = loop.getNowNs() - sessionTimeout.toNanos();
+    getSessions(replica)
+        .forEach(
+            (group, members) ->
+                members.entrySet().stream()
+                    .filter(session -> session.getValue() < oldestValidNs)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(member -> removeMember(replica, group, member)));
+  }
+
+  /** Every modification of a group calls this in the same step, so the first call sees all groups. */
+  private Map<String, Map<String, Long>> getSessions(Replica replica) {
+    if (sessionTerm != replica.getTerm()) {
+      sessionTerm = replica.getTerm();
+      lastCallTimesNs.clear();
+      replica.getState().listSystemValues(KEY_PREFIX).forEach(
+          (key, value) -> {
+            Map<String, Long> members = new TreeMap<>();
+            GroupState.decode(value.bytes()).getMembers().forEach(member -> members.put(member, loop.getNowNs()));
+            lastCallTimesNs.put(key.substring(KEY_PREFIX.length()), members);
+          });
+    }
+    return lastCallTimesNs;
+  }
+
+  private int getHeartbeatIntervalMs() {
+    return Math.clamp(sessionTimeout.toMillis() / HEARTBEATS_PER_SESSION, 1, 3000);
+  }
+
+  private static long getDeletedGeneration(Replica replica) {
+    SystemValue value = replica.getEvaluator().getSystemValue(DELETED_GENERATION_KEY);
+    return value == null ? 0 : new WireReader(value.bytes()).readLong();
+  }
+
+  private static @Nullable GroupState findGroup(Replica replica, String group) {
+    SystemValue value = replica.getEvaluator().getSystemValue(KEY_PREFIX + group);
+    return value == null ? null : GroupState.decode(value.bytes());
+  }
+
+  private static GroupState getGroup(Replica replica, String group) {
+    GroupState state = findGroup(replica, group);
+    if (state == null) {
+      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
+    }
+    return state;
+  }
+
+  private static void saveGroup(Replica replica, String group, GroupState state) {
+    replica.getEvaluator().setSystemValue(KEY_PREFIX + group, state.encode());
+  }
+
+  private static RaftGraphException createInUseError(String group) {
+    return new RaftGraphException(ErrorCode.CONDITION_FAILED, "group " + group + " is in use; stop its members first");
+  }
+}

@@ -1,0 +1,85 @@
+package io.raftgraph.engine.stream;
+
+/** Collects one {@link DescribeGroupResponse} from the leaders of all shards. */
+final class GroupDescription {
+  /** Makes a fetch return at most one change. */
+  private static final FetchOptions PROBE_OPTIONS = new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false);
+
+  private final EngineLoop loop;
+  private final String group;
+  private final long retentionMs;
+  private final DescribeGroupResponse.Builder response = DescribeGroupResponse.newBuilder();
+  private final CompletionCounter counter;
+
+  GroupDescription(EngineLoop loop, String group, RequestContext context) {
+    this.loop = loop;
+    this.group = group;
+    this.retentionMs = loop.getSettings().get(RETENTION_TIME).toMillis();
+    this.counter = new CompletionCounter(loop.getTopology().getShardCount(), () -> context.respond(response.build()), context::fail);
+  }
+
+  void describeShards(GroupState state) {
+    response.setGroup(group).addAllMembers(state.getMembers());
+    for (int shard = 0; shard < loop.getTopology().getShardCount(); shard++) {
+      DescribeGroupResponse.Shard.Builder row =
+          response.addShardsBuilder().setShard(shard).setOwner(state.getOwner(shard)).setEpoch(state.getEpoch(shard));
+      Consumer<ErrorDetail> onFailure =
+          error -> {
+            row.clearToken().clearLagChanges().setError(error);
+            counter.succeed();
+          };
+      new GroupPositionCalls(loop, group, shard, 0, onFailure)
+          .send(GroupPositions.Command.READ, SubscribeRequest.getDefaultInstance(), start -> measureLag(row.setToken(start.getToken()), onFailure));
+    }
+  }
+
+  private void measureLag(DescribeGroupResponse.Shard.Builder row, Consumer<ErrorDetail> onFailure) {
+    if (row.getToken().isEmpty()) {
+      counter.succeed();
+      return;
+    }
+    ResumeToken token = ResumeToken.decode(row.getToken());
+    new StartResolver(loop, row.getShard(), onFailure)
+        .findLatest(
+            latest -> {
+              row.setLagChanges(Math.max(0, latest.sequence() - token.sequence()));
+              probeExpiry(row, token, token.index(), onFailure);
+            });
+  }
+
+  /** Reads the first unacknowledged change, whose age decides when the token expires. */
+  private void probeExpiry(DescribeGroupResponse.Shard.Builder row, ResumeToken token, long nextIndex, Consumer<ErrorDetail> onFailure) {
+    new FetchRequest(token, nextIndex, 0, PROBE_OPTIONS)
+        .send(
+            loop,
+            reply -> {
+              if (!token.isInSnapshot() && reply.items().isEmpty() && reply.progress() == FetchReply.Progress.BEHIND && row.getLagChanges() > 0) {
+                probeExpiry(row, reply.position(), reply.nextIndex(), onFailure);
+              } else {
+                row.setExpiresInMs(computeRemainingMs(token, reply.items()));
+                counter.succeed();
+              }
+            },
+            error -> {
+              if (error.getCode() == ErrorCode.TOKEN_EXPIRED) {
+                row.setExpired(true);
+                counter.succeed();
+              } else {
+                onFailure.accept(error);
+              }
+            });
+  }
+
+  private long computeRemainingMs(ResumeToken token, Slice items) {
+    if (token.isInSnapshot()) {
+      return loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
+    }
+    if (items.isEmpty()) {
+      return retentionMs;
+    }
+    WireReader input = new WireReader(items.array(), items.offset(), items.length());
+    input.readVarint();
+    long ageMs = loop.getWallTimeMs() - input.readMessage(Change.parser()).getCommitTimeMs();
+    return Math.clamp(retentionMs - ageMs, 0, retentionMs);
+  }
+}

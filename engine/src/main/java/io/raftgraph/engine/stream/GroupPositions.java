@@ -1,0 +1,88 @@
+package io.raftgraph.engine.stream;
+
+
+/**
+ * Stores each consumer group's position in the shard's own log, as a system value that holds the
+ * owner's epoch and a {@link SubscribeRequest} with one start field.
+ */
+final class GroupPositions {
+  enum Command {
+    /** Only returns the position. */
+    READ,
+    /** Takes ownership. The argument is used if the group has no position yet. */
+    CLAIM,
+    /** Advances the position of the current owner. */
+    ACKNOWLEDGE,
+    RESET,
+    DELETE
+  }
+
+  private record StoredPosition(long epoch, SubscribeRequest start) {}
+
+  private static final String KEY_PREFIX = "group-position/";
+  private static final int FORMAT_VERSION = 1;
+
+  /** Stream order. A snapshot's rows precede the plain position with the same sequence. */
+  private static final Comparator<ResumeToken> TOKEN_ORDER =
+      Comparator.comparingLong(ResumeToken::sequence)
+          .thenComparing(token -> !token.isInSnapshot())
+          .thenComparingLong(ResumeToken::index)
+          .thenComparingLong(token -> token.isInSnapshot() ? SnapshotCursor.decode(token).rowCount() : 0);
+
+  private GroupPositions() {}
+
+  static void install(EngineLoop loop) {
+    LeaderCommand.register(loop, StreamCalls.UPDATE_GROUP_POSITION, GroupPositions::executeCommand);
+  }
+
+  /** Returns whether {@code replica} has applied a claim with an epoch above {@code epoch}. */
+  static boolean isFenced(Replica replica, String group, long epoch) {
+    return decodePosition(replica.getState().getSystemValue(KEY_PREFIX + group)).epoch() > epoch;
+  }
+
+  private static void executeCommand(Replica replica, WireReader request, WireWriter reply) {
+    Command command = Command.valueOf(request.readString());
+    String key = KEY_PREFIX + request.readString();
+    long epoch = request.readVarint();
+    SubscribeRequest argument = request.readMessage(SubscribeRequest.parser());
+    StoredPosition stored = decodePosition(replica.getEvaluator().getSystemValue(key));
+    if (command == Command.READ) {
+      reply.writeMessage(stored.start());
+      return;
+    }
+    if (command == Command.ACKNOWLEDGE ? epoch != stored.epoch() || epoch == 0 : epoch < stored.epoch()) {
+      throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
+    }
+    if (command == Command.ACKNOWLEDGE) {
+      StreamErrors.checkHistory(replica, ResumeToken.decode(argument.getToken()));
+    }
+    boolean keepsPosition =
+        (command == Command.CLAIM && stored.epoch() != 0) || (command == Command.ACKNOWLEDGE && isBefore(argument, stored.start()));
+    SubscribeRequest start = keepsPosition ? stored.start() : argument;
+    byte[] encoded = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(epoch).writeMessage(start).toByteArray();
+    replica.getEvaluator().setSystemValue(key, command == Command.DELETE ? null : encoded);
+    reply.writeMessage(start);
+  }
+
+  /** Detects an acknowledgement that was delayed past a later one. */
+  private static boolean isBefore(SubscribeRequest acknowledged, SubscribeRequest stored) {
+    if (stored.getToken().isEmpty()) {
+      return false;
+    }
+    ResumeToken newToken = ResumeToken.decode(acknowledged.getToken());
+    ResumeToken storedToken = ResumeToken.decode(stored.getToken());
+    return newToken.historyId() == storedToken.historyId() && TOKEN_ORDER.compare(newToken, storedToken) < 0;
+  }
+
+  private static StoredPosition decodePosition(@Nullable SystemValue value) {
+    if (value == null) {
+      return new StoredPosition(0, SubscribeRequest.getDefaultInstance());
+    }
+    WireReader input = new WireReader(value.bytes());
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("unsupported group position format version " + version);
+    }
+    return new StoredPosition(input.readVarint(), input.readMessage(SubscribeRequest.parser()));
+  }
+}

@@ -1,0 +1,100 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.raft.Entry;
+/** Finds a replica's latest position, its earliest one, and the position at a time. */
+final class PositionFinder {
+  private static final long MAX_FUTURE_TIME_MS = TimeUnit.MINUTES.toMillis(1);
+
+  private PositionFinder() {}
+
+  static void install(EngineLoop loop) {
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    replicas.registerCallHandler(
+        StreamCalls.FIND_LATEST,
+        (replica, caller, _) ->
+            replica.awaitLeaderRead(Waiter.of(() -> getLatest(replica, replica.getTerm()).writeTo(caller.reply()), caller::redirect)));
+    replicas.registerCallHandler(
+        StreamCalls.FIND_EARLIEST,
+        (replica, caller, _) -> {
+          if (loop.getServices().get(FetchService.class).checkServing(replica, caller)) {
+            getEarliest(replica).writeTo(caller.reply());
+          }
+        });
+    replicas.registerCallHandler(StreamCalls.FIND_TIME, PositionFinder::handleFindTime);
+  }
+
+  /**
+   * Returns the index of the replicated retention floor.
+   *
+   * @throws RaftGraphException {@code TOKEN_EXPIRED} if a change after {@code sequence} is below it
+   */
+  static long checkRetained(Replica replica, long sequence, String subject) {
+    RetentionFloor floor = RetentionFloor.read(replica.getState());
+    if (sequence + 1 < floor.sequence()) {
+      throw new RaftGraphException(StreamErrors.createExpiredError(subject, getEarliest(replica)));
+    }
+    return floor.index();
+  }
+
+  static ResumeToken getEarliest(Replica replica) {
+    RetentionFloor floor = RetentionFloor.read(replica.getState());
+    return new ResumeToken(replica.getHistoryId(), replica.getShard(), floor.index() - 1, 0, floor.sequence() - 1);
+  }
+
+  private static ResumeToken getLatest(Replica replica, long term) {
+    return new ResumeToken(replica.getHistoryId(), replica.getShard(), replica.getAppliedIndex(), term, replica.getState().getNextSequence() - 1);
+  }
+
+  private static void handleFindTime(Replica replica, Caller caller, WireReader input) {
+    long timeMs = input.readLong();
+    if (timeMs > replica.getLoop().getWallTimeMs() + MAX_FUTURE_TIME_MS) {
+      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");
+    }
+    replica.awaitReadIndex(Waiter.of(() -> searchInBackground(replica, caller, timeMs), caller::redirect));
+  }
+
+  private static void searchInBackground(Replica replica, Caller caller, long timeMs) {
+    EngineLoop loop = replica.getLoop();
+    SegmentLog segments = replica.getLog();
+    ErrorDetail unavailable = StreamErrors.createUnavailableError(replica.getShard(), "holds the log at from_time_ms");
+    if (segments.getFirstIndex() > RetentionFloor.read(replica.getState()).index()) {
+      caller.redirect(unavailable);
+      return;
+    }
+    ResumeToken latest = getLatest(replica, 0);
+    loop.runInBackground(
+        Platform.Pool.IO,
+        () -> findTime(segments, timeMs, latest),
+        position -> {
+          if (loop.getServices().get(FetchService.class).checkServing(replica, caller)) {
+            replyIfRetained(replica, caller, position);
+          }
+        },
+        _ -> caller.redirect(unavailable));
+  }
+
+  private static void replyIfRetained(Replica replica, Caller caller, ResumeToken position) {
+    try {
+      checkRetained(replica, position.sequence(), "every change since from_time_ms");
+      position.writeTo(caller.reply());
+    } catch (RaftGraphException e) {
+      caller.fail(e.getDetail());
+    }
+  }
+
+  /** Returns the position before the first change at {@code timeMs}; the log's origin if unknown. */
+  private static ResumeToken findTime(SegmentLog segments, long timeMs, ResumeToken latest) {
+    LogPosition before = segments.findPosition(position -> position.timeMs() < timeMs);
+    if (before == null) {
+      return new ResumeToken(latest.historyId(), latest.shard(), 0, 0, 0);
+    }
+    for (long index = before.index() + 1; index <= latest.index(); index++) {
+      LogEntry entry = segments.readEntries(index, 1).getFirst();
+      if (entry.type() == Entry.COMMAND) {
+        long firstSequence = new EntryReader().wrap(entry.payload()).firstSequence();
+        return new ResumeToken(latest.historyId(), latest.shard(), index, entry.term(), firstSequence - 1);
+      }
+    }
+    return latest;
+  }
+}

@@ -1,0 +1,34 @@
+package io.raftgraph.engine.stream;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * The content of {@link ResumeToken#snapshotCursor}.
+ *
+ * @param rowCount the number of rows up to the position, which orders the cursors of one snapshot
+ * @param rowPosition the argument for a {@link RowCursor}
+ */
+record SnapshotCursor(long pinId, long rowCount, ByteString rowPosition) {
+  boolean isAtStart() {
+    return rowCount == 0;
+  }
+
+  ResumeToken applyTo(ResumeToken token) {
+    WireWriter output = new WireWriter().writeLong(pinId).writeVarint(rowCount);
+    return token.withSnapshotCursor(ByteString.copyFrom(output.array(), 0, output.size()).concat(rowPosition));
+  }
+
+  static SnapshotCursor decode(ResumeToken token) {
+    ByteString encoded = requireNonNull(token.snapshotCursor());
+    WireReader input = new WireReader(encoded.toByteArray());
+    try {
+      return new SnapshotCursor(input.readLong(), input.readVarint(), encoded.substring(input.position()));
+    } catch (MalformedDataException e) {
+      throw createInvalidError();
+    }
+  }
+
+  static RaftGraphException createInvalidError() {
+    return new RaftGraphException(ErrorCode.TOKEN_INVALID, "token has an invalid snapshot position; pass a token exactly as the stream delivered it");
+  }
+}

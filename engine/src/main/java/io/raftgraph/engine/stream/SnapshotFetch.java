@@ -1,0 +1,127 @@
+package io.raftgraph.engine.stream;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * One fetch of snapshot rows on a replica. A reply without rows whose position has left the snapshot
+ * marks the snapshot's end.
+ */
+final class SnapshotFetch implements HistoryScheduler.Read {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
+
+  /** What a row that the filter drops counts against the budget. */
+  private static final int SKIPPED_ROW_BYTES = 32;
+
+  private final Caller caller;
+  private final FetchOptions options;
+  private final SnapshotCursor start;
+  private final SnapshotView view;
+  private final FrozenGraph graph;
+  private final WireWriter output = new WireWriter();
+  private ResumeToken position;
+
+  private SnapshotFetch(Caller caller, FetchRequest request, SnapshotView view) {
+    this.caller = caller;
+    this.options = request.options();
+    this.position = request.position();
+    this.start = SnapshotCursor.decode(position);
+    this.view = view;
+    this.graph = view.retain();
+  }
+
+  static void start(Replica replica, Caller caller, FetchRequest request, HistoryScheduler history) {
+    ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
+    SnapshotView view = replica.getLoop().getServices().get(SnapshotViews.class).getViews(replica).get(snapshotPosition.index());
+    if (view != null) {
+      if (!view.getPosition().equals(snapshotPosition)) {
+        throw SnapshotCursor.createInvalidError();
+      }
+      history.checkCapacity();
+      history.submitRead(new SnapshotFetch(caller, request, view));
+      return;
+    }
+    String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
+    if (replica.getAppliedIndex() >= snapshotPosition.index() && replica.getState().getSystemValue(pinKey) == null) {
+      caller.fail(StreamErrors.createExpiredError("the snapshot of token", PositionFinder.getEarliest(replica)));
+    } else {
+      // If no replica has the view, nothing renews the pin, and the token expires with it.
+      caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
+    }
+  }
+
+  @Override
+  public int readBytes(int maxBytes) {
+    RowCursor rows = openRows();
+    int limitBytes = Math.min(maxBytes, options.maxBytes());
+    int skippedBytes = 0;
+    long rowCount = start.rowCount();
+    byte[] rowPosition = start.rowPosition().toByteArray();
+    while (output.size() + skippedBytes < limitBytes && rows.next()) {
+      rowCount++;
+      Change.Operation operation = getOperation(rows);
+      Slice label = rows.isVertex() ? VertexIds.getLabel(rows.vertex(), new Slice()) : rows.label();
+      rowPosition = rows.getPosition();
+      if (options.filter().matches(operation.getNumber(), label)) {
+        writeRow(rows, operation, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
+      } else {
+        skippedBytes += SKIPPED_ROW_BYTES;
+      }
+    }
+    position = rowCount == start.rowCount() ? position.withSnapshotCursor(null) : createPosition(rowCount, rowPosition);
+    return output.size() + skippedBytes;
+  }
+
+  @Override
+  public void onDone(@Nullable Exception failure) {
+    view.release();
+    if (failure == null) {
+      new FetchReply(position, position.index() + 1, FetchReply.Progress.BEHIND, new Slice().wrap(output)).writeTo(caller.reply());
+    } else if (failure instanceof RaftGraphException refusal) {
+      caller.fail(refusal.getDetail());
+    } else {
+      LOG.warn("shard {}: a stream cannot read the snapshot at index {}", position.shard(), position.index(), failure);
+      caller.redirect(StreamErrors.createUnavailableError(position.shard(), "can read the snapshot of token"));
+    }
+  }
+
+  private RowCursor openRows() {
+    try {
+      return new RowCursor(graph, start.rowPosition().toByteArray());
+    } catch (MalformedDataException e) {
+      throw SnapshotCursor.createInvalidError();
+    }
+  }
+
+  private ResumeToken createPosition(long rowCount, byte[] rowPosition) {
+    return new SnapshotCursor(start.pinId(), rowCount, ByteString.copyFrom(rowPosition)).applyTo(position);
+  }
+
+  private void writeRow(RowCursor row, Change.Operation operation, @Nullable ResumeToken token) {
+    int rowStart = output.beginDelimitedField(StreamBatch.ROWS_FIELD_NUMBER);
+    output.writeVarintField(SnapshotRow.OPERATION_FIELD_NUMBER, operation.getNumber());
+    if (row.isVertex()) {
+      row.vertex().writeField(output, SnapshotRow.VERTEX_FIELD_NUMBER);
+    } else {
+      int edgeStart = output.beginDelimitedField(SnapshotRow.EDGE_FIELD_NUMBER);
+      row.source().writeField(output, Edge.SOURCE_FIELD_NUMBER);
+      row.label().writeField(output, Edge.LABEL_FIELD_NUMBER);
+      row.target().writeField(output, Edge.TARGET_FIELD_NUMBER);
+      row.key().writeField(output, Edge.KEY_FIELD_NUMBER);
+      output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, row.timestampMs());
+      output.endDelimited(edgeStart);
+    }
+    row.properties().writeField(output, SnapshotRow.AFTER_FIELD_NUMBER);
+    output.writeVarintField(SnapshotRow.VERSION_FIELD_NUMBER, row.version());
+    if (token != null) {
+      output.writeDelimitedTag(SnapshotRow.TOKEN_FIELD_NUMBER).writeString(token.encode());
+    }
+    output.endDelimited(rowStart);
+  }
+
+  private static Change.Operation getOperation(RowCursor row) {
+    if (row.isVertex()) {
+      return Change.Operation.PUT_VERTEX;
+    }
+    return row.direction() == EdgeDirection.OUT ? Change.Operation.PUT_OUT_EDGE : Change.Operation.PUT_IN_EDGE;
+  }
+}

@@ -1,0 +1,138 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import com.google.protobuf.ByteString;
+
+/** Creates, renews and expires the {@link SnapshotPin}s of the shards that one loop leads. */
+final class SnapshotPins {
+  private static final int MAX_PIN_COUNT = 1024;
+
+  /** Each view may keep a superseded snapshot and its deltas in memory. */
+  private static final int MAX_VIEW_COUNT = 4;
+
+  private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EngineLoop loop;
+  private final SnapshotViews views;
+  private final long leaseMs;
+  private final long maxTimeMs;
+
+  private SnapshotPins(EngineLoop loop, SnapshotViews views) {
+    this.loop = loop;
+    this.views = views;
+    this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
+    this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
+  }
+
+  static void install(EngineLoop loop) {
+    SnapshotViews views = new SnapshotViews(loop);
+    loop.getServices().add(SnapshotViews.class, views);
+    SnapshotPins pins = new SnapshotPins(loop, views);
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    replicas.addListener(views);
+    LeaderCommand.register(loop, StreamCalls.CREATE_PIN,
+        (replica, request, _) -> pins.createPin(replica, request.readLong(), request.readBoolean()));
+    LeaderCommand.register(loop, StreamCalls.UPDATE_PIN,
+        (replica, request, _) -> pins.updatePin(replica, request.readLong(), request.readBoolean()));
+    LeaderCommand.register(loop, StreamCalls.FIND_SNAPSHOT,
+        (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
+    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
+  }
+
+  private void createPin(Replica replica, long pinId, boolean mustBeCurrent) {
+    String key = SnapshotPin.createKey(pinId);
+    if (replica.getEvaluator().getSystemValue(key) != null) {
+      return;
+    }
+    Map<String, SnapshotPin> pins = listPins(replica);
+    if (pins.size() >= MAX_PIN_COUNT) {
+      throw createOverloadedError(replica);
+    }
+    long nowMs = getClusterTimeMs();
+    SnapshotPin shared = pins.values().stream().filter(pin -> canShareView(replica, pin, mustBeCurrent)).findFirst().orElse(null);
+    SnapshotPin pin;
+    if (shared != null) {
+      pin = new SnapshotPin(shared.index(), nowMs, nowMs + leaseMs, true);
+    } else {
+      evictViewIfFull(replica, pins);
+      // The freeze adds a delta layer that every read visits until a checkpoint merges it.
+      replica.requestCheckpoint();
+      pin = new SnapshotPin(replica.getLastEvaluatedIndex(), nowMs, nowMs + leaseMs, true);
+    }
+    replica.getEvaluator().setSystemValue(key, pin.encode());
+  }
+
+  private boolean canShareView(Replica replica, SnapshotPin pin, boolean mustBeCurrent) {
+    SnapshotView view = views.getViews(replica).get(pin.index());
+    if (view == null || view.getPosition().historyId() != replica.getHistoryId()) {
+      return false;
+    }
+    long nextSequence = view.getPosition().sequence() + 1;
+    return nextSequence == replica.getState().getNextSequence()
+        || (!mustBeCurrent && pin.isActive() && nextSequence >= RetentionFloor.read(replica.getState()).sequence());
+  }
+
+  /** Deletes the pins of the oldest view whose bootstraps have all finished. */
+  private void evictViewIfFull(Replica replica, Map<String, SnapshotPin> pins) {
+    Set<Long> indexes = new LinkedHashSet<>(views.getViews(replica).keySet());
+    if (indexes.size() < MAX_VIEW_COUNT) {
+      return;
+    }
+    pins.values().stream().filter(SnapshotPin::isActive).forEach(pin -> indexes.remove(pin.index()));
+    long evictedIndex = indexes.stream().findFirst().orElseThrow(() -> createOverloadedError(replica));
+    deletePins(replica, pin -> pin.index() == evictedIndex);
+  }
+
+  private ResumeToken findStart(Replica replica, long pinId) {
+    SystemValue value = replica.getState().getSystemValue(SnapshotPin.createKey(pinId));
+    SnapshotView view = value == null ? null : views.getViews(replica).get(SnapshotPin.decode(value).index());
+    if (view == null) {
+      throw new RaftGraphException(StreamErrors.createUnavailableError(replica.getShard(), "holds the new snapshot"));
+    }
+    return new SnapshotCursor(pinId, 0, ByteString.EMPTY).applyTo(view.getPosition());
+  }
+
+  private void updatePin(Replica replica, long pinId, boolean isActive) {
+    String key = SnapshotPin.createKey(pinId);
+    SystemValue value = replica.getEvaluator().getSystemValue(key);
+    if (value != null) {
+      SnapshotPin pin = SnapshotPin.decode(value);
+      long expiryMs = Math.min(getClusterTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
+      replica.getEvaluator().setSystemValue(key, new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, isActive).encode());
+    }
+  }
+
+  private void expirePins(Replica replica) {
+    if (replica.isLeader() && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
+      replica.awaitWritable(Waiter.of(() -> deletePins(replica, pin -> pin.expiryMs() < getClusterTimeMs()), () -> {}));
+    }
+  }
+
+  private static void deletePins(Replica replica, Predicate<SnapshotPin> filter) {
+    listPins(replica).forEach((key, pin) -> {
+      if (filter.test(pin)) {
+        replica.getEvaluator().setSystemValue(key, null);
+      }
+    });
+  }
+
+  /** Returns the applied pins, with the updates and deletes that are pending for them. */
+  private static Map<String, SnapshotPin> listPins(Replica replica) {
+    Map<String, SnapshotPin> pins = new TreeMap<>();
+    for (String key : replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).keySet()) {
+      SystemValue value = replica.getEvaluator().getSystemValue(key);
+      if (value != null) {
+        pins.put(key, SnapshotPin.decode(value));
+      }
+    }
+    return pins;
+  }
+
+  private long getClusterTimeMs() {
+    return loop.getServices().get(ClusterClock.class).getTimeMs();
+  }
+
+  private static RaftGraphException createOverloadedError(Replica replica) {
+    return new RaftGraphException(ErrorCode.OVERLOADED, "shard " + replica.getShard() + " serves too many snapshots; retry when one has finished");
+  }
+}

@@ -1,0 +1,47 @@
+package io.raftgraph.engine.stream;
+
+/** A replica's immutable graph at the index of a pin. References are counted on the loop. */
+final class SnapshotView {
+  private final Platform platform;
+  private final GraphView graph;
+  private final Runnable closeGraph;
+  private final ResumeToken position;
+  private int referenceCount = 1;
+
+  private SnapshotView(Replica replica, GraphView graph, Runnable closeGraph, SnapshotId id, long nextSequence) {
+    this.platform = replica.getLoop().getNode().getPlatform();
+    this.graph = graph;
+    this.closeGraph = closeGraph;
+    this.position = new ResumeToken(replica.getHistoryId(), replica.getShard(), id.index(), id.term(), nextSequence - 1);
+  }
+
+  /** Returns the applied graph of {@code replica} in constant time. */
+  static SnapshotView freezeGraph(Replica replica) {
+    FrozenGraph graph = replica.getState().getGraph().freeze();
+    SnapshotId id = new SnapshotId(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
+    return new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
+  }
+
+  /** Returns the mapped snapshot of {@code replica}. */
+  static SnapshotView retainSnapshot(Replica replica) {
+    Snapshot snapshot = replica.getState().getGraph().getSnapshot().retain();
+    return new SnapshotView(replica, snapshot, snapshot::release, replica.getAppliedState().getSnapshotId(), ShardState.readNextSequence(snapshot));
+  }
+
+  /** Returns the stream position that the view's rows add up to. */
+  ResumeToken getPosition() {
+    return position;
+  }
+
+  /** Returns the graph, which any thread may read until {@link #release}. */
+  GraphView retain() {
+    referenceCount++;
+    return graph;
+  }
+
+  void release() {
+    if (--referenceCount == 0) {
+      platform.runInBackground(Platform.Pool.BULK, closeGraph);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.raft.Entry;
+
+/**
+ * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. All replicas
+ * freeze and checkpoint at that index, so a bootstrap resumes on any of them, and after a restart.
+ */
+final class SnapshotViews implements ReplicaListener {
+  private final Map<Integer, Map<Long, SnapshotView>> viewsByShard = new HashMap<>();
+  private final BitSet shardsWithChangedPins = new BitSet();
+
+  /** Returns the views of {@code replica} by index, oldest first. */
+  Map<Long, SnapshotView> getViews(Replica replica) {
+    return viewsByShard.computeIfAbsent(replica.getShard(), _ -> new TreeMap<>());
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    onStateReplaced(replica);
+  }
+
+  @Override
+  public void onStateReplaced(Replica replica) {
+    replica.getState().addSystemValueListener(
+        (_, key, _) -> {
+          if (key.startsWith(SnapshotPin.KEY_PREFIX)) {
+            shardsWithChangedPins.set(replica.getShard());
+          }
+        });
+    updateViews(replica);
+  }
+
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    if (shardsWithChangedPins.get(replica.getShard())) {
+      shardsWithChangedPins.clear(replica.getShard());
+      updateViews(replica);
+    }
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    getViews(replica).values().forEach(SnapshotView::release);
+    viewsByShard.remove(replica.getShard());
+  }
+
+  private void updateViews(Replica replica) {
+    Set<Long> pinnedIndexes = new TreeSet<>();
+    replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).values().forEach(value -> pinnedIndexes.add(SnapshotPin.decode(value).index()));
+    Map<Long, SnapshotView> views = getViews(replica);
+    for (long index : List.copyOf(views.keySet())) {
+      if (!pinnedIndexes.contains(index)) {
+        requireNonNull(views.remove(index)).release();
+      }
+    }
+    for (long index : pinnedIndexes) {
+      if (index == replica.getAppliedState().getSnapshotId().index()) {
+        views.computeIfAbsent(index, _ -> SnapshotView.retainSnapshot(replica));
+      } else if (index == replica.getAppliedIndex()) {
+        views.computeIfAbsent(index, _ -> SnapshotView.freezeGraph(replica));
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.raftgraph.engine.stream;
+
+/** The call types of this package, and the caller's side of those that go to a leader. */
+final class StreamCalls {
+  static final MessageType FETCH = new MessageType(100);
+  static final MessageType FIND_LATEST = new MessageType(101);
+  static final MessageType FIND_TIME = new MessageType(102);
+  static final MessageType FIND_SNAPSHOT = new MessageType(103);
+  static final MessageType UPDATE_PIN = new MessageType(104);
+  static final MessageType JOIN_GROUP = new MessageType(105);
+  static final MessageType LEAVE_GROUP = new MessageType(106);
+  static final MessageType GET_GROUP = new MessageType(107);
+  static final MessageType LIST_GROUPS = new MessageType(108);
+  static final MessageType FENCE_GROUP = new MessageType(109);
+  static final MessageType DELETE_GROUP = new MessageType(110);
+  static final MessageType UPDATE_GROUP_POSITION = new MessageType(111);
+  static final MessageType CREATE_PIN = new MessageType(112);
+  static final MessageType FIND_EARLIEST = new MessageType(113);
+
+  static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private StreamCalls() {}
+
+  static void callLeader(
+      EngineLoop loop,
+      int shard,
+      MessageType type,
+      Consumer<WireWriter> request,
+      Consumer<WireReader> onReply,
+      Consumer<ErrorDetail> onFailure) {
+    loop.getCalls().callLeader(shard, type, loop.getNowNs() + TIMEOUT_NS, ShardCall.of(request, onReply, onFailure));
+  }
+}

@@ -1,0 +1,19 @@
+package io.raftgraph.engine.stream;
+
+/** The transport of one {@link Subscription}. Called on the subscription's loop. */
+public interface StreamSubscriber {
+  /**
+   * Returns whether the transport can take another batch. After false, the subscription fetches
+   * nothing until {@link Subscription#resume}.
+   */
+  boolean isReady();
+
+  /** Sends an encoded {@code StreamBatch}. The subscriber owns the array. */
+  void onBatch(byte[] batch);
+
+  /**
+   * Ends the stream, after an {@code END} batch if {@code error} is null. Not called after {@link
+   * Subscription#cancel}.
+   */
+  void onClose(@Nullable ErrorDetail error);
+}

@@ -1,0 +1,190 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.engine.stream.FetchReply.Progress;
+
+/**
+ * One open stream. It has at most one call or timer pending, and fetches a batch only when its
+ * transport can take one. Confined to the loop that created it.
+ */
+public final class Subscription {
+  /** With the replica's timer granularity, below the time after which a silent call is retried. */
+  private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  private static final Slice NO_ITEMS = new Slice();
+
+  private final StreamService service;
+  private final EngineLoop loop;
+  private final SubscribeRequest request;
+  private final StreamSubscriber subscriber;
+  private final StartResolver resolver;
+  private @Nullable FetchOptions options;
+  private @Nullable ResumeToken position;
+  private @Nullable PinLease lease;
+  private long nextIndex;
+  private long heartbeatDeadlineNs;
+  private boolean hasSentStart;
+  private boolean isAwaitingTransport;
+  private boolean isClosed;
+
+  Subscription(StreamService service, EngineLoop loop, SubscribeRequest request, StreamSubscriber subscriber) {
+    this.service = service;
+    this.loop = loop;
+    this.request = request;
+    this.subscriber = subscriber;
+    this.resolver = new StartResolver(loop, request.getShard(), this::close);
+  }
+
+  /** Reports that {@link StreamSubscriber#isReady} may have become true. */
+  public void resume() {
+    if (isAwaitingTransport) {
+      loop.refreshClock();
+      fetchBatch();
+    }
+  }
+
+  /** Ends the stream without a further call of the subscriber. Idempotent. */
+  public void cancel() {
+    if (!isClosed) {
+      isClosed = true;
+      service.onSubscriptionClosed();
+    }
+  }
+
+  /** Checks the request, which throws {@link RaftGraphException}, and starts the stream. */
+  void start() {
+    checkRequest();
+    ChangeFilter filter = ChangeFilter.fromRequest(request);
+    resolver.resolveStart(
+        request,
+        start -> {
+          if (!request.hasFollow() || request.getFollow()) {
+            startAt(start, filter, Long.MAX_VALUE);
+          } else if (request.getFrom() == SubscribeRequest.From.SNAPSHOT || request.getFrom() == SubscribeRequest.From.LATEST) {
+            startAt(start, filter, start.sequence());
+          } else {
+            resolver.findLatest(end -> startAt(start, filter, end.sequence()));
+          }
+        });
+  }
+
+  void close(@Nullable ErrorDetail error) {
+    if (!isClosed) {
+      cancel();
+      service.countError(error);
+      subscriber.onClose(error);
+    }
+  }
+
+  private void checkRequest() {
+    StreamErrors.checkShard(loop, request.getShard());
+    boolean hasGroup = !request.getGroup().isEmpty();
+    int startFieldCount = StreamErrors.countStartFields(request);
+    if (startFieldCount > 1 || (startFieldCount == 0 && !hasGroup)) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "exactly one of from (earliest, latest or snapshot), from_time_ms and token is required");
+    }
+    if (request.getAfterSequence() < 0 || (request.getAfterSequence() > 0 && request.getToken().isEmpty())) {
+      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "after_sequence requires token, and must be the sequence of a change");
+    }
+    if (hasGroup ? request.getEpoch() <= 0 : request.getEpoch() != 0) {
+      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "group and epoch must be set together; JoinGroup returns the epoch");
+    }
+    if (hasGroup) {
+      StreamErrors.checkName("group", request.getGroup());
+    }
+  }
+
+  private void startAt(ResumeToken start, ChangeFilter filter, long endSequence) {
+    options = new FetchOptions(filter, endSequence, service.getBatchBytes(), request.getGroup(), request.getEpoch(), request.getRowTokens());
+    lease = start.isInSnapshot() ? new PinLease(loop, start) : null;
+    fetchFrom(start);
+  }
+
+  private void fetchFrom(ResumeToken start) {
+    position = start;
+    nextIndex = start.index();
+    fetchBatch();
+  }
+
+  private void fetchBatch() {
+    isAwaitingTransport = !isClosed && !subscriber.isReady();
+    if (isClosed || isAwaitingTransport) {
+      return;
+    }
+    long waitNs = hasSentStart ? Math.max(0, heartbeatDeadlineNs - loop.getNowNs()) : 0;
+    new FetchRequest(requireNonNull(position), nextIndex, waitNs, requireNonNull(options))
+        .send(loop, this::handleReply, this::handleFailure);
+  }
+
+  private void handleFailure(ErrorDetail error) {
+    if (error.getCode() == ErrorCode.TOKEN_EXPIRED && !hasSentStart && request.getFrom() == SubscribeRequest.From.EARLIEST) {
+      fetchFrom(ResumeToken.decode(error.getEarliestToken()));
+    } else {
+      close(error);
+    }
+  }
+
+  private void handleReply(FetchReply reply) {
+    if (reply.progress() != Progress.AHEAD) {
+      deliverReply(reply);
+      return;
+    }
+    // A position may be ahead of a follower, but never of the leader.
+    resolver.findLatest(
+        latest -> {
+          if (reply.position().index() > latest.index() || reply.position().sequence() > latest.sequence()) {
+            close(StreamErrors.createDivergedError(request.getShard()));
+          } else {
+            deliverReply(new FetchReply(reply.position(), reply.nextIndex(), Progress.CAUGHT_UP, NO_ITEMS));
+          }
+        });
+  }
+
+  private void deliverReply(FetchReply reply) {
+    ResumeToken previous = requireNonNull(position);
+    ResumeToken current = reply.position();
+    position = current;
+    nextIndex = reply.nextIndex();
+    if (!hasSentStart) {
+      hasSentStart = true;
+      boolean beginsSnapshot = request.getToken().isEmpty() && previous.isInSnapshot() && SnapshotCursor.decode(previous).isAtStart();
+      sendBatch(beginsSnapshot ? StreamBatch.Type.SNAPSHOT_BEGIN : StreamBatch.Type.HEARTBEAT, NO_ITEMS, previous);
+    }
+    boolean hasItems = !reply.items().isEmpty();
+    if (hasItems) {
+      sendBatch(previous.isInSnapshot() ? StreamBatch.Type.SNAPSHOT_ROWS : StreamBatch.Type.CHANGES, reply.items(), current);
+    } else if (previous.isInSnapshot() && !current.isInSnapshot()) {
+      sendBatch(StreamBatch.Type.SNAPSHOT_END, NO_ITEMS, current);
+    } else if (loop.getNowNs() >= heartbeatDeadlineNs) {
+      sendBatch(StreamBatch.Type.HEARTBEAT, NO_ITEMS, current);
+    }
+    continueAfter(reply, current.sequence() > previous.sequence());
+  }
+
+  private void continueAfter(FetchReply reply, boolean hasAdvanced) {
+    ResumeToken current = reply.position();
+    boolean hasEnded = !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
+    boolean isCaughtUp = reply.progress() == Progress.CAUGHT_UP;
+    if (lease != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
+      lease.release();
+      lease = null;
+    } else if (lease != null) {
+      lease.renewIfDue();
+    }
+    if (hasEnded) {
+      sendBatch(StreamBatch.Type.END, NO_ITEMS, current);
+      close(null);
+    } else if (isCaughtUp && hasAdvanced) {
+      service.runAfterLinger(this::fetchBatch);
+    } else {
+      fetchBatch();
+    }
+  }
+
+  private void sendBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
+    if (!isClosed) {
+      heartbeatDeadlineNs = loop.getNowNs() + HEARTBEAT_INTERVAL_NS;
+      subscriber.onBatch(service.encodeBatch(type, items, token));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.raftgraph.server.stream;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+
+/** Connects one {@code Subscribe} call to a subscription on the loop of the call's connection. */
+public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements StreamSubscriber {
+  /** The unsent bytes at which the subscription stops fetching. */
+  private static final int READY_THRESHOLD_BYTES = 8 << 10;
+
+  private static final ApiMethod METHOD = ApiMethods.getByRequestType(SubscribeRequest.getDescriptor());
+
+  private final ServerCall<byte[], byte[]> call;
+  private @Nullable Subscription subscription;
+  private boolean hasRequest;
+
+  private GrpcSubscriber(ServerCall<byte[], byte[]> call) {
+    this.call = call;
+  }
+
+  public static ServerCall.Listener<byte[]> startCall(ServerCall<byte[], byte[]> call) {
+    call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
+    call.sendHeaders(new Metadata());
+    call.request(1);
+    return new GrpcSubscriber(call);
+  }
+
+  @Override
+  public void onMessage(byte[] encodedRequest) {
+    hasRequest = true;
+    try {
+      SubscribeRequest request = (SubscribeRequest) METHOD.parseRequest(encodedRequest);
+      EngineLoop loop = LoopThread.getCurrent().getEngineLoop();
+      subscription = loop.getServices().get(StreamService.class).subscribe(request, this);
+    } catch (RaftGraphException e) {
+      onClose(e.getDetail());
+    }
+  }
+
+  @Override
+  public void onHalfClose() {
+    if (!hasRequest) {
+      onClose(Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "the call has no request message"));
+    }
+  }
+
+  @Override
+  public void onReady() {
+    if (subscription != null) {
+      subscription.resume();
+    }
+  }
+
+  @Override
+  public void onCancel() {
+    if (subscription != null) {
+      subscription.cancel();
+    }
+  }
+
+  @Override
+  public boolean isReady() {
+    return call.isReady();
+  }
+
+  @Override
+  public void onBatch(byte[] batch) {
+    call.sendMessage(batch);
+  }
+
+  @Override
+  public void onClose(@Nullable ErrorDetail error) {
+    if (error == null) {
+      call.close(Status.OK, new Metadata());
+      return;
+    }
+    call.sendMessage(StreamBatch.newBuilder().setType(StreamBatch.Type.ERROR).setError(error).build().toByteArray());
+    StatusRuntimeException failure = GrpcErrors.toStatusException(error);
+    call.close(failure.getStatus(), failure.getTrailers());
+  }
+}
