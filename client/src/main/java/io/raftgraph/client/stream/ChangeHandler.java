@@ -4,7 +4,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 
 /**
  * Receives a consumer's events. The calls for one shard are sequential and in commit order. An
- * exception stops the consumer; its batch is not acknowledged.
+ * exception stops the consumer; its batch is not acknowledged, and no further call follows.
  */
 @FunctionalInterface
 public interface ChangeHandler {

@@ -1,0 +1,134 @@
+package io.raftgraph.testing.stream;
+
+import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
+import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
+import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
+import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
+import static io.raftgraph.testing.stream.StreamFixtures.readLines;
+import static io.raftgraph.testing.stream.StreamFixtures.selectLines;
+import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
+import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.testing.process.TestCluster;
+
+class ConsumerGroupIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.start(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void membersShareShardsAndHandThemOverWithoutRepeats() {
+    RecordingHandler first = new RecordingHandler();
+    RecordingHandler second = new RecordingHandler();
+    List<String> keys = new ArrayList<>();
+    try (ChangeConsumer firstMember = createMember("share").start(first)) {
+      firstMember.getStarted().join();
+      assertThat(first.ownedShards).hasSize(SHARD_COUNT);
+      try (ChangeConsumer _ = createMember("share").start(second)) {
+        waitUntilAsserted(() -> {
+          keys.addAll(writeVertices(cluster, "share", keys.size(), keys.size() + 10));
+          assertThat(second.changes).isNotEmpty();
+        });
+        assertThat(first.ownedShards).hasSize(SHARD_COUNT / 2).doesNotContainAnyElementsOf(second.ownedShards);
+      }
+      assertThat(second.ownedShards).isEmpty();
+      keys.addAll(writeVertices(cluster, "share", keys.size(), keys.size() + 40));
+
+      waitUntilAsserted(() ->
+          assertThat(Stream.concat(first.getVertexKeys().stream(), second.getVertexKeys().stream())).containsExactlyInAnyOrderElementsOf(keys));
+    }
+  }
+
+  @Test
+  void batchWhoseHandlerFailedIsDeliveredAgain() throws InterruptedException {
+    ChangeConsumer failing = createMember("retry").start(_ -> {
+      throw new IllegalStateException("handler failure");
+    });
+    failing.getStarted().join();
+    List<String> keys = writeVertices(cluster, "retry", 0, 20);
+    assertThatThrownBy(failing::awaitCompletion).hasMessage("handler failure");
+
+    RecordingHandler handler = new RecordingHandler();
+    createMember("retry").setFollow(false).start(handler).awaitCompletion();
+
+    assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void newGroupMustSayWhereItStarts() {
+    ChangeConsumer consumer = ChangeConsumer.newBuilder(cluster.getClient()).setGroup("no-start").start(_ -> {});
+
+    assertThatThrownBy(consumer::awaitCompletion).hasMessageContainingAll("INVALID_ARGUMENT", "must say where it starts");
+  }
+
+  @Test
+  void formerOwnerIsFencedOverHttp() {
+    long oldEpoch = joinOverHttp("old");
+    String token = readLines(cluster, 2, "group=http&epoch=" + oldEpoch).getLast().get("token").asText();
+    String acknowledgement = "{\"group\":\"http\",\"shard\":0,\"epoch\":%d,\"token\":\"%s\"}".formatted(oldEpoch, token);
+    assertThat(cluster.sendPost(3, "/v1/acknowledge", acknowledgement).statusCode()).isEqualTo(200);
+    cluster.sendPost(1, "/v1/leave_group", "{\"group\":\"http\",\"member_id\":\"old\"}");
+
+    List<JsonNode> lines = readLines(cluster, 2, "group=http&epoch=" + joinOverHttp("new"));
+
+    assertThat(lines.getFirst().get("token").asText()).isEqualTo(token);
+    assertThat(cluster.sendPost(3, "/v1/acknowledge", acknowledgement).getErrorCode()).isEqualTo("FENCED");
+    assertThat(extractValues(readLines(cluster, 2, "group=http&epoch=" + oldEpoch), "/error/code")).containsExactly("FENCED");
+  }
+
+  @Test
+  void commandsDescribeResetAndDeleteAGroup() {
+    assertThat(consumeWithCommand()).isEmpty();
+    List<String> keys = writeVertices(cluster, "cli", 0, 20);
+
+    JsonNode description = cluster.runCommand("group", "describe", "cli", "--format=json").requireSuccess().parseJson();
+    assertThat(description.findValues("lag_changes").stream().mapToLong(JsonNode::asLong).sum()).isEqualTo(keys.size());
+    assertThat(description.findValues("expires_in_ms")).hasSize(SHARD_COUNT).allMatch(value -> value.asLong() > Duration.ofHours(23).toMillis());
+    assertThat(cluster.runCommand("group", "describe", "cli").output()).contains("23h 5");
+    assertThat(cluster.runCommand("group", "list").output()).contains("cli");
+
+    assertThat(consumeWithCommand()).hasSameElementsAs(keys);
+    assertThat(consumeWithCommand()).isEmpty();
+    cluster.runCommand("group", "reset", "cli", "--from=earliest").requireSuccess();
+    assertThat(consumeWithCommand()).hasSameElementsAs(keys);
+
+    writeVertices(cluster, "cli", 20, 40);
+    cluster.runCommand("group", "delete", "cli").requireSuccess();
+    assertThat(cluster.runCommand("group", "describe", "cli").errorOutput()).contains("does not exist");
+    assertThat(consumeWithCommand()).isEmpty();
+  }
+
+  @Test
+  void groupWithAMemberCannotBeResetOrDeleted() {
+    try (ChangeConsumer member = createMember("busy").start(_ -> {})) {
+      member.getStarted().join();
+
+      assertThat(cluster.runCommand("group", "reset", "busy", "--from=latest").errorOutput()).contains("in use");
+      assertThat(cluster.runCommand("group", "delete", "busy").errorOutput()).contains("in use");
+    }
+  }
+
+  /** The member reads only the vertices whose label is the group's name. */
+  private static ConsumerBuilder createMember(String group) {
+    return ChangeConsumer.newBuilder(cluster.getClient()).setGroup(group).setLabels(group).setStart(StartPosition.latest());
+  }
+
+  private static long joinOverHttp(String member) {
+    String request = "{\"group\":\"http\",\"member_id\":\"%s\",\"from\":\"EARLIEST\"}".formatted(member);
+    return cluster.sendPost(1, "/v1/join_group", request).parseJson().at("/assignments/0/epoch").asLong();
+  }
+
+  private static List<String> consumeWithCommand() {
+    CommandResult result = cluster.runCommand("stream", "--group=cli", "--from=latest", "--follow=false");
+    return extractValues(parseLines(result.requireSuccess().output()), "/vertex/key");
+  }
+}

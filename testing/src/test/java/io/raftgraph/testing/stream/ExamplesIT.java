@@ -1,0 +1,129 @@
+package io.raftgraph.testing.stream;
+
+import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
+import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
+import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
+import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
+import static io.raftgraph.testing.stream.StreamFixtures.readLines;
+import static io.raftgraph.testing.stream.StreamFixtures.selectLines;
+import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
+import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.testing.process.TestCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Assumptions;
+
+/** Runs the programs in {@code examples/}. The log keeps 256 KiB, so that writes can expire tokens. */
+class ExamplesIT {
+  private static final Path ROOT_DIRECTORY = Path.of("..").toAbsolutePath();
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.start(directory, options -> options.putSetting("log.retention.size", "256KiB").putSetting("log.segment.size", "64KiB"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void riskScorerCountsEachTransferOnceDespiteAFailure(@TempDir Path directory) throws Exception {
+    Path database = directory.resolve("scores.db");
+    writeTransfer("t1", 50_000);
+    RiskScorer.main(createArguments(database));
+    writeTransfer("t2", 5);
+    writeTransfer("t3", 5);
+
+    // Fails between the update of the score and the commit of the token.
+    executeSql(database, "CREATE TRIGGER failure BEFORE INSERT ON tokens WHEN (SELECT score FROM scores) > 10 BEGIN SELECT RAISE(FAIL, 'injected'); END");
+    assertThatThrownBy(() -> RiskScorer.main(createArguments(database))).hasMessageContaining("injected");
+    assertThat(executeSql(database, "SELECT score FROM scores")).containsExactly("10");
+    executeSql(database, "DROP TRIGGER failure");
+    RiskScorer.main(createArguments(database));
+
+    assertThat(executeSql(database, "SELECT account || '=' || score FROM scores")).containsExactly("mule=12");
+  }
+
+  @Test
+  void searchIndexRecoversFromAnExpiredTokenAndDropsDeletedVertices(@TempDir Path directory) throws Exception {
+    Path database = directory.resolve("index.db");
+    List<VertexId> vertices = createVertexIds("merchant", 0, 4);
+    for (VertexId vertex : vertices.subList(0, 3)) {
+      cluster.getClient().write(Mutations.putVertex(vertex, Map.of("name", "Corner Café")));
+    }
+    SearchIndex.main(createArguments(database));
+    cluster.getClient().write(Mutations.deleteVertex(vertices.get(0)));
+    SearchIndex.main(createArguments(database));
+    assertThat(executeSql(database, "SELECT key FROM words WHERE word = 'café'")).hasSize(2);
+
+    cluster.getClient().write(Mutations.deleteVertex(vertices.get(1)));
+    String token = executeSql(database, "SELECT token FROM tokens WHERE shard = 0").getFirst();
+    for (int count = 0; count < 8; count++) {
+      cluster.getClient().write(Mutations.putVertex(vertices.get(3), Map.of("padding", " ".repeat(50_000 + count))));
+    }
+    waitUntilAsserted(() -> assertThat(extractValues(readLines(cluster, 1, "token=" + token), "/error/code")).containsExactly("TOKEN_EXPIRED"));
+    waitUntilAsserted(() -> assertThat(cluster.runCommand("stream", "--no-follow", "--token=" + token).errorOutput()).contains("TOKEN_EXPIRED"));
+    SearchIndex.main(createArguments(database));
+
+    assertThat(executeSql(database, "SELECT key FROM words WHERE word = 'café'")).containsExactly(vertices.get(2).getKey());
+  }
+
+  @Test
+  void javaScriptConsumerResumesFromItsToken(@TempDir Path directory) throws Exception {
+    Assumptions.assumeTrue(new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0, "npm is not installed");
+    for (String name : List.of("package.json", "consumer.js")) {
+      Files.copy(ROOT_DIRECTORY.resolve("examples/javascript").resolve(name), directory.resolve(name));
+    }
+    runProcess(directory, "npm", "install", "--no-audit", "--no-fund", "--ignore-scripts");
+
+    for (VertexId vertex : createVertexIds("script", 0, 2)) {
+      cluster.getClient().write(Mutations.putVertex(vertex, Map.of()));
+      String output = runProcess(directory, "node", "consumer.js", ROOT_DIRECTORY.resolve("protocol/src/main/protobuf").toString(), getAddresses(), "0", "token", "--no-follow");
+      assertThat(extractValues(parseLines(output), "/vertex/key")).containsExactly(vertex.getKey());
+    }
+  }
+
+  private void writeTransfer(String key, long amount) {
+    cluster.getClient().write(
+        Mutations.putEdge(Elements.createVertexId("account", "victim"), "transfer", Elements.createVertexId("account", "mule"), key, Map.of("amount", amount)));
+  }
+
+  private String getAddresses() {
+    return String.join(",", cluster.getLauncher().getGrpcAddresses());
+  }
+
+  private String[] createArguments(Path database) {
+    return new String[] {getAddresses(), database.toString(), "--no-follow"};
+  }
+
+  /** Returns the first column of the result, if the statement has one. */
+  private static List<String> executeSql(Path database, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database);
+        var statement = connection.createStatement();
+        ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null) {
+      while (rows != null && rows.next()) {
+        values.add(rows.getString(1));
+      }
+    }
+    return values;
+  }
+
+  private static String runProcess(Path directory, String... command) throws IOException, InterruptedException {
+    Path outputFile = directory.resolve("stdout.txt");
+    Path errorFile = directory.resolve("stderr.txt");
+    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();
+    try {
+      assertThat(process.waitFor()).as("%s", Files.readString(errorFile)).isZero();
+      return Files.readString(outputFile);
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
