@@ -1,5 +1,13 @@
 package io.raftgraph.examples;
 
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ChangeEvent;
+import io.raftgraph.client.stream.ChangeHandler;
+import io.raftgraph.client.Elements;
+import java.util.List;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.StartPosition;
 import java.sql.SQLException;
 
 /** Scores each account by the transfers that it receives. A restart counts no transfer twice. */

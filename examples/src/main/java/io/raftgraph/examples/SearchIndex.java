@@ -1,5 +1,17 @@
 package io.raftgraph.examples;
 
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ChangeEvent;
+import io.raftgraph.client.stream.ChangeHandler;
+import java.util.List;
+import java.util.Locale;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.VertexId;
 import java.sql.SQLException;
 
 /**

@@ -1,5 +1,19 @@
 package io.raftgraph.cli.stream;
 
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
+import io.raftgraph.protocol.v1.DeleteGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
+import java.time.Duration;
+import java.util.List;
+import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.client.stream.StartPosition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,5 +1,16 @@
 package io.raftgraph.cli.stream;
 
+import io.raftgraph.client.stream.ChangeEvent;
+import io.raftgraph.client.stream.ChangeHandler;
+import io.raftgraph.cli.CommandException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.util.Map;
+import java.io.PrintWriter;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.server.stream.StreamLineWriter;
+import static java.nio.charset.StandardCharsets.UTF_8;
 /** Prints events as JSON Lines, a batch at a time. A token counts only once its batch is written. */
 final class LinePrinter implements ChangeHandler {
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();

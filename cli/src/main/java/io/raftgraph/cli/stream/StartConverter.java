@@ -1,5 +1,7 @@
 package io.raftgraph.cli.stream;
 
+import java.util.Locale;
+import io.raftgraph.client.stream.StartPosition;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import picocli.CommandLine.ITypeConverter;

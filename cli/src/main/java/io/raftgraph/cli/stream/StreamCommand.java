@@ -1,5 +1,26 @@
 package io.raftgraph.cli.stream;
 
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.cli.ClientOptions;
+import java.util.concurrent.CompletableFuture;
+import io.raftgraph.client.stream.ConsumerBuilder;
+import java.util.concurrent.CountDownLatch;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.raftgraph.cli.OutputOptions;
+import java.nio.file.Path;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.client.stream.StartPosition;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

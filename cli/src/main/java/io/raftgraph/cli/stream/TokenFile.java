@@ -1,5 +1,11 @@
 package io.raftgraph.cli.stream;
 
+import io.raftgraph.cli.CommandException;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.TreeMap;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;

@@ -1,5 +1,6 @@
 package io.raftgraph.client.stream;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.client.RaftGraphClient;

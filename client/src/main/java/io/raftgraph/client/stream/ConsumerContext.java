@@ -1,5 +1,6 @@
 package io.raftgraph.client.stream;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;

@@ -1,5 +1,12 @@
 package io.raftgraph.client.stream;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.StreamBatch;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 class BatchDispatcherTest {
   private static final ResumeToken START = new ResumeToken(1, 0, 5, 1, 10);
 

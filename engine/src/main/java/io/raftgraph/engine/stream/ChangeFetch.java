@@ -1,5 +1,15 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.storage.segment.LogEntry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.engine.stream.FetchReply.Progress;
 

@@ -1,5 +1,15 @@
 package io.raftgraph.engine.stream;
 
+import java.util.Arrays;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.Limits;
+import java.util.List;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * Selects changes and snapshot rows by operation and label.
  *

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.stream;
 
+import java.util.function.Consumer;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import org.jspecify.annotations.Nullable;
 /** Waits for a number of concurrent steps, then reports success or the first error. */
 final class CompletionCounter {
   private final Runnable onSuccess;

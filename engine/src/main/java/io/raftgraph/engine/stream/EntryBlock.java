@@ -1,5 +1,7 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 

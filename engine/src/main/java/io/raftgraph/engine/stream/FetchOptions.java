@@ -1,5 +1,7 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * The parameters that all fetches of one subscription share.
  *

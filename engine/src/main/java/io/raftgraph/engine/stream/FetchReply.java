@@ -1,5 +1,10 @@
 package io.raftgraph.engine.stream;
 
+import java.util.List;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * The answer to a {@link FetchRequest}.
  *

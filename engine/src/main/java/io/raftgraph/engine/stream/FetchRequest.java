@@ -1,5 +1,12 @@
 package io.raftgraph.engine.stream;
 
+import java.util.function.Consumer;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * Asks a replica for the changes or snapshot rows after {@code position}.
  *

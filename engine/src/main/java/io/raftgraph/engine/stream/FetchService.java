@@ -1,5 +1,16 @@
 package io.raftgraph.engine.stream;
 
+import java.util.ArrayList;
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import java.util.concurrent.TimeUnit;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
 /** Serves fetches from the replicas of one loop. */
 final class FetchService implements ReplicaListener {

@@ -1,5 +1,24 @@
 package io.raftgraph.engine.stream;
 
+import java.time.Duration;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.graph.state.SystemValue;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import static java.util.Objects.requireNonNull;
 /**
  * Manages consumer groups on the leader of the metadata group. Assignments are replicated; sessions
  * are only in memory and restart with each leader, so a member's heartbeat writes nothing.

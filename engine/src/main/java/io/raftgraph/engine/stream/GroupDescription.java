@@ -1,5 +1,17 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.protocol.v1.Change;
+import java.util.function.Consumer;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.engine.retention.RetentionSettings;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireReader;
 /** Collects one {@link DescribeGroupResponse} from the leaders of all shards. */
 final class GroupDescription {
   /** Makes a fetch return at most one change. */
@@ -14,7 +26,7 @@ final class GroupDescription {
   GroupDescription(EngineLoop loop, String group, RequestContext context) {
     this.loop = loop;
     this.group = group;
-    this.retentionMs = loop.getSettings().get(RETENTION_TIME).toMillis();
+    this.retentionMs = loop.getSettings().get(RetentionSettings.TIME).toMillis();
     this.counter = new CompletionCounter(loop.getTopology().getShardCount(), () -> context.respond(response.build()), context::fail);
   }
 

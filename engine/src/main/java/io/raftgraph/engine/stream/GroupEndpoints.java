@@ -1,5 +1,28 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.protocol.v1.AcknowledgeRequest;
+import java.util.function.Consumer;
+import io.raftgraph.protocol.v1.DeleteGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupRequest;
+import io.raftgraph.engine.runtime.Endpoints;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.stream.IntStream;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import java.util.List;
+import io.raftgraph.protocol.v1.ListGroupsRequest;
+import java.util.Map;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.engine.stream.GroupPositions.Command;
 
 /** Handles the requests of the {@code ConsumerGroups} service on the loop that received them. */

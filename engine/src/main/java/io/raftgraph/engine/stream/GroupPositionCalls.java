@@ -1,5 +1,10 @@
 package io.raftgraph.engine.stream;
 
+import java.util.function.Consumer;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 /** Sends the commands of {@link GroupPositions} to the leader of {@code shard}. */
 record GroupPositionCalls(EngineLoop loop, String group, int shard, long epoch, Consumer<ErrorDetail> onFailure) {
   /** Runs {@code command}, and passes the group's resulting position to {@code onDone}. */

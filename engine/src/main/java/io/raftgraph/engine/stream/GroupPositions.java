@@ -1,6 +1,16 @@
 package io.raftgraph.engine.stream;
 
-
+import java.util.Comparator;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * Stores each consumer group's position in the shard's own log, as a system value that holds the
  * owner's epoch and a {@link SubscribeRequest} with one start field.

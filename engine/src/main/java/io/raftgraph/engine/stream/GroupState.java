@@ -1,5 +1,21 @@
 package io.raftgraph.engine.stream;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
+import java.util.List;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import java.util.Map;
+import java.util.Set;
+import io.raftgraph.protocol.v1.ShardAssignment;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * The members of a consumer group and the owner of each shard. A shard moves only after its owner
  * has released it or left, and as few shards move as an even assignment allows.

@@ -1,5 +1,12 @@
 package io.raftgraph.engine.stream;
 
+import java.util.ArrayDeque;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.protocol.RaftGraphException;
+import java.util.concurrent.TimeUnit;
 import io.micrometer.core.instrument.Counter;
 
 /**

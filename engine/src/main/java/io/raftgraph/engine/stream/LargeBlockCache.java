@@ -1,5 +1,8 @@
 package io.raftgraph.engine.stream;
 
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 /**
  * Keeps the history blocks that a fetch could not finish. Without it, an entry of many batches would
  * be read from its segment once per batch.

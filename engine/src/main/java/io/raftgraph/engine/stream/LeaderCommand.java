@@ -1,5 +1,14 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /**
  * A call that reads or writes system values on a confirmed leader. It is answered once everything
  * that it saw or wrote has committed. A retry may run it again, so it must be idempotent.

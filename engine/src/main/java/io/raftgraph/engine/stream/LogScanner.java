@@ -1,5 +1,12 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.wire.WireWriter;
 /** Advances a stream position over blocks of entries, and copies out the matching changes. */
 final class LogScanner {
   /** Bounds the loop time of a fetch whose filter matches little. */

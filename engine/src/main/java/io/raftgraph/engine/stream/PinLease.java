@@ -1,5 +1,7 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.ResumeToken;
 /**
  * Keeps the {@link SnapshotPin} of a subscription alive for as long as the subscription reads. A
  * failed renewal needs no handling: if the pin expires, a fetch reports {@code TOKEN_EXPIRED}.

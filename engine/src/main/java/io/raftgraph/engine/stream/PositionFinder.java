@@ -1,5 +1,22 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.storage.segment.SegmentLog;
+import java.util.concurrent.TimeUnit;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 /** Finds a replica's latest position, its earliest one, and the position at a time. */
 final class PositionFinder {

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.stream;
 
+import java.util.ArrayDeque;
+import io.raftgraph.engine.shard.Replica;
+import java.util.concurrent.TimeUnit;
 import io.raftgraph.raft.Entry;
 /** The tail cache and the waiting fetches of one replica. Exists while the replica has readers. */
 final class ShardFeed {

@@ -1,5 +1,12 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 
 /**

@@ -1,5 +1,23 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.store.RowCursor;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.protocol.wire.WireWriter;
 import com.google.protobuf.ByteString;
 
 /**
@@ -16,7 +34,7 @@ final class SnapshotFetch implements HistoryScheduler.Read {
   private final FetchOptions options;
   private final SnapshotCursor start;
   private final SnapshotView view;
-  private final FrozenGraph graph;
+  private final GraphView graph;
   private final WireWriter output = new WireWriter();
   private ResumeToken position;
 

@@ -1,5 +1,20 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.function.Predicate;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.engine.retention.RetentionFloor;
+import java.util.Set;
+import io.raftgraph.graph.state.SystemValue;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.engine.clock.ClusterClock;
 import com.google.protobuf.ByteString;
 
@@ -25,7 +40,7 @@ final class SnapshotPins {
   }
 
   static void install(EngineLoop loop) {
-    SnapshotViews views = new SnapshotViews(loop);
+    SnapshotViews views = new SnapshotViews();
     loop.getServices().add(SnapshotViews.class, views);
     SnapshotPins pins = new SnapshotPins(loop, views);
     Replicas replicas = loop.getServices().get(Replicas.class);

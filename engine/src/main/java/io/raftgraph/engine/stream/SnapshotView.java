@@ -1,5 +1,13 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.store.FrozenGraph;
+import io.raftgraph.graph.store.GraphView;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.storage.SnapshotId;
 /** A replica's immutable graph at the index of a pin. References are counted on the loop. */
 final class SnapshotView {
   private final Platform platform;

@@ -1,5 +1,15 @@
 package io.raftgraph.engine.stream;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
 import io.raftgraph.raft.Entry;
 
 /**

@@ -1,5 +1,15 @@
 package io.raftgraph.engine.stream;
 
+import java.util.function.Consumer;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /** Turns the start fields of a {@link SubscribeRequest} into a position in one shard. */
 record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
   void resolveStart(SubscribeRequest start, Consumer<ResumeToken> onResolved) {

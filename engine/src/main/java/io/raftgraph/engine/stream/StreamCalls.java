@@ -1,5 +1,13 @@
 package io.raftgraph.engine.stream;
 
+import java.util.function.Consumer;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import java.util.concurrent.TimeUnit;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 /** The call types of this package, and the caller's side of those that go to a leader. */
 final class StreamCalls {
   static final MessageType FETCH = new MessageType(100);

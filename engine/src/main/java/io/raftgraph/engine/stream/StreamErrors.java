@@ -1,5 +1,14 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.Errors;
+import java.util.regex.Pattern;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 /** The checks of stream and group requests, and the errors that several classes report. */
 final class StreamErrors {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:@-]{1,128}");

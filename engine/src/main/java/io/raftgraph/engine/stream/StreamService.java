@@ -1,5 +1,16 @@
 package io.raftgraph.engine.stream;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.stream;
 
+import java.time.Duration;
+import java.util.List;
+import io.raftgraph.engine.runtime.Setting;
 /** The node settings of streams and consumer groups. */
 public final class StreamSettings {
   static final Setting<Duration> LINGER =

@@ -1,5 +1,16 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.stream.FetchReply.Progress;
 
 /**

@@ -1,5 +1,9 @@
 package io.raftgraph.engine.stream;
 
+import java.util.SplittableRandom;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 class GroupStateTest {
   private static final int SHARD_COUNT = 64;
 

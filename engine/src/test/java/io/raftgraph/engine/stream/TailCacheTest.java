@@ -1,5 +1,10 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.store.Slice;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 class TailCacheTest {
   private static final int CAPACITY_BYTES = 10_000;
 

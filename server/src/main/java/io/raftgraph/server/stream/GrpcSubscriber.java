@@ -1,5 +1,20 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.GrpcErrors;
+import io.raftgraph.server.loop.LoopThread;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.engine.stream.Subscription;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;

@@ -1,5 +1,24 @@
 package io.raftgraph.server.stream;
 
+import java.util.ArrayDeque;
+import io.raftgraph.protocol.v1.Change;
+import java.util.concurrent.CompletableFuture;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.http.HttpResponses;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.raftgraph.server.loop.LoopThread;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.engine.stream.Subscription;
+import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -1,5 +1,16 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.io.IOException;
+import io.raftgraph.server.json.JsonMessageWriter;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import io.raftgraph.server.json.ProtoJson;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.Message;
 

@@ -1,5 +1,13 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 
 /** Parses the URL of {@code GET /v1/shards/{shard}/changes}. */

@@ -1,5 +1,20 @@
 package io.raftgraph.testing.stream;
 
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.client.stream.ConsumerBuilder;
+import java.time.Duration;
+import java.util.List;
+import java.nio.file.Path;
+import io.raftgraph.client.stream.StartPosition;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;

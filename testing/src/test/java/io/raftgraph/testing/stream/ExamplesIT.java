@@ -1,5 +1,22 @@
 package io.raftgraph.testing.stream;
 
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import io.raftgraph.client.Elements;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.client.Mutations;
+import java.nio.file.Path;
+import io.raftgraph.examples.RiskScorer;
+import io.raftgraph.examples.SearchIndex;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.raftgraph.protocol.v1.VertexId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;

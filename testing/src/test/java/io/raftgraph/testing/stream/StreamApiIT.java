@@ -1,5 +1,27 @@
 package io.raftgraph.testing.stream;
 
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.testing.process.CommandResult;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Files;
+import io.raftgraph.testing.process.HttpResult;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.client.Mutations;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.client.stream.StartPosition;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.raftgraph.protocol.v1.VertexId;
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;

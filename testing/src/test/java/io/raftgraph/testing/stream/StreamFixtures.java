@@ -1,5 +1,15 @@
 package io.raftgraph.testing.stream;
 
+import java.time.Duration;
+import io.raftgraph.client.Elements;
+import io.raftgraph.testing.process.HttpResult;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.VertexId;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.testing.process.TestCluster;
 import org.awaitility.Awaitility;
