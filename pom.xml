@@ -23,6 +23,7 @@
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples</module>
     <module>testing</module>
   </modules>
 

@@ -15,6 +15,12 @@
       <artifactId>raftgraph-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.raftgraph</groupId>
+      <artifactId>raftgraph-examples</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

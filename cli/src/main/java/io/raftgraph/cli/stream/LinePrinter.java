@@ -1,5 +1,6 @@
 package io.raftgraph.cli.stream;
 
+import java.io.ByteArrayOutputStream;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.cli.CommandException;

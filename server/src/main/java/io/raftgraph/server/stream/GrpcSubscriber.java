@@ -46,10 +46,10 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
   public void onMessage(byte[] encodedRequest) {
     hasRequest = true;
     try {
-      SubscribeRequest request = (SubscribeRequest) METHOD.parseRequest(encodedRequest);
+      SubscribeRequest request = (SubscribeRequest) METHOD.requestPrototype().getParserForType().parseFrom(encodedRequest);
       EngineLoop loop = LoopThread.getCurrent().getEngineLoop();
       subscription = loop.getServices().get(StreamService.class).subscribe(request, this);
-    } catch (RaftGraphException e) {
+    } catch (com.google.protobuf.InvalidProtocolBufferException e) { onClose(Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "invalid request")); } catch (RaftGraphException e) {
       onClose(e.getDetail());
     }
   }

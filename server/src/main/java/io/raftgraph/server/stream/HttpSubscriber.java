@@ -1,5 +1,6 @@
 package io.raftgraph.server.stream;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import io.raftgraph.protocol.v1.Change;
 import java.util.concurrent.CompletableFuture;
