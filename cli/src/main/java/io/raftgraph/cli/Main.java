@@ -1,5 +1,7 @@
 package io.raftgraph.cli;
 
+import io.raftgraph.cli.stream.GroupCommand;
+import io.raftgraph.cli.stream.StreamCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.admin.AdminCommand;
@@ -60,7 +62,7 @@ public final class Main {
           FindPathsCommand.class,
           SubgraphCommand.class,
           ScanCommand.class,
-          CallCommand.class,
+          StreamCommand.class, GroupCommand.class, CallCommand.class,
           BenchCommand.class,
           AdminCommand.class,
           SettingsCommand.class);

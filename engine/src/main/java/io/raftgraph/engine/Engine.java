@@ -1,5 +1,7 @@
 package io.raftgraph.engine;
 
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
@@ -35,7 +37,7 @@ public final class Engine implements AutoCloseable {
               Queries.SETTINGS,
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
-              MembershipService.SETTINGS)
+              MembershipService.SETTINGS, StreamSettings.SETTINGS)
           .flatMap(List::stream)
           .toList();
 
@@ -58,6 +60,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop);
       Verification.install(loop);
       MembershipService.install(loop);
+ StreamService.install(loop);
     }
     replicas.start(isNewCluster);
   }

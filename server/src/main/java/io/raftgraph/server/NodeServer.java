@@ -1,5 +1,8 @@
 package io.raftgraph.server;
 
+import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
+import io.raftgraph.server.stream.GrpcSubscriber;
+import io.raftgraph.server.stream.HttpSubscriber;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
@@ -87,7 +90,7 @@ public final class NodeServer {
                     MIN_RECEIVE_BUDGET_BYTES,
                     Runtime.getRuntime().maxMemory() / RECEIVE_BUDGET_DIVISOR)),
             tls);
-    grpcServer = new GrpcServer(api, Map.of());
+    grpcServer = new GrpcServer(api, Map.of(ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(), (call, _) -> GrpcSubscriber.startCall(api.getCurrentDispatcher(), call)));
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
   }
 
@@ -103,10 +106,7 @@ public final class NodeServer {
         new HttpServer.Sources(
             readiness::isReady,
             registry::scrape,
-            (_, _) -> {
-              throw new RaftGraphException(
-                  ErrorCode.INVALID_ARGUMENT, "this node does not serve streams");
-            }));
+            HttpSubscriber::openStream));
     PeerSockets sockets = new PeerSockets(config, api.tls());
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     CredentialStore.install(engine.getNode(), api.authenticator());

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.stream;
 
+import java.util.StringJoiner;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;

@@ -123,7 +123,8 @@ public final class RequestDispatcher {
     }
   }
 
-  private MessageLite decodeRequest(ApiMethod method, byte[] bytes, int offset, int length) {
+  /** Parses a request of {@code method}, and refuses unknown fields. */
+ public MessageLite decodeRequest(ApiMethod method, byte[] bytes, int offset, int length) {
     try {
       int fieldCount = method.requestSchema().countFields(reader.wrap(bytes, offset, length));
       if (fieldCount > MAX_FIELD_COUNT) {

@@ -1,5 +1,6 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -27,29 +28,29 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
 
   private static final ApiMethod METHOD = ApiMethods.getByRequestType(SubscribeRequest.getDescriptor());
 
-  private final ServerCall<byte[], byte[]> call;
+  private final RequestDispatcher dispatcher; private final ServerCall<byte[], byte[]> call;
   private @Nullable Subscription subscription;
   private boolean hasRequest;
 
-  private GrpcSubscriber(ServerCall<byte[], byte[]> call) {
+  private GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) { this.dispatcher = dispatcher;
     this.call = call;
   }
 
-  public static ServerCall.Listener<byte[]> startCall(ServerCall<byte[], byte[]> call) {
+  public static ServerCall.Listener<byte[]> startCall(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
     call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     call.sendHeaders(new Metadata());
     call.request(1);
-    return new GrpcSubscriber(call);
+    return new GrpcSubscriber(dispatcher, call);
   }
 
   @Override
   public void onMessage(byte[] encodedRequest) {
     hasRequest = true;
     try {
-      SubscribeRequest request = (SubscribeRequest) METHOD.requestPrototype().getParserForType().parseFrom(encodedRequest);
+      SubscribeRequest request = (SubscribeRequest) dispatcher.decodeRequest(METHOD, encodedRequest, 0, encodedRequest.length);
       EngineLoop loop = LoopThread.getCurrent().getEngineLoop();
       subscription = loop.getServices().get(StreamService.class).subscribe(request, this);
-    } catch (com.google.protobuf.InvalidProtocolBufferException e) { onClose(Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "invalid request")); } catch (RaftGraphException e) {
+    } catch (RaftGraphException e) {
       onClose(e.getDetail());
     }
   }
