@@ -1,7 +1,5 @@
 package io.raftgraph.cli;
 
-import io.raftgraph.cli.stream.GroupCommand;
-import io.raftgraph.cli.stream.StreamCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.admin.AdminCommand;
@@ -18,6 +16,8 @@ import io.raftgraph.cli.request.ScanCommand;
 import io.raftgraph.cli.request.SubgraphCommand;
 import io.raftgraph.cli.request.TraverseCommand;
 import io.raftgraph.cli.request.WriteCommand;
+import io.raftgraph.cli.stream.GroupCommand;
+import io.raftgraph.cli.stream.StreamCommand;
 import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.RaftGraphException;
@@ -62,7 +62,9 @@ public final class Main {
           FindPathsCommand.class,
           SubgraphCommand.class,
           ScanCommand.class,
-          StreamCommand.class, GroupCommand.class, CallCommand.class,
+          StreamCommand.class,
+          GroupCommand.class,
+          CallCommand.class,
           BenchCommand.class,
           AdminCommand.class,
           SettingsCommand.class);

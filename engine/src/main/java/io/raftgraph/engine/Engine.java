@@ -1,13 +1,15 @@
 package io.raftgraph.engine;
 
-import io.raftgraph.engine.stream.StreamService;
-import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.query.Queries;
+import io.raftgraph.engine.repair.RepairService;
+import io.raftgraph.engine.repair.RepairSettings;
+import io.raftgraph.engine.retention.RetentionService;
+import io.raftgraph.engine.retention.RetentionSettings;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
@@ -16,6 +18,8 @@ import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.verify.Verification;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -37,7 +41,10 @@ public final class Engine implements AutoCloseable {
               Queries.SETTINGS,
               Writes.SETTINGS,
               EdgeExpiry.SETTINGS,
-              MembershipService.SETTINGS, StreamSettings.SETTINGS)
+              MembershipService.SETTINGS,
+              StreamSettings.SETTINGS,
+              RepairSettings.SETTINGS,
+              RetentionSettings.SETTINGS)
           .flatMap(List::stream)
           .toList();
 
@@ -53,6 +60,8 @@ public final class Engine implements AutoCloseable {
       image.store(platform.getFileSystem(), config.nodeId());
     }
     ControlPlane.install(node, image);
+    RepairService.install(node);
+    RetentionService.install(node);
     Queries.install(node);
     for (EngineLoop loop : node.getLoops()) {
       ClusterClock.install(loop);
@@ -60,7 +69,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop);
       Verification.install(loop);
       MembershipService.install(loop);
- StreamService.install(loop);
+      StreamService.install(loop);
     }
     replicas.start(isNewCluster);
   }

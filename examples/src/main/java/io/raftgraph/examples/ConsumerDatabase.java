@@ -1,16 +1,16 @@
 package io.raftgraph.examples;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * A database whose updates commit only together with a stream token. After a crash, the state and the
- * tokens agree, so each change takes effect exactly once.
+ * A database whose updates commit only together with a stream token. After a crash, the state and
+ * the tokens agree, so each change takes effect exactly once.
  */
 final class ConsumerDatabase implements AutoCloseable {
   private final Connection connection;
@@ -26,7 +26,8 @@ final class ConsumerDatabase implements AutoCloseable {
 
   Map<Integer, String> loadTokens() throws SQLException {
     Map<Integer, String> tokens = new HashMap<>();
-    try (PreparedStatement statement = connection.prepareStatement("SELECT shard, token FROM tokens");
+    try (PreparedStatement statement =
+            connection.prepareStatement("SELECT shard, token FROM tokens");
         ResultSet rows = statement.executeQuery()) {
       while (rows.next()) {
         tokens.put(rows.getInt("shard"), rows.getString("token"));

@@ -1,14 +1,14 @@
 package io.raftgraph.examples;
 
-import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
-import io.raftgraph.client.Elements;
-import java.util.List;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.Change;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Scores each account by the transfers that it receives. A restart counts no transfer twice. */
 public final class RiskScorer implements ChangeHandler {
@@ -26,7 +26,9 @@ public final class RiskScorer implements ChangeHandler {
       throw new IllegalArgumentException("usage: RiskScorer ADDRESS DATABASE_FILE [--no-follow]");
     }
     try (ConsumerDatabase database =
-            new ConsumerDatabase(arguments[1], "CREATE TABLE IF NOT EXISTS scores (account TEXT PRIMARY KEY, score INTEGER)");
+            new ConsumerDatabase(
+                arguments[1],
+                "CREATE TABLE IF NOT EXISTS scores (account TEXT PRIMARY KEY, score INTEGER)");
         RaftGraphClient client = RaftGraphClient.connect(arguments[0]);
         ChangeConsumer consumer =
             ChangeConsumer.newBuilder(client)

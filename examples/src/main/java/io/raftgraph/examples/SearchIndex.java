@@ -1,22 +1,22 @@
 package io.raftgraph.examples;
 
-import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
-import java.util.List;
-import java.util.Locale;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.SnapshotRow;
-import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.VertexId;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
 
 /**
- * Indexes the words in the string properties of all vertices. It starts from a snapshot, and rebuilds
- * a shard from a new snapshot if its token has expired.
+ * Indexes the words in the string properties of all vertices. It starts from a snapshot, and
+ * rebuilds a shard from a new snapshot if its token has expired.
  */
 public final class SearchIndex implements ChangeHandler {
   private final ConsumerDatabase database;
@@ -40,7 +40,8 @@ public final class SearchIndex implements ChangeHandler {
                 .setTokens(database.loadTokens())
                 .setStart(StartPosition.snapshot())
                 .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.DELETE_VERTEX)
-                .setResetHandler(shard -> database.executeUpdate("DELETE FROM words WHERE shard = ?", shard))
+                .setResetHandler(
+                    shard -> database.executeUpdate("DELETE FROM words WHERE shard = ?", shard))
                 .setFollow(!List.of(arguments).contains("--no-follow"))
                 .start(new SearchIndex(database))) {
       consumer.awaitCompletion();
@@ -63,12 +64,19 @@ public final class SearchIndex implements ChangeHandler {
     database.commitWithToken(shard, token);
   }
 
-  private void replaceWords(int shard, VertexId vertex, PropertyMap properties) throws SQLException {
-    database.executeUpdate("DELETE FROM words WHERE label = ? AND key = ?", vertex.getLabel(), vertex.getKey());
+  private void replaceWords(int shard, VertexId vertex, PropertyMap properties)
+      throws SQLException {
+    database.executeUpdate(
+        "DELETE FROM words WHERE label = ? AND key = ?", vertex.getLabel(), vertex.getKey());
     for (Property property : properties.getPropertiesList()) {
       for (String word : property.getStringValue().toLowerCase(Locale.ROOT).split("(?U)\\W+")) {
         if (!word.isEmpty()) {
-          database.executeUpdate("REPLACE INTO words VALUES (?, ?, ?, ?)", word, vertex.getLabel(), vertex.getKey(), shard);
+          database.executeUpdate(
+              "REPLACE INTO words VALUES (?, ?, ?, ?)",
+              word,
+              vertex.getLabel(),
+              vertex.getKey(),
+              shard);
         }
       }
     }

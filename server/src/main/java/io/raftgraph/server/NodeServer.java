@@ -1,15 +1,11 @@
 package io.raftgraph.server;
 
-import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
-import io.raftgraph.server.stream.GrpcSubscriber;
-import io.raftgraph.server.stream.HttpSubscriber;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
@@ -25,6 +21,8 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialStore;
 import io.raftgraph.server.security.TlsContexts;
+import io.raftgraph.server.stream.GrpcSubscriber;
+import io.raftgraph.server.stream.HttpSubscriber;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +88,12 @@ public final class NodeServer {
                     MIN_RECEIVE_BUDGET_BYTES,
                     Runtime.getRuntime().maxMemory() / RECEIVE_BUDGET_DIVISOR)),
             tls);
-    grpcServer = new GrpcServer(api, Map.of(ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(), (call, _) -> GrpcSubscriber.startCall(api.getCurrentDispatcher(), call)));
+    grpcServer =
+        new GrpcServer(
+            api,
+            Map.of(
+                ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(),
+                (call, _) -> GrpcSubscriber.startCall(api.getCurrentDispatcher(), call)));
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
   }
 
@@ -103,10 +106,7 @@ public final class NodeServer {
     grpcServer.start();
     HttpServer.start(
         api,
-        new HttpServer.Sources(
-            readiness::isReady,
-            registry::scrape,
-            HttpSubscriber::openStream));
+        new HttpServer.Sources(readiness::isReady, registry::scrape, HttpSubscriber::openStream));
     PeerSockets sockets = new PeerSockets(config, api.tls());
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     CredentialStore.install(engine.getNode(), api.authenticator());

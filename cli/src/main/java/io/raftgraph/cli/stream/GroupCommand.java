@@ -1,20 +1,20 @@
 package io.raftgraph.cli.stream;
 
-import java.util.StringJoiner;
 import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
-import java.time.Duration;
-import java.util.List;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
-import io.raftgraph.client.stream.StartPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,47 +29,88 @@ public final class GroupCommand {
   @Command(name = "list", description = "List the groups and their numbers of members.")
   void listGroups(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
     try (RaftGraphClient client = connection.connect()) {
-      ListGroupsResponse response = client.call(ConsumerGroupsGrpc.getListGroupsMethod(), ListGroupsRequest.getDefaultInstance());
+      ListGroupsResponse response =
+          client.call(
+              ConsumerGroupsGrpc.getListGroupsMethod(), ListGroupsRequest.getDefaultInstance());
       StringJoiner text = new StringJoiner("\n").add(GROUP_ROW.formatted("MEMBERS", "GROUP"));
-      response.getGroupsList().forEach(group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
+      response
+          .getGroupsList()
+          .forEach(
+              group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
       output.printMessage(response, text::toString);
     }
   }
 
-  @Command(name = "describe", description = "Show each shard's owner, lag, and time until its token expires.")
-  void describeGroup(@Parameters(paramLabel = "GROUP") String group, @Mixin ClientOptions connection, @Mixin OutputOptions output) {
+  @Command(
+      name = "describe",
+      description = "Show each shard's owner, lag, and time until its token expires.")
+  void describeGroup(
+      @Parameters(paramLabel = "GROUP") String group,
+      @Mixin ClientOptions connection,
+      @Mixin OutputOptions output) {
     try (RaftGraphClient client = connection.connect()) {
       DescribeGroupResponse response =
-          client.call(ConsumerGroupsGrpc.getDescribeGroupMethod(), DescribeGroupRequest.newBuilder().setGroup(group).build());
-      StringJoiner text = new StringJoiner("\n").add(SHARD_ROW.formatted("SHARD", "OWNER", "LAG CHANGES", "TOKEN EXPIRES IN"));
+          client.call(
+              ConsumerGroupsGrpc.getDescribeGroupMethod(),
+              DescribeGroupRequest.newBuilder().setGroup(group).build());
+      StringJoiner text =
+          new StringJoiner("\n")
+              .add(SHARD_ROW.formatted("SHARD", "OWNER", "LAG CHANGES", "TOKEN EXPIRES IN"));
       for (DescribeGroupResponse.Shard shard : response.getShardsList()) {
-        text.add(SHARD_ROW.formatted(shard.getShard(), shard.getOwner().isEmpty() ? "-" : shard.getOwner(),
-            shard.getToken().isEmpty() ? "-" : shard.getLagChanges(), formatExpiry(shard)));
+        text.add(
+            SHARD_ROW.formatted(
+                shard.getShard(),
+                shard.getOwner().isEmpty() ? "-" : shard.getOwner(),
+                shard.getToken().isEmpty() ? "-" : shard.getLagChanges(),
+                formatExpiry(shard)));
       }
       output.printMessage(response, text::toString);
     }
   }
 
-  @Command(name = "reset", description = "Move the tokens of a group that has no members. This skips or repeats changes.")
+  @Command(
+      name = "reset",
+      description =
+          "Move the tokens of a group that has no members. This skips or repeats changes.")
   void resetGroup(
       @Parameters(paramLabel = "GROUP") String group,
-      @Option(names = "--from", paramLabel = "POSITION", required = true, converter = StartConverter.class,
-          description = "The new position: " + StartConverter.CHOICES + ".") StartPosition start,
-      @Option(names = "--shard", paramLabel = "N", split = ",", description = "The shards to reset. Default: all.") @Nullable List<Integer> shards,
+      @Option(
+              names = "--from",
+              paramLabel = "POSITION",
+              required = true,
+              converter = StartConverter.class,
+              description = "The new position: " + StartConverter.CHOICES + ".")
+          StartPosition start,
+      @Option(
+              names = "--shard",
+              paramLabel = "N",
+              split = ",",
+              description = "The shards to reset. Default: all.")
+          @Nullable List<Integer> shards,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
-    ResetGroupRequest.Builder request = ResetGroupRequest.newBuilder().setGroup(group).addAllShards(shards == null ? List.of() : shards);
+    ResetGroupRequest.Builder request =
+        ResetGroupRequest.newBuilder()
+            .setGroup(group)
+            .addAllShards(shards == null ? List.of() : shards);
     start.applyTo(request);
     try (RaftGraphClient client = connection.connect()) {
-      output.printMessage(client.call(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()), () -> "Reset group " + group + ".");
+      output.printMessage(
+          client.call(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()),
+          () -> "Reset group " + group + ".");
     }
   }
 
   @Command(name = "delete", description = "Delete a group that has no members, and its tokens.")
-  void deleteGroup(@Parameters(paramLabel = "GROUP") String group, @Mixin ClientOptions connection, @Mixin OutputOptions output) {
+  void deleteGroup(
+      @Parameters(paramLabel = "GROUP") String group,
+      @Mixin ClientOptions connection,
+      @Mixin OutputOptions output) {
     DeleteGroupRequest request = DeleteGroupRequest.newBuilder().setGroup(group).build();
     try (RaftGraphClient client = connection.connect()) {
-      output.printMessage(client.call(ConsumerGroupsGrpc.getDeleteGroupMethod(), request), () -> "Deleted group " + group + ".");
+      output.printMessage(
+          client.call(ConsumerGroupsGrpc.getDeleteGroupMethod(), request),
+          () -> "Deleted group " + group + ".");
     }
   }
 
@@ -81,6 +122,8 @@ public final class GroupCommand {
       return "not started";
     }
     Duration time = Duration.ofMillis(shard.getExpiresInMs());
-    return shard.getExpired() ? "EXPIRED" : "%dh %02dm %02ds".formatted(time.toHours(), time.toMinutesPart(), time.toSecondsPart());
+    return shard.getExpired()
+        ? "EXPIRED"
+        : "%dh %02dm %02ds".formatted(time.toHours(), time.toMinutesPart(), time.toSecondsPart());
   }
 }

@@ -1,18 +1,22 @@
 package io.raftgraph.cli.stream;
 
-import java.io.ByteArrayOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raftgraph.cli.CommandException;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
-import io.raftgraph.cli.CommandException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.util.Map;
-import java.io.PrintWriter;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.server.stream.StreamLineWriter;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** Prints events as JSON Lines, a batch at a time. A token counts only once its batch is written. */
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Prints events as JSON Lines, a batch at a time. A token counts only once its batch is written.
+ */
 final class LinePrinter implements ChangeHandler {
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final StreamLineWriter lines = new StreamLineWriter(buffer);
@@ -20,7 +24,8 @@ final class LinePrinter implements ChangeHandler {
   private final boolean printsHeartbeats;
   private final Map<Integer, String> printedTokens;
 
-  LinePrinter(PrintWriter output, boolean printsHeartbeats, Map<Integer, String> startTokens) throws IOException {
+  LinePrinter(PrintWriter output, boolean printsHeartbeats, Map<Integer, String> startTokens)
+      throws IOException {
     this.output = output;
     this.printsHeartbeats = printsHeartbeats;
     this.printedTokens = new ConcurrentHashMap<>(startTokens);

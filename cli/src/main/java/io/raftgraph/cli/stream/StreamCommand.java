@@ -1,26 +1,26 @@
 package io.raftgraph.cli.stream;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.cli.ClientOptions;
-import java.util.concurrent.CompletableFuture;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ConsumerBuilder;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.raftgraph.cli.OutputOptions;
-import java.nio.file.Path;
-import io.raftgraph.client.RaftGraphClient;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.client.stream.StartPosition;
-import java.util.stream.Stream;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,31 +31,62 @@ public final class StreamCommand implements Callable<Integer> {
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
-  @Option(names = "--shard", paramLabel = "N", split = ",", description = "The shards to read. Default: all.")
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      split = ",",
+      description = "The shards to read. Default: all.")
   List<Integer> shards = new ArrayList<>();
 
-  @Option(names = "--from", paramLabel = "POSITION", converter = StartConverter.class,
-      description = "Where a shard without a token, or a new group, starts: " + StartConverter.CHOICES + ".")
+  @Option(
+      names = "--from",
+      paramLabel = "POSITION",
+      converter = StartConverter.class,
+      description =
+          "Where a shard without a token, or a new group, starts: " + StartConverter.CHOICES + ".")
   @Nullable StartPosition start;
 
-  @Option(names = "--token", paramLabel = "TOKEN", description = "Resume the shard of this token after it.")
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      description = "Resume the shard of this token after it.")
   @Nullable String token;
 
-  @Option(names = "--token-file", paramLabel = "FILE", description = "Resume from this file if it exists, and keep it current.")
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Resume from this file if it exists, and keep it current.")
   @Nullable Path tokenFile;
 
-  @Option(names = "--group", paramLabel = "NAME", description = "Join this consumer group, whose tokens the cluster stores.")
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description = "Join this consumer group, whose tokens the cluster stores.")
   @Nullable String group;
 
-  @Option(names = "--follow", paramLabel = "true|false", arity = "0..1", fallbackValue = "true", defaultValue = "true", negatable = true,
+  @Option(
+      names = "--follow",
+      paramLabel = "true|false",
+      arity = "0..1",
+      fallbackValue = "true",
+      defaultValue = "true",
+      negatable = true,
       description = "Wait for new changes, or end after those that are saved. Default: true.")
   boolean follow = true;
 
-  @Option(names = "--operations", paramLabel = "OPERATION", split = ",",
-      description = "Print only these operations: PUT_ or DELETE_ with VERTEX, OUT_EDGE or IN_EDGE.")
+  @Option(
+      names = "--operations",
+      paramLabel = "OPERATION",
+      split = ",",
+      description =
+          "Print only these operations: PUT_ or DELETE_ with VERTEX, OUT_EDGE or IN_EDGE.")
   Change.Operation[] operations = {};
 
-  @Option(names = "--labels", paramLabel = "LABEL", split = ",", description = "Print only vertices and edges with these labels.")
+  @Option(
+      names = "--labels",
+      paramLabel = "LABEL",
+      split = ",",
+      description = "Print only vertices and edges with these labels.")
   String[] labels = {};
 
   @Option(names = "--heartbeats", description = "Also print heartbeat lines.")
@@ -91,7 +122,8 @@ public final class StreamCommand implements Callable<Integer> {
       throw output.createUsageError("one of --from, --token, --token-file and --group is required");
     }
     if (token != null && (shards.size() > 1 || start != null)) {
-      throw output.createUsageError("--token resumes one shard, and cannot be combined with --from");
+      throw output.createUsageError(
+          "--token resumes one shard, and cannot be combined with --from");
     }
     if (group != null && (group.isEmpty() || !shards.isEmpty())) {
       throw output.createUsageError("--group needs a name, and cannot be combined with --shard");
@@ -99,7 +131,12 @@ public final class StreamCommand implements Callable<Integer> {
   }
 
   private ConsumerBuilder createBuilder(RaftGraphClient client) {
-    ConsumerBuilder builder = ChangeConsumer.newBuilder(client).setFollow(follow).setOperations(operations).setLabels(labels).setRowTokens(true);
+    ConsumerBuilder builder =
+        ChangeConsumer.newBuilder(client)
+            .setFollow(follow)
+            .setOperations(operations)
+            .setLabels(labels)
+            .setRowTokens(true);
     if (!shards.isEmpty()) {
       builder.setShards(shards);
     }
@@ -110,14 +147,20 @@ public final class StreamCommand implements Callable<Integer> {
   }
 
   /** On SIGINT or SIGTERM, the JVM waits until the last tokens are acknowledged or saved. */
-  private void runConsumer(ChangeConsumer consumer, LinePrinter printer) throws IOException, InterruptedException {
+  private void runConsumer(ChangeConsumer consumer, LinePrinter printer)
+      throws IOException, InterruptedException {
     CountDownLatch stopped = new CountDownLatch(1);
     CompletableFuture<Boolean> saved = new CompletableFuture<>();
     consumer.getCompletion().whenComplete((_, _) -> stopped.countDown());
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-      Thread.startVirtualThread(consumer::close);
-      saved.completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
-    }));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  Thread.startVirtualThread(consumer::close);
+                  saved
+                      .completeOnTimeout(false, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                      .join();
+                }));
     try {
       boolean hasStopped;
       do {

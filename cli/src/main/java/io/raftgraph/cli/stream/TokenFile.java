@@ -1,21 +1,22 @@
 package io.raftgraph.cli.stream;
 
-import io.raftgraph.cli.CommandException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.TreeMap;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.raftgraph.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The content of a {@code --token-file}: one token per shard. */
 record TokenFile(int version, Map<Integer, String> tokens) {
   private static final int VERSION = 1;
-  private static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
   /** Returns the tokens in {@code file}, or none if it does not exist. */
   static Map<Integer, String> loadTokens(Path file) throws IOException {
@@ -36,12 +37,17 @@ record TokenFile(int version, Map<Integer, String> tokens) {
   /** Replaces {@code file} atomically, so a crash leaves either the old or the new tokens. */
   static synchronized void saveTokens(Path file, Map<Integer, String> tokens) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
-    Files.write(temporaryFile, MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))),
-        StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.DSYNC);
+    Files.write(
+        temporaryFile,
+        MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static CommandException createFormatError(Path file) {
-    return new CommandException(file + " is not a token file of version " + VERSION + "; name another file");
+    return new CommandException(
+        file + " is not a token file of version " + VERSION + "; name another file");
   }
 }

@@ -1,6 +1,5 @@
 package io.raftgraph.client.stream;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -13,20 +12,22 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
  * What the parts of one consumer share. Their state is confined to the client's I/O thread.
  *
  * @param hasHandlerFailed once true, the handler is not called again: a call for another shard
- * could commit the partial effects of the failed one
+ *     could commit the partial effects of the failed one
  * @param onFailure stops the consumer with a final error
  */
 record ConsumerContext(
     RaftGraphClient client,
     ConsumerOptions options,
     Executor handlerExecutor,
-    AtomicBoolean hasHandlerFailed, Consumer<Throwable> onFailure) {
+    AtomicBoolean hasHandlerFailed,
+    Consumer<Throwable> onFailure) {
   private static final long FIRST_BACKOFF_MS = 40;
   private static final long MAX_BACKOFF_MS = 1000;
   private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
@@ -60,9 +61,12 @@ record ConsumerContext(
           () -> {
             IN_HANDLER.set(true);
             try {
-              if (!hasHandlerFailed.get()) { task.run(); } } catch (Exception | Error e) {
+              if (!hasHandlerFailed.get()) {
+                task.run();
+              }
+            } catch (Exception | Error e) {
               getIoExecutor().execute(() -> onFailure.accept(e));
- hasHandlerFailed.set(true);
+              hasHandlerFailed.set(true);
             }
             IN_HANDLER.set(false);
             getIoExecutor().execute(continuation);

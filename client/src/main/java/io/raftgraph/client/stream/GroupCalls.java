@@ -31,17 +31,17 @@ final class GroupCalls {
     List<NodeInfo> nodes = context.client().getTopology().getNodes();
     Channel channel =
         context.getChannel(nodes.get(Math.floorMod(attemptIndex, nodes.size())).getId());
-    
-        UnaryCalls.sendCall(channel, method, request, CALL_TIMEOUT.toMillis())
-            .whenCompleteAsync(
-                (response, failure) -> {
-                  if (failure == null) {
-                    onResponse.accept(response);
-                  } else {
-                    nodeIndex = attemptIndex + 1;
-                    onFailure.accept(ConsumerContext.convertFailure(failure, channel));
-                  }
-                },
-                context.getIoExecutor());
+
+    UnaryCalls.sendCall(channel, method, request, CALL_TIMEOUT.toMillis())
+        .whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                onResponse.accept(response);
+              } else {
+                nodeIndex = attemptIndex + 1;
+                onFailure.accept(ConsumerContext.convertFailure(failure, channel));
+              }
+            },
+            context.getIoExecutor());
   }
 }

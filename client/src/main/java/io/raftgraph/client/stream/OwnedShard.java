@@ -89,16 +89,16 @@ final class OwnedShard {
 
   private void revoke() {
     subscription.stop();
-    
-        subscription
-            .getEnded()
-            .thenRun(
-                () ->
-                    context.runHandler(
-                        () -> context.options().handler().onRevoked(assignment.getShard()),
-                        () ->
-                            acknowledge(
-                                FINAL_ACKNOWLEDGE_ATTEMPT_COUNT, () -> released.complete(null))));
+
+    subscription
+        .getEnded()
+        .thenRun(
+            () ->
+                context.runHandler(
+                    () -> context.options().handler().onRevoked(assignment.getShard()),
+                    () ->
+                        acknowledge(
+                            FINAL_ACKNOWLEDGE_ATTEMPT_COUNT, () -> released.complete(null))));
   }
 
   private void acknowledge(int attemptCount, Runnable onDone) {

@@ -1,17 +1,17 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.storage.segment.LogEntry;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.storage.segment.SegmentLog;
+import io.raftgraph.engine.stream.FetchReply.Progress;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
-import io.raftgraph.engine.stream.FetchReply.Progress;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.SegmentLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One fetch of changes on a replica. It reads the tail cache or one block of history. At the end of
@@ -48,10 +48,13 @@ final class ChangeFetch implements HistoryScheduler.Read {
     }
     try {
       WireWriter output = service.clearOutput();
-      if (request.position().index() > replica.getAppliedIndex() || scanner.getSequence() >= replica.getState().getNextSequence()) {
+      if (request.position().index() > replica.getAppliedIndex()
+          || scanner.getSequence() >= replica.getState().getNextSequence()) {
         waitOrReply(Progress.AHEAD, output);
       } else {
-        scanner.skipTo(PositionFinder.checkRetained(replica, scanner.getSequence(), "the changes after token"));
+        scanner.skipTo(
+            PositionFinder.checkRetained(
+                replica, scanner.getSequence(), "the changes after token"));
         scanLog(output);
       }
     } catch (RaftGraphException e) {
@@ -87,7 +90,10 @@ final class ChangeFetch implements HistoryScheduler.Read {
   /** Returns whether a history block with the next entry was in memory. */
   private boolean scanHistory(WireWriter output) {
     LargeBlockCache largeBlocks = service.getLargeBlocks();
-    EntryBlock block = historyBlock != null ? historyBlock : largeBlocks.takeBlock(replica.getShard(), scanner.getNextIndex());
+    EntryBlock block =
+        historyBlock != null
+            ? historyBlock
+            : largeBlocks.takeBlock(replica.getShard(), scanner.getNextIndex());
     historyBlock = null;
     if (block == null) {
       return false;
@@ -114,7 +120,8 @@ final class ChangeFetch implements HistoryScheduler.Read {
   @Override
   public int readBytes(int maxBytes) {
     EntryBlock block = new EntryBlock().reset(scanner.getNextIndex());
-    int readBytes = Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryScheduler.MIN_READ_BYTES));
+    int readBytes =
+        Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryScheduler.MIN_READ_BYTES));
     for (LogEntry entry : segments.readEntries(scanner.getNextIndex(), readBytes)) {
       block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload());
     }
@@ -125,7 +132,11 @@ final class ChangeFetch implements HistoryScheduler.Read {
   @Override
   public void onDone(@Nullable Exception failure) {
     if (failure != null) {
-      LOG.warn("shard {}: a stream cannot read entry {}: {}", replica.getShard(), scanner.getNextIndex(), failure.toString());
+      LOG.warn(
+          "shard {}: a stream cannot read entry {}: {}",
+          replica.getShard(),
+          scanner.getNextIndex(),
+          failure.toString());
     }
     if (historyBlock == null || !historyBlock.contains(scanner.getNextIndex())) {
       redirectForHistory();
@@ -135,7 +146,9 @@ final class ChangeFetch implements HistoryScheduler.Read {
   }
 
   private void redirectForHistory() {
-    caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "holds the log from index " + scanner.getNextIndex()));
+    caller.redirect(
+        StreamErrors.createUnavailableError(
+            replica.getShard(), "holds the log from index " + scanner.getNextIndex()));
   }
 
   private void waitOrReply(Progress progress, WireWriter output) {
@@ -147,6 +160,8 @@ final class ChangeFetch implements HistoryScheduler.Read {
   }
 
   private void reply(Progress progress, WireWriter output) {
-    new FetchReply(scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output)).writeTo(caller.reply());
+    new FetchReply(
+            scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output))
+        .writeTo(caller.reply());
   }
 }

@@ -1,15 +1,16 @@
 package io.raftgraph.engine.stream;
 
-import java.util.Arrays;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.Limits;
-import java.util.List;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Selects changes and snapshot rows by operation and label.
  *
@@ -23,25 +24,31 @@ record ChangeFilter(int operationMask, List<Slice> labels) {
   static ChangeFilter fromRequest(SubscribeRequest request) {
     int operationMask = request.getOperationsCount() == 0 ? ALL.operationMask : 0;
     for (Change.Operation operation : request.getOperationsList()) {
-      if (operation == Change.Operation.UNRECOGNIZED || operation == Change.Operation.OPERATION_UNSPECIFIED) {
+      if (operation == Change.Operation.UNRECOGNIZED
+          || operation == Change.Operation.OPERATION_UNSPECIFIED) {
         throw new RaftGraphException(
-            ErrorCode.INVALID_ARGUMENT, "operations must be PUT_ or DELETE_ with VERTEX, OUT_EDGE or IN_EDGE");
+            ErrorCode.INVALID_ARGUMENT,
+            "operations must be PUT_ or DELETE_ with VERTEX, OUT_EDGE or IN_EDGE");
       }
       operationMask |= 1 << operation.getNumber();
     }
     if (request.getLabelsCount() > MAX_LABEL_COUNT) {
-      throw new RaftGraphException(ErrorCode.LIMIT_EXCEEDED, "labels has more than " + MAX_LABEL_COUNT + " values");
+      throw new RaftGraphException(
+          ErrorCode.LIMIT_EXCEEDED, "labels has more than " + MAX_LABEL_COUNT + " values");
     }
     List<Slice> labels = request.getLabelsList().stream().map(Slice::of).toList();
-    if (labels.stream().anyMatch(label -> label.isEmpty() || label.length() > Limits.MAX_LABEL_BYTES)) {
+    if (labels.stream()
+        .anyMatch(label -> label.isEmpty() || label.length() > Limits.MAX_LABEL_BYTES)) {
       throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, "each value of labels must have 1 to " + Limits.MAX_LABEL_BYTES + " bytes");
+          ErrorCode.INVALID_ARGUMENT,
+          "each value of labels must have 1 to " + Limits.MAX_LABEL_BYTES + " bytes");
     }
     return new ChangeFilter(operationMask, labels);
   }
 
   boolean matches(int operationNumber, Slice label) {
-    return (operationMask & (1 << operationNumber)) != 0 && (labels.isEmpty() || labels.contains(label));
+    return (operationMask & (1 << operationNumber)) != 0
+        && (labels.isEmpty() || labels.contains(label));
   }
 
   void writeTo(WireWriter output) {

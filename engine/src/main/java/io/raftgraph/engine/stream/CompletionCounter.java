@@ -1,8 +1,9 @@
 package io.raftgraph.engine.stream;
 
-import java.util.function.Consumer;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** Waits for a number of concurrent steps, then reports success or the first error. */
 final class CompletionCounter {
   private final Runnable onSuccess;

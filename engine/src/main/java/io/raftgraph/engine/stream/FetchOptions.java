@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * The parameters that all fetches of one subscription share.
  *
@@ -10,15 +11,30 @@ import io.raftgraph.protocol.wire.WireWriter;
  * @param group if not empty, the fetch fails once an epoch above {@code epoch} owns the shard
  */
 record FetchOptions(
-    ChangeFilter filter, long endSequence, int maxBytes, String group, long epoch, boolean hasRowTokens) {
+    ChangeFilter filter,
+    long endSequence,
+    int maxBytes,
+    String group,
+    long epoch,
+    boolean hasRowTokens) {
 
   void writeTo(WireWriter output) {
     filter.writeTo(output);
-    output.writeLong(endSequence).writeVarint(maxBytes).writeString(group).writeVarint(epoch).writeBoolean(hasRowTokens);
+    output
+        .writeLong(endSequence)
+        .writeVarint(maxBytes)
+        .writeString(group)
+        .writeVarint(epoch)
+        .writeBoolean(hasRowTokens);
   }
 
   static FetchOptions readFrom(WireReader input) {
     return new FetchOptions(
-        ChangeFilter.readFrom(input), input.readLong(), input.readVarint32(), input.readString(), input.readVarint(), input.readBoolean());
+        ChangeFilter.readFrom(input),
+        input.readLong(),
+        input.readVarint32(),
+        input.readString(),
+        input.readVarint(),
+        input.readBoolean());
   }
 }

@@ -1,10 +1,11 @@
 package io.raftgraph.engine.stream;
 
-import java.util.List;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+
 /**
  * The answer to a {@link FetchRequest}.
  *
@@ -20,15 +21,20 @@ record FetchReply(ResumeToken position, long nextIndex, Progress progress, Slice
     AHEAD
   }
 
-  private static final List<Progress> PROGRESS_BY_CODE = List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD);
+  private static final List<Progress> PROGRESS_BY_CODE =
+      List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD);
 
   void writeTo(WireWriter output) {
     position.writeTo(output);
-    items.writeDelimited(output.writeVarint(nextIndex).writeByte(PROGRESS_BY_CODE.indexOf(progress)));
+    items.writeDelimited(
+        output.writeVarint(nextIndex).writeByte(PROGRESS_BY_CODE.indexOf(progress)));
   }
 
   static FetchReply readFrom(WireReader input) {
     return new FetchReply(
-        ResumeToken.readFrom(input), input.readVarint(), PROGRESS_BY_CODE.get(input.readByte()), new Slice().readDelimited(input));
+        ResumeToken.readFrom(input),
+        input.readVarint(),
+        PROGRESS_BY_CODE.get(input.readByte()),
+        new Slice().readDelimited(input));
   }
 }

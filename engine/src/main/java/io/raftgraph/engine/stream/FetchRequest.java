@@ -1,12 +1,13 @@
 package io.raftgraph.engine.stream;
 
-import java.util.function.Consumer;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+
 /**
  * Asks a replica for the changes or snapshot rows after {@code position}.
  *
@@ -20,12 +21,19 @@ record FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOpti
   }
 
   static FetchRequest readFrom(WireReader input) {
-    return new FetchRequest(ResumeToken.readFrom(input), input.readVarint(), input.readVarint(), FetchOptions.readFrom(input));
+    return new FetchRequest(
+        ResumeToken.readFrom(input),
+        input.readVarint(),
+        input.readVarint(),
+        FetchOptions.readFrom(input));
   }
 
   /** Sends this request to the local replica or, if that cannot serve it, to the others in turn. */
   void send(EngineLoop loop, Consumer<FetchReply> onReply, Consumer<ErrorDetail> onFailure) {
-    ShardCall call = ShardCall.of(this::writeTo, reply -> onReply.accept(FetchReply.readFrom(reply)), onFailure);
-    loop.getCalls().callAnyReplica(position.shard(), StreamCalls.FETCH, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
+    ShardCall call =
+        ShardCall.of(this::writeTo, reply -> onReply.accept(FetchReply.readFrom(reply)), onFailure);
+    loop.getCalls()
+        .callAnyReplica(
+            position.shard(), StreamCalls.FETCH, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
   }
 }

@@ -1,17 +1,18 @@
 package io.raftgraph.engine.stream;
 
-import java.util.ArrayList;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** Serves fetches from the replicas of one loop. */
 final class FetchService implements ReplicaListener {
   private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -27,7 +28,8 @@ final class FetchService implements ReplicaListener {
   private FetchService(EngineLoop loop) {
     feedsByShard = new ShardFeed[loop.getTopology().getMetadataShard() + 1];
     history = new HistoryScheduler(loop);
-    cacheBytes = loop.getSettings().get(StreamSettings.CACHE_SIZE) / loop.getNode().getConfig().loopCount();
+    cacheBytes =
+        loop.getSettings().get(StreamSettings.CACHE_SIZE) / loop.getNode().getConfig().loopCount();
     maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
   }
 
@@ -57,7 +59,9 @@ final class FetchService implements ReplicaListener {
   boolean checkServing(Replica replica, Caller caller) {
     boolean isServing = replica.isCurrent() && replica.getLagMs() <= maxLagMs;
     if (!isServing) {
-      caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "is in contact with a majority and caught up"));
+      caller.redirect(
+          StreamErrors.createUnavailableError(
+              replica.getShard(), "is in contact with a majority and caught up"));
     }
     return isServing;
   }
@@ -86,7 +90,8 @@ final class FetchService implements ReplicaListener {
     FetchRequest request = FetchRequest.readFrom(input);
     StreamErrors.checkHistory(replica, request.position());
     FetchOptions options = request.options();
-    if (!options.group().isEmpty() && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
+    if (!options.group().isEmpty()
+        && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
       caller.fail(StreamErrors.createFencedError(replica.getShard(), options.epoch()));
     } else if (request.position().isInSnapshot()) {
       SnapshotFetch.start(replica, caller, request, history);

@@ -1,24 +1,26 @@
 package io.raftgraph.engine.stream;
 
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.SubscribeRequest;
-import io.raftgraph.graph.state.SystemValue;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import static java.util.Objects.requireNonNull;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Manages consumer groups on the leader of the metadata group. Assignments are replicated; sessions
  * are only in memory and restart with each leader, so a member's heartbeat writes nothing.
@@ -54,15 +56,29 @@ final class GroupCoordinator {
     }
     GroupCoordinator coordinator = new GroupCoordinator(loop);
     LeaderCommand.register(loop, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
-    LeaderCommand.register(loop, StreamCalls.LEAVE_GROUP,
-        (replica, request, _) -> coordinator.removeMember(replica, request.readString(), request.readString()));
-    LeaderCommand.register(loop, StreamCalls.GET_GROUP,
-        (replica, request, reply) -> reply.writeBytes(getGroup(replica, request.readString()).encode()));
-    LeaderCommand.register(loop, StreamCalls.LIST_GROUPS, (replica, _, reply) -> coordinator.listGroups(replica, reply));
+    LeaderCommand.register(
+        loop,
+        StreamCalls.LEAVE_GROUP,
+        (replica, request, _) ->
+            coordinator.removeMember(replica, request.readString(), request.readString()));
+    LeaderCommand.register(
+        loop,
+        StreamCalls.GET_GROUP,
+        (replica, request, reply) ->
+            reply.writeBytes(getGroup(replica, request.readString()).encode()));
+    LeaderCommand.register(
+        loop,
+        StreamCalls.LIST_GROUPS,
+        (replica, _, reply) -> coordinator.listGroups(replica, reply));
     LeaderCommand.register(loop, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
-    LeaderCommand.register(loop, StreamCalls.DELETE_GROUP,
-        (replica, request, _) -> coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
-    loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()), coordinator::expireSessions);
+    LeaderCommand.register(
+        loop,
+        StreamCalls.DELETE_GROUP,
+        (replica, request, _) ->
+            coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
+    loop.scheduleRepeating(
+        TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
+        coordinator::expireSessions);
   }
 
   private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
@@ -73,19 +89,25 @@ final class GroupCoordinator {
     long previousGeneration = state.getGeneration();
     state.addMember(request.getMemberId(), request.getAppliedGeneration());
     if (state.getMembers().size() > MAX_MEMBER_COUNT) {
-      throw new RaftGraphException(ErrorCode.LIMIT_EXCEEDED, "a group can have at most " + MAX_MEMBER_COUNT + " members");
+      throw new RaftGraphException(
+          ErrorCode.LIMIT_EXCEEDED, "a group can have at most " + MAX_MEMBER_COUNT + " members");
     }
     if (state.getGeneration() != previousGeneration) {
       saveGroup(replica, request.getGroup(), state);
     }
-    getSessions(replica).computeIfAbsent(request.getGroup(), _ -> new TreeMap<>()).put(request.getMemberId(), loop.getNowNs());
+    getSessions(replica)
+        .computeIfAbsent(request.getGroup(), _ -> new TreeMap<>())
+        .put(request.getMemberId(), loop.getNowNs());
     int intervalMs = getHeartbeatIntervalMs();
     reply.writeRaw(
         JoinGroupResponse.newBuilder()
             .setGeneration(state.getGeneration())
             .addAllAssignments(state.getAssignments(request.getMemberId()))
             .setRebalancing(state.isRebalancing())
-            .setHeartbeatIntervalMs(state.isRebalancing() ? Math.min(intervalMs, REBALANCE_HEARTBEAT_INTERVAL_MS) : intervalMs)
+            .setHeartbeatIntervalMs(
+                state.isRebalancing()
+                    ? Math.min(intervalMs, REBALANCE_HEARTBEAT_INTERVAL_MS)
+                    : intervalMs)
             .setSessionTimeoutMs(Math.clamp(sessionTimeout.toMillis(), 1, Integer.MAX_VALUE))
             .build()
             .toByteArray());
@@ -94,10 +116,13 @@ final class GroupCoordinator {
   private GroupState createGroup(Replica replica, SubscribeRequest start) {
     if (StreamErrors.countStartFields(start) == 0) {
       throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, "a new group must say where it starts: set from (earliest, latest or snapshot) or from_time_ms");
+          ErrorCode.INVALID_ARGUMENT,
+          "a new group must say where it starts: set from (earliest, latest or snapshot) or from_time_ms");
     }
     if (getSessions(replica).size() >= MAX_GROUP_COUNT) {
-      throw new RaftGraphException(ErrorCode.LIMIT_EXCEEDED, "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
+      throw new RaftGraphException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
     }
     return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica));
   }
@@ -113,7 +138,10 @@ final class GroupCoordinator {
 
   private void listGroups(Replica replica, WireWriter reply) {
     ListGroupsResponse.Builder response = ListGroupsResponse.newBuilder();
-    getSessions(replica).forEach((group, members) -> response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
+    getSessions(replica)
+        .forEach(
+            (group, members) ->
+                response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
     reply.writeRaw(response.build().toByteArray());
   }
 
@@ -139,12 +167,16 @@ final class GroupCoordinator {
     }
     long generation = Math.max(fencedGeneration, getDeletedGeneration(replica));
     getSessions(replica).remove(group);
-    replica.getEvaluator().setSystemValue(DELETED_GENERATION_KEY, new WireWriter().writeLong(generation).toByteArray());
+    replica
+        .getEvaluator()
+        .setSystemValue(
+            DELETED_GENERATION_KEY, new WireWriter().writeLong(generation).toByteArray());
     replica.getEvaluator().setSystemValue(KEY_PREFIX + group, null);
   }
 
   private void expireSessions() {
-    Replica replica = loop.getServices().get(Replicas.class).get(loop.getTopology().getMetadataShard());
+    Replica replica =
+        loop.getServices().get(Replicas.class).get(loop.getTopology().getMetadataShard());
     if (replica != null && replica.isLeader()) {
       replica.awaitWritable(Waiter.of(() -> removeSilentMembers(replica), () -> {}));
     }
@@ -162,17 +194,24 @@ final class GroupCoordinator {
                     .forEach(member -> removeMember(replica, group, member)));
   }
 
-  /** Every modification of a group calls this in the same step, so the first call sees all groups. */
+  /**
+   * Every modification of a group calls this in the same step, so the first call sees all groups.
+   */
   private Map<String, Map<String, Long>> getSessions(Replica replica) {
     if (sessionTerm != replica.getTerm()) {
       sessionTerm = replica.getTerm();
       lastCallTimesNs.clear();
-      replica.getState().listSystemValues(KEY_PREFIX).forEach(
-          (key, value) -> {
-            Map<String, Long> members = new TreeMap<>();
-            GroupState.decode(value.bytes()).getMembers().forEach(member -> members.put(member, loop.getNowNs()));
-            lastCallTimesNs.put(key.substring(KEY_PREFIX.length()), members);
-          });
+      replica
+          .getState()
+          .listSystemValues(KEY_PREFIX)
+          .forEach(
+              (key, value) -> {
+                Map<String, Long> members = new TreeMap<>();
+                GroupState.decode(value.bytes())
+                    .getMembers()
+                    .forEach(member -> members.put(member, loop.getNowNs()));
+                lastCallTimesNs.put(key.substring(KEY_PREFIX.length()), members);
+              });
     }
     return lastCallTimesNs;
   }
@@ -194,7 +233,8 @@ final class GroupCoordinator {
   private static GroupState getGroup(Replica replica, String group) {
     GroupState state = findGroup(replica, group);
     if (state == null) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
     }
     return state;
   }
@@ -204,6 +244,7 @@ final class GroupCoordinator {
   }
 
   private static RaftGraphException createInUseError(String group) {
-    return new RaftGraphException(ErrorCode.CONDITION_FAILED, "group " + group + " is in use; stop its members first");
+    return new RaftGraphException(
+        ErrorCode.CONDITION_FAILED, "group " + group + " is in use; stop its members first");
   }
 }

@@ -1,21 +1,23 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.protocol.v1.Change;
-import java.util.function.Consumer;
-import io.raftgraph.protocol.v1.DescribeGroupResponse;
+import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.engine.runtime.RequestContext;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.engine.retention.RetentionSettings;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.function.Consumer;
+
 /** Collects one {@link DescribeGroupResponse} from the leaders of all shards. */
 final class GroupDescription {
   /** Makes a fetch return at most one change. */
-  private static final FetchOptions PROBE_OPTIONS = new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false);
+  private static final FetchOptions PROBE_OPTIONS =
+      new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false);
 
   private final EngineLoop loop;
   private final String group;
@@ -26,26 +28,38 @@ final class GroupDescription {
   GroupDescription(EngineLoop loop, String group, RequestContext context) {
     this.loop = loop;
     this.group = group;
-    this.retentionMs = loop.getSettings().get(RetentionSettings.TIME).toMillis();
-    this.counter = new CompletionCounter(loop.getTopology().getShardCount(), () -> context.respond(response.build()), context::fail);
+    this.retentionMs = loop.getServices().get(RetentionPolicies.class).getPolicy().getTimeMs();
+    this.counter =
+        new CompletionCounter(
+            loop.getTopology().getShardCount(),
+            () -> context.respond(response.build()),
+            context::fail);
   }
 
   void describeShards(GroupState state) {
     response.setGroup(group).addAllMembers(state.getMembers());
     for (int shard = 0; shard < loop.getTopology().getShardCount(); shard++) {
       DescribeGroupResponse.Shard.Builder row =
-          response.addShardsBuilder().setShard(shard).setOwner(state.getOwner(shard)).setEpoch(state.getEpoch(shard));
+          response
+              .addShardsBuilder()
+              .setShard(shard)
+              .setOwner(state.getOwner(shard))
+              .setEpoch(state.getEpoch(shard));
       Consumer<ErrorDetail> onFailure =
           error -> {
             row.clearToken().clearLagChanges().setError(error);
             counter.succeed();
           };
       new GroupPositionCalls(loop, group, shard, 0, onFailure)
-          .send(GroupPositions.Command.READ, SubscribeRequest.getDefaultInstance(), start -> measureLag(row.setToken(start.getToken()), onFailure));
+          .send(
+              GroupPositions.Command.READ,
+              SubscribeRequest.getDefaultInstance(),
+              start -> measureLag(row.setToken(start.getToken()), onFailure));
     }
   }
 
-  private void measureLag(DescribeGroupResponse.Shard.Builder row, Consumer<ErrorDetail> onFailure) {
+  private void measureLag(
+      DescribeGroupResponse.Shard.Builder row, Consumer<ErrorDetail> onFailure) {
     if (row.getToken().isEmpty()) {
       counter.succeed();
       return;
@@ -60,12 +74,19 @@ final class GroupDescription {
   }
 
   /** Reads the first unacknowledged change, whose age decides when the token expires. */
-  private void probeExpiry(DescribeGroupResponse.Shard.Builder row, ResumeToken token, long nextIndex, Consumer<ErrorDetail> onFailure) {
+  private void probeExpiry(
+      DescribeGroupResponse.Shard.Builder row,
+      ResumeToken token,
+      long nextIndex,
+      Consumer<ErrorDetail> onFailure) {
     new FetchRequest(token, nextIndex, 0, PROBE_OPTIONS)
         .send(
             loop,
             reply -> {
-              if (!token.isInSnapshot() && reply.items().isEmpty() && reply.progress() == FetchReply.Progress.BEHIND && row.getLagChanges() > 0) {
+              if (!token.isInSnapshot()
+                  && reply.items().isEmpty()
+                  && reply.progress() == FetchReply.Progress.BEHIND
+                  && row.getLagChanges() > 0) {
                 probeExpiry(row, reply.position(), reply.nextIndex(), onFailure);
               } else {
                 row.setExpiresInMs(computeRemainingMs(token, reply.items()));

@@ -1,29 +1,29 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.protocol.v1.AcknowledgeRequest;
-import java.util.function.Consumer;
-import io.raftgraph.protocol.v1.DeleteGroupRequest;
-import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.stream.GroupPositions.Command;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.AcknowledgeRequest;
+import io.raftgraph.protocol.v1.DeleteGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.stream.IntStream;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
-import java.util.List;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
-import java.util.Map;
-import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.engine.stream.GroupPositions.Command;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Handles the requests of the {@code ConsumerGroups} service on the loop that received them. */
 final class GroupEndpoints {
@@ -41,7 +41,9 @@ final class GroupEndpoints {
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
     endpoints.register(AcknowledgeRequest.class, groups::acknowledge);
-    endpoints.register(ListGroupsRequest.class, (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
+    endpoints.register(
+        ListGroupsRequest.class,
+        (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
     endpoints.register(DeleteGroupRequest.class, groups::deleteGroup);
@@ -49,66 +51,111 @@ final class GroupEndpoints {
 
   /** Sends a command whose reply is the state of {@code group}. */
   static void callCoordinator(
-      EngineLoop loop, MessageType type, String group, Consumer<GroupState> onReply, Consumer<ErrorDetail> onFailure) {
+      EngineLoop loop,
+      MessageType type,
+      String group,
+      Consumer<GroupState> onReply,
+      Consumer<ErrorDetail> onFailure) {
     StreamErrors.checkName("group", group);
     StreamCalls.callLeader(
-        loop, loop.getTopology().getMetadataShard(), type, output -> output.writeString(group),
-        reply -> onReply.accept(GroupState.decode(reply.readBytes())), onFailure);
+        loop,
+        loop.getTopology().getMetadataShard(),
+        type,
+        output -> output.writeString(group),
+        reply -> onReply.accept(GroupState.decode(reply.readBytes())),
+        onFailure);
   }
 
   private void joinGroup(JoinGroupRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkName("member_id", request.getMemberId());
-    SubscribeRequest start = createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
-    forwardToCoordinator(StreamCalls.JOIN_GROUP, output -> output.writeMessage(request).writeMessage(start), context);
+    SubscribeRequest start =
+        createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
+    forwardToCoordinator(
+        StreamCalls.JOIN_GROUP,
+        output -> output.writeMessage(request).writeMessage(start),
+        context);
   }
 
   private void leaveGroup(LeaveGroupRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkName("member_id", request.getMemberId());
-    forwardToCoordinator(StreamCalls.LEAVE_GROUP, output -> output.writeString(request.getGroup()).writeString(request.getMemberId()), context);
+    forwardToCoordinator(
+        StreamCalls.LEAVE_GROUP,
+        output -> output.writeString(request.getGroup()).writeString(request.getMemberId()),
+        context);
   }
 
   private void acknowledge(AcknowledgeRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
     StreamErrors.checkShard(loop, request.getShard());
     ResumeToken token = StreamErrors.decodeToken(request.getShard(), request.getToken());
-    new GroupPositionCalls(loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
+    new GroupPositionCalls(
+            loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
         .acknowledge(token, () -> context.respond(EMPTY_RESPONSE, 0, 0));
   }
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {
-    callCoordinator(loop, StreamCalls.GET_GROUP, request.getGroup(),
-        state -> new GroupDescription(loop, request.getGroup(), context).describeShards(state), context::fail);
+    callCoordinator(
+        loop,
+        StreamCalls.GET_GROUP,
+        request.getGroup(),
+        state -> new GroupDescription(loop, request.getGroup(), context).describeShards(state),
+        context::fail);
   }
 
   private void resetGroup(ResetGroupRequest request, RequestContext context) {
-    SubscribeRequest start = createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
+    SubscribeRequest start =
+        createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
     if (StreamErrors.countStartFields(start) == 0) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "one of from and from_time_ms is required");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "one of from and from_time_ms is required");
     }
     request.getShardsList().forEach(shard -> StreamErrors.checkShard(loop, shard));
-    List<Integer> shards = request.getShardsCount() == 0 ? listAllShards() : List.copyOf(new TreeSet<>(request.getShardsList()));
-    callCoordinator(loop, StreamCalls.FENCE_GROUP, request.getGroup(),
-        state -> resetShards(request.getGroup(), state.getGeneration(), shards, start, context), context::fail);
+    List<Integer> shards =
+        request.getShardsCount() == 0
+            ? listAllShards()
+            : List.copyOf(new TreeSet<>(request.getShardsList()));
+    callCoordinator(
+        loop,
+        StreamCalls.FENCE_GROUP,
+        request.getGroup(),
+        state -> resetShards(request.getGroup(), state.getGeneration(), shards, start, context),
+        context::fail);
   }
 
   /** Finds every position before it writes one, so that a refused start changes nothing. */
-  private void resetShards(String group, long epoch, List<Integer> shards, SubscribeRequest start, RequestContext context) {
+  private void resetShards(
+      String group,
+      long epoch,
+      List<Integer> shards,
+      SubscribeRequest start,
+      RequestContext context) {
     Map<Integer, SubscribeRequest> starts = new TreeMap<>();
-    Runnable writeStarts = () -> updateShards(group, epoch, Command.RESET, starts, () -> context.respond(EMPTY_RESPONSE, 0, 0), context);
+    Runnable writeStarts =
+        () ->
+            updateShards(
+                group,
+                epoch,
+                Command.RESET,
+                starts,
+                () -> context.respond(EMPTY_RESPONSE, 0, 0),
+                context);
     CompletionCounter counter = new CompletionCounter(shards.size(), writeStarts, context::fail);
     for (int shard : shards) {
-      if (start.getFrom() == SubscribeRequest.From.SNAPSHOT || start.getFrom() == SubscribeRequest.From.EARLIEST) {
+      if (start.getFrom() == SubscribeRequest.From.SNAPSHOT
+          || start.getFrom() == SubscribeRequest.From.EARLIEST) {
         // A token for either would expire soon, so the next owner resolves them.
         starts.put(shard, start);
         counter.succeed();
       } else {
         new StartResolver(loop, shard, counter::fail)
-            .resolveStart(start, token -> {
-              starts.put(shard, SubscribeRequest.newBuilder().setToken(token.encode()).build());
-              counter.succeed();
-            });
+            .resolveStart(
+                start,
+                token -> {
+                  starts.put(shard, SubscribeRequest.newBuilder().setToken(token.encode()).build());
+                  counter.succeed();
+                });
       }
     }
   }
@@ -117,29 +164,53 @@ final class GroupEndpoints {
     String group = request.getGroup();
     Map<Integer, SubscribeRequest> arguments = new TreeMap<>();
     listAllShards().forEach(shard -> arguments.put(shard, SubscribeRequest.getDefaultInstance()));
-    callCoordinator(loop, StreamCalls.FENCE_GROUP, group,
+    callCoordinator(
+        loop,
+        StreamCalls.FENCE_GROUP,
+        group,
         state -> {
           long epoch = state.getGeneration();
-          Runnable deleteState = () -> forwardToCoordinator(StreamCalls.DELETE_GROUP, output -> output.writeString(group).writeVarint(epoch), context);
+          Runnable deleteState =
+              () ->
+                  forwardToCoordinator(
+                      StreamCalls.DELETE_GROUP,
+                      output -> output.writeString(group).writeVarint(epoch),
+                      context);
           updateShards(group, epoch, Command.DELETE, arguments, deleteState, context);
         },
         context::fail);
   }
 
   private void updateShards(
-      String group, long epoch, Command command, Map<Integer, SubscribeRequest> argumentsByShard, Runnable onDone, RequestContext context) {
+      String group,
+      long epoch,
+      Command command,
+      Map<Integer, SubscribeRequest> argumentsByShard,
+      Runnable onDone,
+      RequestContext context) {
     CompletionCounter counter =
         new CompletionCounter(
             argumentsByShard.size(),
             onDone,
-            error -> context.fail(ErrorCode.OUTCOME_UNKNOWN, "some shards may be unchanged; repeat the request: " + error.getMessage()));
+            error ->
+                context.fail(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "some shards may be unchanged; repeat the request: " + error.getMessage()));
     argumentsByShard.forEach(
-        (shard, argument) -> new GroupPositionCalls(loop, group, shard, epoch, counter::fail).send(command, argument, _ -> counter.succeed()));
+        (shard, argument) ->
+            new GroupPositionCalls(loop, group, shard, epoch, counter::fail)
+                .send(command, argument, _ -> counter.succeed()));
   }
 
-  private void forwardToCoordinator(MessageType type, Consumer<WireWriter> request, RequestContext context) {
-    StreamCalls.callLeader(loop, loop.getTopology().getMetadataShard(), type, request,
-        reply -> context.respond(reply.array(), reply.position(), reply.remaining()), context::fail);
+  private void forwardToCoordinator(
+      MessageType type, Consumer<WireWriter> request, RequestContext context) {
+    StreamCalls.callLeader(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        type,
+        request,
+        reply -> context.respond(reply.array(), reply.position(), reply.remaining()),
+        context::fail);
   }
 
   private List<Integer> listAllShards() {
@@ -152,7 +223,8 @@ final class GroupEndpoints {
       start.setFromTimeMs(timeMs);
     }
     if (StreamErrors.countStartFields(start.build()) > 1) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "from and from_time_ms cannot both be set");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "from and from_time_ms cannot both be set");
     }
     return start.build();
   }

@@ -1,16 +1,17 @@
 package io.raftgraph.engine.stream;
 
-import java.util.Comparator;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.wire.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.SubscribeRequest;
-import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Stores each consumer group's position in the shard's own log, as a system value that holds the
  * owner's epoch and a {@link SubscribeRequest} with one start field.
@@ -37,7 +38,8 @@ final class GroupPositions {
       Comparator.comparingLong(ResumeToken::sequence)
           .thenComparing(token -> !token.isInSnapshot())
           .thenComparingLong(ResumeToken::index)
-          .thenComparingLong(token -> token.isInSnapshot() ? SnapshotCursor.decode(token).rowCount() : 0);
+          .thenComparingLong(
+              token -> token.isInSnapshot() ? SnapshotCursor.decode(token).rowCount() : 0);
 
   private GroupPositions() {}
 
@@ -60,16 +62,24 @@ final class GroupPositions {
       reply.writeMessage(stored.start());
       return;
     }
-    if (command == Command.ACKNOWLEDGE ? epoch != stored.epoch() || epoch == 0 : epoch < stored.epoch()) {
+    if (command == Command.ACKNOWLEDGE
+        ? epoch != stored.epoch() || epoch == 0
+        : epoch < stored.epoch()) {
       throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
     }
     if (command == Command.ACKNOWLEDGE) {
       StreamErrors.checkHistory(replica, ResumeToken.decode(argument.getToken()));
     }
     boolean keepsPosition =
-        (command == Command.CLAIM && stored.epoch() != 0) || (command == Command.ACKNOWLEDGE && isBefore(argument, stored.start()));
+        (command == Command.CLAIM && stored.epoch() != 0)
+            || (command == Command.ACKNOWLEDGE && isBefore(argument, stored.start()));
     SubscribeRequest start = keepsPosition ? stored.start() : argument;
-    byte[] encoded = new WireWriter().writeByte(FORMAT_VERSION).writeVarint(epoch).writeMessage(start).toByteArray();
+    byte[] encoded =
+        new WireWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeVarint(epoch)
+            .writeMessage(start)
+            .toByteArray();
     replica.getEvaluator().setSystemValue(key, command == Command.DELETE ? null : encoded);
     reply.writeMessage(start);
   }
@@ -81,7 +91,8 @@ final class GroupPositions {
     }
     ResumeToken newToken = ResumeToken.decode(acknowledged.getToken());
     ResumeToken storedToken = ResumeToken.decode(stored.getToken());
-    return newToken.historyId() == storedToken.historyId() && TOKEN_ORDER.compare(newToken, storedToken) < 0;
+    return newToken.historyId() == storedToken.historyId()
+        && TOKEN_ORDER.compare(newToken, storedToken) < 0;
   }
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {

@@ -1,21 +1,22 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.protocol.v1.ShardAssignment;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.function.IntPredicate;
 import java.util.List;
-import io.raftgraph.protocol.wire.MalformedDataException;
 import java.util.Map;
 import java.util.Set;
-import io.raftgraph.protocol.v1.ShardAssignment;
-import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.IntPredicate;
+
 /**
  * The members of a consumer group and the owner of each shard. A shard moves only after its owner
  * has released it or left, and as few shards move as an even assignment allows.
@@ -76,7 +77,8 @@ final class GroupState {
     List<ShardAssignment> assignments = new ArrayList<>();
     for (int shard = 0; shard < owners.length; shard++) {
       if (revokedGenerations[shard] == 0 && owners[shard].equals(member)) {
-        assignments.add(ShardAssignment.newBuilder().setShard(shard).setEpoch(epochs[shard]).build());
+        assignments.add(
+            ShardAssignment.newBuilder().setShard(shard).setEpoch(epochs[shard]).build());
       }
     }
     return assignments;
@@ -86,7 +88,10 @@ final class GroupState {
   void addMember(String member, long appliedGeneration) {
     boolean isNew = members.add(member);
     boolean hasReleased =
-        releaseShards(member, shard -> revokedGenerations[shard] != 0 && revokedGenerations[shard] <= appliedGeneration);
+        releaseShards(
+            member,
+            shard ->
+                revokedGenerations[shard] != 0 && revokedGenerations[shard] <= appliedGeneration);
     if (isNew || hasReleased) {
       rebalance();
     }
@@ -117,7 +122,8 @@ final class GroupState {
     List<Map.Entry<String, List<Integer>>> ranking = new ArrayList<>(shardsByOwner.entrySet());
     ranking.sort(Comparator.comparingInt(entry -> -entry.getValue().size()));
     for (int rank = 0; rank < ranking.size(); rank++) {
-      int targetCount = owners.length / ranking.size() + (rank < owners.length % ranking.size() ? 1 : 0);
+      int targetCount =
+          owners.length / ranking.size() + (rank < owners.length % ranking.size() ? 1 : 0);
       List<Integer> ownedShards = ranking.get(rank).getValue();
       while (ownedShards.size() > targetCount) {
         revokedGenerations[ownedShards.removeLast()] = generation;
@@ -164,7 +170,8 @@ final class GroupState {
       throw new MalformedDataException("unsupported group format version " + version);
     }
     GroupState state =
-        new GroupState(input.readVarint32(), input.readMessage(SubscribeRequest.parser()), input.readVarint());
+        new GroupState(
+            input.readVarint32(), input.readMessage(SubscribeRequest.parser()), input.readVarint());
     List<String> ownersByNumber = new ArrayList<>(List.of(NO_OWNER));
     for (int count = input.readVarint32(); count > 0; count--) {
       state.members.add(input.readString());

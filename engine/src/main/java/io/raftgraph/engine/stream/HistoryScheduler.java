@@ -1,13 +1,13 @@
 package io.raftgraph.engine.stream;
 
-import java.util.ArrayDeque;
+import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorCode;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import io.micrometer.core.instrument.Counter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one loop's reads of segments and snapshots in the background, one at a time and within the
@@ -52,7 +52,8 @@ final class HistoryScheduler {
   /** Throws {@link RaftGraphException} if the queue is full. */
   void checkCapacity() {
     if (queue.size() >= MAX_QUEUE_LENGTH) {
-      throw new RaftGraphException(ErrorCode.OVERLOADED, "too many streams are reading history on this node; retry later");
+      throw new RaftGraphException(
+          ErrorCode.OVERLOADED, "too many streams are reading history on this node; retry later");
     }
   }
 
@@ -84,7 +85,8 @@ final class HistoryScheduler {
 
   private void finishRead(Read read, int byteCount, @Nullable Exception failure) {
     readBytes.increment(byteCount);
-    budgetTimeNs = Math.max(budgetTimeNs, loop.getNowNs() - BURST_NS) + (long) (byteCount / bytesPerNs);
+    budgetTimeNs =
+        Math.max(budgetTimeNs, loop.getNowNs() - BURST_NS) + (long) (byteCount / bytesPerNs);
     read.onDone(failure);
     runNextRead();
   }

@@ -3,9 +3,10 @@ package io.raftgraph.engine.stream;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Keeps the history blocks that a fetch could not finish. Without it, an entry of many batches would
- * be read from its segment once per batch.
+ * Keeps the history blocks that a fetch could not finish. Without it, an entry of many batches
+ * would be read from its segment once per batch.
  */
 final class LargeBlockCache {
   private record CachedBlock(int shard, EntryBlock block) {}
@@ -18,7 +19,8 @@ final class LargeBlockCache {
 
   void putBlock(int shard, EntryBlock block) {
     byteCount += block.getByteCount();
-    while (!oldestFirst.isEmpty() && (byteCount > MAX_BYTES || oldestFirst.size() >= MAX_BLOCK_COUNT)) {
+    while (!oldestFirst.isEmpty()
+        && (byteCount > MAX_BYTES || oldestFirst.size() >= MAX_BLOCK_COUNT)) {
       byteCount -= oldestFirst.remove().block().getByteCount();
     }
     oldestFirst.add(new CachedBlock(shard, block));

@@ -3,12 +3,13 @@ package io.raftgraph.engine.stream;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * A call that reads or writes system values on a confirmed leader. It is answered once everything
  * that it saw or wrote has committed. A retry may run it again, so it must be idempotent.
@@ -27,11 +28,14 @@ interface LeaderCommand {
               byte[] request = input.readRaw(input.remaining());
               Runnable execution = () -> executeAndAnswer(command, replica, caller, request);
               replica.awaitLeaderRead(
-                  Waiter.of(() -> replica.awaitWritable(Waiter.of(execution, caller::redirect)), caller::redirect));
+                  Waiter.of(
+                      () -> replica.awaitWritable(Waiter.of(execution, caller::redirect)),
+                      caller::redirect));
             });
   }
 
-  private static void executeAndAnswer(LeaderCommand command, Replica replica, Caller caller, byte[] request) {
+  private static void executeAndAnswer(
+      LeaderCommand command, Replica replica, Caller caller, byte[] request) {
     Runnable answer;
     try {
       WireWriter reply = new WireWriter();

@@ -1,12 +1,13 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.graph.log.EntryReader;
-import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /** Advances a stream position over blocks of entries, and copies out the matching changes. */
 final class LogScanner {
   /** Bounds the loop time of a fetch whose filter matches little. */
@@ -82,7 +83,8 @@ final class LogScanner {
         return false;
       }
       if (!entry.nextChange()) {
-        throw new MalformedDataException("entry " + index + " has fewer changes than its header states");
+        throw new MalformedDataException(
+            "entry " + index + " has fewer changes than its header states");
       }
       if (entry.sequence() > sequence) {
         sequence++;

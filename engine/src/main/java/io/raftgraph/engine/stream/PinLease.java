@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.ResumeToken;
+
 /**
  * Keeps the {@link SnapshotPin} of a subscription alive for as long as the subscription reads. A
  * failed renewal needs no handling: if the pin expires, a fetch reports {@code TOKEN_EXPIRED}.
@@ -22,17 +23,28 @@ final class PinLease {
 
   void renewIfDue() {
     if (loop.getNowNs() >= nextRenewalNs) {
-      nextRenewalNs = loop.getNowNs() + loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos() / RENEWALS_PER_LEASE;
+      nextRenewalNs =
+          loop.getNowNs()
+              + loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos()
+                  / RENEWALS_PER_LEASE;
       updatePin(true);
     }
   }
 
-  /** Frees the retention floor. The rows stay readable for one lease: some may still be in transit. */
+  /**
+   * Frees the retention floor. The rows stay readable for one lease: some may still be in transit.
+   */
   void release() {
     updatePin(false);
   }
 
   private void updatePin(boolean isActive) {
-    StreamCalls.callLeader(loop, shard, StreamCalls.UPDATE_PIN, output -> output.writeLong(pinId).writeBoolean(isActive), _ -> {}, _ -> {});
+    StreamCalls.callLeader(
+        loop,
+        shard,
+        StreamCalls.UPDATE_PIN,
+        output -> output.writeLong(pinId).writeBoolean(isActive),
+        _ -> {},
+        _ -> {});
   }
 }

@@ -1,23 +1,24 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.graph.log.EntryReader;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.storage.segment.LogEntry;
-import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.engine.retention.RetentionFloor;
-import io.raftgraph.storage.segment.SegmentLog;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import java.util.concurrent.TimeUnit;
+
 /** Finds a replica's latest position, its earliest one, and the position at a time. */
 final class PositionFinder {
   private static final long MAX_FUTURE_TIME_MS = TimeUnit.MINUTES.toMillis(1);
@@ -29,7 +30,10 @@ final class PositionFinder {
     replicas.registerCallHandler(
         StreamCalls.FIND_LATEST,
         (replica, caller, _) ->
-            replica.awaitLeaderRead(Waiter.of(() -> getLatest(replica, replica.getTerm()).writeTo(caller.reply()), caller::redirect)));
+            replica.awaitLeaderRead(
+                Waiter.of(
+                    () -> getLatest(replica, replica.getTerm()).writeTo(caller.reply()),
+                    caller::redirect)));
     replicas.registerCallHandler(
         StreamCalls.FIND_EARLIEST,
         (replica, caller, _) -> {
@@ -55,25 +59,35 @@ final class PositionFinder {
 
   static ResumeToken getEarliest(Replica replica) {
     RetentionFloor floor = RetentionFloor.read(replica.getState());
-    return new ResumeToken(replica.getHistoryId(), replica.getShard(), floor.index() - 1, 0, floor.sequence() - 1);
+    return new ResumeToken(
+        replica.getHistoryId(), replica.getShard(), floor.index() - 1, 0, floor.sequence() - 1);
   }
 
   private static ResumeToken getLatest(Replica replica, long term) {
-    return new ResumeToken(replica.getHistoryId(), replica.getShard(), replica.getAppliedIndex(), term, replica.getState().getNextSequence() - 1);
+    return new ResumeToken(
+        replica.getHistoryId(),
+        replica.getShard(),
+        replica.getAppliedIndex(),
+        term,
+        replica.getState().getNextSequence() - 1);
   }
 
   private static void handleFindTime(Replica replica, Caller caller, WireReader input) {
     long timeMs = input.readLong();
     if (timeMs > replica.getLoop().getWallTimeMs() + MAX_FUTURE_TIME_MS) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");
     }
-    replica.awaitReadIndex(Waiter.of(() -> searchInBackground(replica, caller, timeMs), caller::redirect));
+    replica.awaitReadIndex(
+        Waiter.of(() -> searchInBackground(replica, caller, timeMs), caller::redirect));
   }
 
   private static void searchInBackground(Replica replica, Caller caller, long timeMs) {
     EngineLoop loop = replica.getLoop();
     SegmentLog segments = replica.getLog();
-    ErrorDetail unavailable = StreamErrors.createUnavailableError(replica.getShard(), "holds the log at from_time_ms");
+    ErrorDetail unavailable =
+        StreamErrors.createUnavailableError(replica.getShard(), "holds the log at from_time_ms");
     if (segments.getFirstIndex() > RetentionFloor.read(replica.getState()).index()) {
       caller.redirect(unavailable);
       return;
@@ -99,7 +113,9 @@ final class PositionFinder {
     }
   }
 
-  /** Returns the position before the first change at {@code timeMs}; the log's origin if unknown. */
+  /**
+   * Returns the position before the first change at {@code timeMs}; the log's origin if unknown.
+   */
   private static ResumeToken findTime(SegmentLog segments, long timeMs, ResumeToken latest) {
     LogPosition before = segments.findPosition(position -> position.timeMs() < timeMs);
     if (before == null) {
@@ -109,7 +125,8 @@ final class PositionFinder {
       LogEntry entry = segments.readEntries(index, 1).getFirst();
       if (entry.type() == Entry.COMMAND) {
         long firstSequence = new EntryReader().wrap(entry.payload()).firstSequence();
-        return new ResumeToken(latest.historyId(), latest.shard(), index, entry.term(), firstSequence - 1);
+        return new ResumeToken(
+            latest.historyId(), latest.shard(), index, entry.term(), firstSequence - 1);
       }
     }
     return latest;

@@ -1,9 +1,10 @@
 package io.raftgraph.engine.stream;
 
-import java.util.ArrayDeque;
 import io.raftgraph.engine.shard.Replica;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.raft.Entry;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
 /** The tail cache and the waiting fetches of one replica. Exists while the replica has readers. */
 final class ShardFeed {
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
@@ -41,7 +42,8 @@ final class ShardFeed {
   }
 
   void onEntryApplied(Entry entry, long cacheBytes) {
-    tailCache.appendEntry(entry.index(), entry.term(), entry.type() == Entry.COMMAND, entry.payload(), cacheBytes);
+    tailCache.appendEntry(
+        entry.index(), entry.term(), entry.type() == Entry.COMMAND, entry.payload(), cacheBytes);
     boolean hasChanges = nextSequence != replica.getState().getNextSequence();
     nextSequence = replica.getState().getNextSequence();
     if (hasChanges && !isWakeScheduled && !waitingFetches.isEmpty()) {
@@ -50,7 +52,9 @@ final class ShardFeed {
     }
   }
 
-  /** Continues each waiting fetch. One that has neither a change nor a passed deadline waits again. */
+  /**
+   * Continues each waiting fetch. One that has neither a change nor a passed deadline waits again.
+   */
   void runWaitingFetches() {
     isWakeScheduled = false;
     for (int count = waitingFetches.size(); count > 0; count--) {

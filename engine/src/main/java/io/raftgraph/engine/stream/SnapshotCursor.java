@@ -1,13 +1,14 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.wire.MalformedDataException;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.ByteString;
 
 /**
  * The content of {@link ResumeToken#snapshotCursor}.
@@ -22,20 +23,24 @@ record SnapshotCursor(long pinId, long rowCount, ByteString rowPosition) {
 
   ResumeToken applyTo(ResumeToken token) {
     WireWriter output = new WireWriter().writeLong(pinId).writeVarint(rowCount);
-    return token.withSnapshotCursor(ByteString.copyFrom(output.array(), 0, output.size()).concat(rowPosition));
+    return token.withSnapshotCursor(
+        ByteString.copyFrom(output.array(), 0, output.size()).concat(rowPosition));
   }
 
   static SnapshotCursor decode(ResumeToken token) {
     ByteString encoded = requireNonNull(token.snapshotCursor());
     WireReader input = new WireReader(encoded.toByteArray());
     try {
-      return new SnapshotCursor(input.readLong(), input.readVarint(), encoded.substring(input.position()));
+      return new SnapshotCursor(
+          input.readLong(), input.readVarint(), encoded.substring(input.position()));
     } catch (MalformedDataException e) {
       throw createInvalidError();
     }
   }
 
   static RaftGraphException createInvalidError() {
-    return new RaftGraphException(ErrorCode.TOKEN_INVALID, "token has an invalid snapshot position; pass a token exactly as the stream delivered it");
+    return new RaftGraphException(
+        ErrorCode.TOKEN_INVALID,
+        "token has an invalid snapshot position; pass a token exactly as the stream delivered it");
   }
 }

@@ -1,28 +1,28 @@
 package io.raftgraph.engine.stream;
 
+import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphView;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.raftgraph.protocol.wire.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
-import io.raftgraph.graph.store.VertexIds;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
-import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One fetch of snapshot rows on a replica. A reply without rows whose position has left the snapshot
- * marks the snapshot's end.
+ * One fetch of snapshot rows on a replica. A reply without rows whose position has left the
+ * snapshot marks the snapshot's end.
  */
 final class SnapshotFetch implements HistoryScheduler.Read {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
@@ -47,9 +47,16 @@ final class SnapshotFetch implements HistoryScheduler.Read {
     this.graph = view.retain();
   }
 
-  static void start(Replica replica, Caller caller, FetchRequest request, HistoryScheduler history) {
+  static void start(
+      Replica replica, Caller caller, FetchRequest request, HistoryScheduler history) {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
-    SnapshotView view = replica.getLoop().getServices().get(SnapshotViews.class).getViews(replica).get(snapshotPosition.index());
+    SnapshotView view =
+        replica
+            .getLoop()
+            .getServices()
+            .get(SnapshotViews.class)
+            .getViews(replica)
+            .get(snapshotPosition.index());
     if (view != null) {
       if (!view.getPosition().equals(snapshotPosition)) {
         throw SnapshotCursor.createInvalidError();
@@ -59,11 +66,15 @@ final class SnapshotFetch implements HistoryScheduler.Read {
       return;
     }
     String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
-    if (replica.getAppliedIndex() >= snapshotPosition.index() && replica.getState().getSystemValue(pinKey) == null) {
-      caller.fail(StreamErrors.createExpiredError("the snapshot of token", PositionFinder.getEarliest(replica)));
+    if (replica.getAppliedIndex() >= snapshotPosition.index()
+        && replica.getState().getSystemValue(pinKey) == null) {
+      caller.fail(
+          StreamErrors.createExpiredError(
+              "the snapshot of token", PositionFinder.getEarliest(replica)));
     } else {
       // If no replica has the view, nothing renews the pin, and the token expires with it.
-      caller.redirect(StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
+      caller.redirect(
+          StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
     }
   }
 
@@ -80,12 +91,16 @@ final class SnapshotFetch implements HistoryScheduler.Read {
       Slice label = rows.isVertex() ? VertexIds.getLabel(rows.vertex(), new Slice()) : rows.label();
       rowPosition = rows.getPosition();
       if (options.filter().matches(operation.getNumber(), label)) {
-        writeRow(rows, operation, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
+        writeRow(
+            rows, operation, options.hasRowTokens() ? createPosition(rowCount, rowPosition) : null);
       } else {
         skippedBytes += SKIPPED_ROW_BYTES;
       }
     }
-    position = rowCount == start.rowCount() ? position.withSnapshotCursor(null) : createPosition(rowCount, rowPosition);
+    position =
+        rowCount == start.rowCount()
+            ? position.withSnapshotCursor(null)
+            : createPosition(rowCount, rowPosition);
     return output.size() + skippedBytes;
   }
 
@@ -93,12 +108,19 @@ final class SnapshotFetch implements HistoryScheduler.Read {
   public void onDone(@Nullable Exception failure) {
     view.release();
     if (failure == null) {
-      new FetchReply(position, position.index() + 1, FetchReply.Progress.BEHIND, new Slice().wrap(output)).writeTo(caller.reply());
+      new FetchReply(
+              position, position.index() + 1, FetchReply.Progress.BEHIND, new Slice().wrap(output))
+          .writeTo(caller.reply());
     } else if (failure instanceof RaftGraphException refusal) {
       caller.fail(refusal.getDetail());
     } else {
-      LOG.warn("shard {}: a stream cannot read the snapshot at index {}", position.shard(), position.index(), failure);
-      caller.redirect(StreamErrors.createUnavailableError(position.shard(), "can read the snapshot of token"));
+      LOG.warn(
+          "shard {}: a stream cannot read the snapshot at index {}",
+          position.shard(),
+          position.index(),
+          failure);
+      caller.redirect(
+          StreamErrors.createUnavailableError(position.shard(), "can read the snapshot of token"));
     }
   }
 
@@ -111,7 +133,8 @@ final class SnapshotFetch implements HistoryScheduler.Read {
   }
 
   private ResumeToken createPosition(long rowCount, byte[] rowPosition) {
-    return new SnapshotCursor(start.pinId(), rowCount, ByteString.copyFrom(rowPosition)).applyTo(position);
+    return new SnapshotCursor(start.pinId(), rowCount, ByteString.copyFrom(rowPosition))
+        .applyTo(position);
   }
 
   private void writeRow(RowCursor row, Change.Operation operation, @Nullable ResumeToken token) {
@@ -140,6 +163,8 @@ final class SnapshotFetch implements HistoryScheduler.Read {
     if (row.isVertex()) {
       return Change.Operation.PUT_VERTEX;
     }
-    return row.direction() == EdgeDirection.OUT ? Change.Operation.PUT_OUT_EDGE : Change.Operation.PUT_IN_EDGE;
+    return row.direction() == EdgeDirection.OUT
+        ? Change.Operation.PUT_OUT_EDGE
+        : Change.Operation.PUT_IN_EDGE;
   }
 }

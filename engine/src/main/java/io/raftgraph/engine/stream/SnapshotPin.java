@@ -1,12 +1,13 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
- * The replicated record of one bootstrap. Its encoding starts with the index and the expiry time that
- * retention reads from every system value under {@code pin/}.
+ * The replicated record of one bootstrap. Its encoding starts with the index and the expiry time
+ * that retention reads from every system value under {@code pin/}.
  *
  * @param index the entry after which each replica freezes the bootstrap's {@link SnapshotView}
  * @param isActive whether the pin holds the retention floor at {@code index}

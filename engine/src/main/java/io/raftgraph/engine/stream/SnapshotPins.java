@@ -1,22 +1,22 @@
 package io.raftgraph.engine.stream;
 
+import com.google.protobuf.ByteString;
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.function.Predicate;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.engine.retention.RetentionFloor;
 import java.util.Set;
-import io.raftgraph.graph.state.SystemValue;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.engine.clock.ClusterClock;
-import com.google.protobuf.ByteString;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Creates, renews and expires the {@link SnapshotPin}s of the shards that one loop leads. */
 final class SnapshotPins {
@@ -45,11 +45,19 @@ final class SnapshotPins {
     SnapshotPins pins = new SnapshotPins(loop, views);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(views);
-    LeaderCommand.register(loop, StreamCalls.CREATE_PIN,
-        (replica, request, _) -> pins.createPin(replica, request.readLong(), request.readBoolean()));
-    LeaderCommand.register(loop, StreamCalls.UPDATE_PIN,
-        (replica, request, _) -> pins.updatePin(replica, request.readLong(), request.readBoolean()));
-    LeaderCommand.register(loop, StreamCalls.FIND_SNAPSHOT,
+    LeaderCommand.register(
+        loop,
+        StreamCalls.CREATE_PIN,
+        (replica, request, _) ->
+            pins.createPin(replica, request.readLong(), request.readBoolean()));
+    LeaderCommand.register(
+        loop,
+        StreamCalls.UPDATE_PIN,
+        (replica, request, _) ->
+            pins.updatePin(replica, request.readLong(), request.readBoolean()));
+    LeaderCommand.register(
+        loop,
+        StreamCalls.FIND_SNAPSHOT,
         (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
     loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));
   }
@@ -64,7 +72,11 @@ final class SnapshotPins {
       throw createOverloadedError(replica);
     }
     long nowMs = getClusterTimeMs();
-    SnapshotPin shared = pins.values().stream().filter(pin -> canShareView(replica, pin, mustBeCurrent)).findFirst().orElse(null);
+    SnapshotPin shared =
+        pins.values().stream()
+            .filter(pin -> canShareView(replica, pin, mustBeCurrent))
+            .findFirst()
+            .orElse(null);
     SnapshotPin pin;
     if (shared != null) {
       pin = new SnapshotPin(shared.index(), nowMs, nowMs + leaseMs, true);
@@ -84,7 +96,9 @@ final class SnapshotPins {
     }
     long nextSequence = view.getPosition().sequence() + 1;
     return nextSequence == replica.getState().getNextSequence()
-        || (!mustBeCurrent && pin.isActive() && nextSequence >= RetentionFloor.read(replica.getState()).sequence());
+        || (!mustBeCurrent
+            && pin.isActive()
+            && nextSequence >= RetentionFloor.read(replica.getState()).sequence());
   }
 
   /** Deletes the pins of the oldest view whose bootstraps have all finished. */
@@ -93,16 +107,21 @@ final class SnapshotPins {
     if (indexes.size() < MAX_VIEW_COUNT) {
       return;
     }
-    pins.values().stream().filter(SnapshotPin::isActive).forEach(pin -> indexes.remove(pin.index()));
-    long evictedIndex = indexes.stream().findFirst().orElseThrow(() -> createOverloadedError(replica));
+    pins.values().stream()
+        .filter(SnapshotPin::isActive)
+        .forEach(pin -> indexes.remove(pin.index()));
+    long evictedIndex =
+        indexes.stream().findFirst().orElseThrow(() -> createOverloadedError(replica));
     deletePins(replica, pin -> pin.index() == evictedIndex);
   }
 
   private ResumeToken findStart(Replica replica, long pinId) {
     SystemValue value = replica.getState().getSystemValue(SnapshotPin.createKey(pinId));
-    SnapshotView view = value == null ? null : views.getViews(replica).get(SnapshotPin.decode(value).index());
+    SnapshotView view =
+        value == null ? null : views.getViews(replica).get(SnapshotPin.decode(value).index());
     if (view == null) {
-      throw new RaftGraphException(StreamErrors.createUnavailableError(replica.getShard(), "holds the new snapshot"));
+      throw new RaftGraphException(
+          StreamErrors.createUnavailableError(replica.getShard(), "holds the new snapshot"));
     }
     return new SnapshotCursor(pinId, 0, ByteString.EMPTY).applyTo(view.getPosition());
   }
@@ -113,22 +132,30 @@ final class SnapshotPins {
     if (value != null) {
       SnapshotPin pin = SnapshotPin.decode(value);
       long expiryMs = Math.min(getClusterTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
-      replica.getEvaluator().setSystemValue(key, new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, isActive).encode());
+      replica
+          .getEvaluator()
+          .setSystemValue(
+              key, new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, isActive).encode());
     }
   }
 
   private void expirePins(Replica replica) {
-    if (replica.isLeader() && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
-      replica.awaitWritable(Waiter.of(() -> deletePins(replica, pin -> pin.expiryMs() < getClusterTimeMs()), () -> {}));
+    if (replica.isLeader()
+        && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
+      replica.awaitWritable(
+          Waiter.of(
+              () -> deletePins(replica, pin -> pin.expiryMs() < getClusterTimeMs()), () -> {}));
     }
   }
 
   private static void deletePins(Replica replica, Predicate<SnapshotPin> filter) {
-    listPins(replica).forEach((key, pin) -> {
-      if (filter.test(pin)) {
-        replica.getEvaluator().setSystemValue(key, null);
-      }
-    });
+    listPins(replica)
+        .forEach(
+            (key, pin) -> {
+              if (filter.test(pin)) {
+                replica.getEvaluator().setSystemValue(key, null);
+              }
+            });
   }
 
   /** Returns the applied pins, with the updates and deletes that are pending for them. */
@@ -148,6 +175,8 @@ final class SnapshotPins {
   }
 
   private static RaftGraphException createOverloadedError(Replica replica) {
-    return new RaftGraphException(ErrorCode.OVERLOADED, "shard " + replica.getShard() + " serves too many snapshots; retry when one has finished");
+    return new RaftGraphException(
+        ErrorCode.OVERLOADED,
+        "shard " + replica.getShard() + " serves too many snapshots; retry when one has finished");
   }
 }

@@ -1,13 +1,14 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.graph.store.FrozenGraph;
-import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.FrozenGraph;
+import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.storage.SnapshotId;
+
 /** A replica's immutable graph at the index of a pin. References are counted on the loop. */
 final class SnapshotView {
   private final Platform platform;
@@ -16,11 +17,14 @@ final class SnapshotView {
   private final ResumeToken position;
   private int referenceCount = 1;
 
-  private SnapshotView(Replica replica, GraphView graph, Runnable closeGraph, SnapshotId id, long nextSequence) {
+  private SnapshotView(
+      Replica replica, GraphView graph, Runnable closeGraph, SnapshotId id, long nextSequence) {
     this.platform = replica.getLoop().getNode().getPlatform();
     this.graph = graph;
     this.closeGraph = closeGraph;
-    this.position = new ResumeToken(replica.getHistoryId(), replica.getShard(), id.index(), id.term(), nextSequence - 1);
+    this.position =
+        new ResumeToken(
+            replica.getHistoryId(), replica.getShard(), id.index(), id.term(), nextSequence - 1);
   }
 
   /** Returns the applied graph of {@code replica} in constant time. */
@@ -33,7 +37,12 @@ final class SnapshotView {
   /** Returns the mapped snapshot of {@code replica}. */
   static SnapshotView retainSnapshot(Replica replica) {
     Snapshot snapshot = replica.getState().getGraph().getSnapshot().retain();
-    return new SnapshotView(replica, snapshot, snapshot::release, replica.getAppliedState().getSnapshotId(), ShardState.readNextSequence(snapshot));
+    return new SnapshotView(
+        replica,
+        snapshot,
+        snapshot::release,
+        replica.getAppliedState().getSnapshotId(),
+        ShardState.readNextSequence(snapshot));
   }
 
   /** Returns the stream position that the view's rows add up to. */

@@ -1,16 +1,17 @@
 package io.raftgraph.engine.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.raft.Entry;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.ReplicaListener;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
-import io.raftgraph.raft.Entry;
 
 /**
  * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. All replicas
@@ -32,12 +33,14 @@ final class SnapshotViews implements ReplicaListener {
 
   @Override
   public void onStateReplaced(Replica replica) {
-    replica.getState().addSystemValueListener(
-        (_, key, _) -> {
-          if (key.startsWith(SnapshotPin.KEY_PREFIX)) {
-            shardsWithChangedPins.set(replica.getShard());
-          }
-        });
+    replica
+        .getState()
+        .addSystemValueListener(
+            (_, key, _) -> {
+              if (key.startsWith(SnapshotPin.KEY_PREFIX)) {
+                shardsWithChangedPins.set(replica.getShard());
+              }
+            });
     updateViews(replica);
   }
 
@@ -57,7 +60,11 @@ final class SnapshotViews implements ReplicaListener {
 
   private void updateViews(Replica replica) {
     Set<Long> pinnedIndexes = new TreeSet<>();
-    replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).values().forEach(value -> pinnedIndexes.add(SnapshotPin.decode(value).index()));
+    replica
+        .getState()
+        .listSystemValues(SnapshotPin.KEY_PREFIX)
+        .values()
+        .forEach(value -> pinnedIndexes.add(SnapshotPin.decode(value).index()));
     Map<Long, SnapshotView> views = getViews(replica);
     for (long index : List.copyOf(views.keySet())) {
       if (!pinnedIndexes.contains(index)) {

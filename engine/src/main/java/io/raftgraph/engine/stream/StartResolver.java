@@ -1,22 +1,24 @@
 package io.raftgraph.engine.stream;
 
-import java.util.function.Consumer;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+
 /** Turns the start fields of a {@link SubscribeRequest} into a position in one shard. */
 record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
   void resolveStart(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
     if (!start.getToken().isEmpty()) {
       resolveToken(start, onResolved);
     } else if (start.hasFromTimeMs()) {
-      findOnAnyReplica(StreamCalls.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
+      findOnAnyReplica(
+          StreamCalls.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
     } else {
       switch (start.getFrom()) {
         case EARLIEST -> findOnAnyReplica(StreamCalls.FIND_EARLIEST, _ -> {}, onResolved);
@@ -28,7 +30,8 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
   }
 
   void findLatest(Consumer<ResumeToken> onResolved) {
-    StreamCalls.callLeader(loop, shard, StreamCalls.FIND_LATEST, _ -> {}, readToken(onResolved), onFailure);
+    StreamCalls.callLeader(
+        loop, shard, StreamCalls.FIND_LATEST, _ -> {}, readToken(onResolved), onFailure);
   }
 
   private void resolveToken(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
@@ -42,7 +45,8 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
     onResolved.accept(token.advanceTo(start.getAfterSequence()));
   }
 
-  private void findOnAnyReplica(MessageType type, Consumer<WireWriter> request, Consumer<ResumeToken> onResolved) {
+  private void findOnAnyReplica(
+      MessageType type, Consumer<WireWriter> request, Consumer<ResumeToken> onResolved) {
     ShardCall call = ShardCall.of(request, readToken(onResolved), onFailure);
     loop.getCalls().callAnyReplica(shard, type, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
   }
@@ -50,8 +54,18 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
   private void openSnapshot(boolean mustBeCurrent, Consumer<ResumeToken> onResolved) {
     long pinId = loop.getRandom().nextLong();
     StreamCalls.callLeader(
-        loop, shard, StreamCalls.CREATE_PIN, output -> output.writeLong(pinId).writeBoolean(mustBeCurrent),
-        _ -> StreamCalls.callLeader(loop, shard, StreamCalls.FIND_SNAPSHOT, output -> output.writeLong(pinId), readToken(onResolved), onFailure),
+        loop,
+        shard,
+        StreamCalls.CREATE_PIN,
+        output -> output.writeLong(pinId).writeBoolean(mustBeCurrent),
+        _ ->
+            StreamCalls.callLeader(
+                loop,
+                shard,
+                StreamCalls.FIND_SNAPSHOT,
+                output -> output.writeLong(pinId),
+                readToken(onResolved),
+                onFailure),
         onFailure);
   }
 
@@ -62,7 +76,9 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
         start ->
             resolveStart(
                 start,
-                start.getToken().isEmpty() ? token -> positions.acknowledge(token, () -> onResolved.accept(token)) : onResolved);
+                start.getToken().isEmpty()
+                    ? token -> positions.acknowledge(token, () -> onResolved.accept(token))
+                    : onResolved);
     GroupEndpoints.callCoordinator(
         loop,
         StreamCalls.GET_GROUP,

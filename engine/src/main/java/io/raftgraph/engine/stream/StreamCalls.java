@@ -1,13 +1,14 @@
 package io.raftgraph.engine.stream;
 
-import java.util.function.Consumer;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
-import java.util.concurrent.TimeUnit;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /** The call types of this package, and the caller's side of those that go to a leader. */
 final class StreamCalls {
   static final MessageType FETCH = new MessageType(100);
@@ -36,6 +37,8 @@ final class StreamCalls {
       Consumer<WireWriter> request,
       Consumer<WireReader> onReply,
       Consumer<ErrorDetail> onFailure) {
-    loop.getCalls().callLeader(shard, type, loop.getNowNs() + TIMEOUT_NS, ShardCall.of(request, onReply, onFailure));
+    loop.getCalls()
+        .callLeader(
+            shard, type, loop.getNowNs() + TIMEOUT_NS, ShardCall.of(request, onReply, onFailure));
   }
 }

@@ -1,14 +1,15 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.Errors;
-import java.util.regex.Pattern;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.regex.Pattern;
+
 /** The checks of stream and group requests, and the errors that several classes report. */
 final class StreamErrors {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:@-]{1,128}");
@@ -18,7 +19,8 @@ final class StreamErrors {
   static void checkName(String field, String name) {
     if (!NAME.matcher(name).matches()) {
       throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, field + " must have 1 to 128 characters from A-Z, a-z, 0-9 and ._:@-");
+          ErrorCode.INVALID_ARGUMENT,
+          field + " must have 1 to 128 characters from A-Z, a-z, 0-9 and ._:@-");
     }
   }
 
@@ -27,16 +29,22 @@ final class StreamErrors {
     if (shard < 0 || shard >= shardCount) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
-          "shard " + Integer.toUnsignedString(shard) + " does not exist; shards are 0 to " + (shardCount - 1));
+          "shard "
+              + Integer.toUnsignedString(shard)
+              + " does not exist; shards are 0 to "
+              + (shardCount - 1));
     }
   }
 
   /** Returns how many of {@code from}, {@code from_time_ms} and {@code token} are set. */
   static int countStartFields(SubscribeRequest request) {
     if (request.getFrom() == SubscribeRequest.From.UNRECOGNIZED) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "from must be earliest, latest or snapshot");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "from must be earliest, latest or snapshot");
     }
-    return (request.getFromValue() == 0 ? 0 : 1) + (request.hasFromTimeMs() ? 1 : 0) + (request.getToken().isEmpty() ? 0 : 1);
+    return (request.getFromValue() == 0 ? 0 : 1)
+        + (request.hasFromTimeMs() ? 1 : 0)
+        + (request.getToken().isEmpty() ? 0 : 1);
   }
 
   static void checkHistory(Replica replica, ResumeToken token) {
@@ -52,7 +60,12 @@ final class StreamErrors {
     ResumeToken token = ResumeToken.decode(encodedToken);
     if (token.shard() != shard) {
       throw new RaftGraphException(
-          ErrorCode.TOKEN_INVALID, "token belongs to shard " + token.shard() + ", not to shard " + shard + "; keep one token per shard");
+          ErrorCode.TOKEN_INVALID,
+          "token belongs to shard "
+              + token.shard()
+              + ", not to shard "
+              + shard
+              + "; keep one token per shard");
     }
     if (token.isInSnapshot()) {
       SnapshotCursor.decode(token);
@@ -63,14 +76,19 @@ final class StreamErrors {
   static ErrorDetail createDivergedError(int shard) {
     return Errors.createDetail(
         ErrorCode.TOKEN_HISTORY_MISMATCH,
-        "token names a position that the log of shard " + shard + " does not have; start again with from=snapshot");
+        "token names a position that the log of shard "
+            + shard
+            + " does not have; start again with from=snapshot");
   }
 
   /** Creates {@code TOKEN_EXPIRED}. {@code subject} names what is no longer retained. */
   static ErrorDetail createExpiredError(String subject, ResumeToken earliest) {
     return Errors.createDetail(
             ErrorCode.TOKEN_EXPIRED,
-            "shard " + earliest.shard() + " no longer retains " + subject
+            "shard "
+                + earliest.shard()
+                + " no longer retains "
+                + subject
                 + "; discard the state derived from this shard and start again with from=snapshot, or accept a gap and use earliest_token")
         .toBuilder()
         .setEarliestToken(earliest.encode())
@@ -78,12 +96,18 @@ final class StreamErrors {
   }
 
   static ErrorDetail createUnavailableError(int shard, String reason) {
-    return Errors.createDetail(ErrorCode.UNAVAILABLE, "no reachable replica of shard " + shard + " " + reason + "; retry on another node");
+    return Errors.createDetail(
+        ErrorCode.UNAVAILABLE,
+        "no reachable replica of shard " + shard + " " + reason + "; retry on another node");
   }
 
   static ErrorDetail createFencedError(int shard, long epoch) {
     return Errors.createDetail(
         ErrorCode.FENCED,
-        "epoch " + Long.toUnsignedString(epoch) + " does not own shard " + shard + " in this group; stop the shard and call JoinGroup");
+        "epoch "
+            + Long.toUnsignedString(epoch)
+            + " does not own shard "
+            + shard
+            + " in this group; stop the shard and call JoinGroup");
   }
 }

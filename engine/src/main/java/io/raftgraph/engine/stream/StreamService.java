@@ -1,18 +1,18 @@
 package io.raftgraph.engine.stream;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the subscriptions of one loop's client connections. */
 public final class StreamService {
@@ -37,7 +37,8 @@ public final class StreamService {
     this.loop = loop;
     this.nodeSubscriptionCount = nodeSubscriptionCount;
     this.lingerNs = Math.max(1, loop.getSettings().get(StreamSettings.LINGER).toNanos());
-    this.batchBytes = Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
+    this.batchBytes =
+        Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
     this.maxSubscriptionCount = loop.getSettings().get(StreamSettings.MAX_SUBSCRIPTIONS);
     this.sentBatches = loop.getMeterRegistry().counter("raftgraph.stream.batches");
     this.sentBytes = loop.getMeterRegistry().counter("raftgraph.stream.bytes");
@@ -48,9 +49,16 @@ public final class StreamService {
     AtomicInteger nodeSubscriptionCount;
     if (loop.getIndex() == 0) {
       nodeSubscriptionCount = new AtomicInteger();
-      Gauge.builder("raftgraph.stream.subscriptions", nodeSubscriptionCount::get).register(loop.getMeterRegistry());
+      Gauge.builder("raftgraph.stream.subscriptions", nodeSubscriptionCount::get)
+          .register(loop.getMeterRegistry());
     } else {
-      nodeSubscriptionCount = loop.getNode().getLoops().getFirst().getServices().get(StreamService.class).nodeSubscriptionCount;
+      nodeSubscriptionCount =
+          loop.getNode()
+              .getLoops()
+              .getFirst()
+              .getServices()
+              .get(StreamService.class)
+              .nodeSubscriptionCount;
     }
     loop.getServices().add(StreamService.class, new StreamService(loop, nodeSubscriptionCount));
     FetchService.install(loop);
@@ -73,7 +81,11 @@ public final class StreamService {
       if (nodeSubscriptionCount.incrementAndGet() > maxSubscriptionCount) {
         throw new RaftGraphException(
             ErrorCode.OVERLOADED,
-            "this node has " + maxSubscriptionCount + " subscriptions, the limit of " + StreamSettings.MAX_SUBSCRIPTIONS.key() + "; use another node");
+            "this node has "
+                + maxSubscriptionCount
+                + " subscriptions, the limit of "
+                + StreamSettings.MAX_SUBSCRIPTIONS.key()
+                + "; use another node");
       }
       subscription.start();
     } catch (RaftGraphException e) {
@@ -93,7 +105,9 @@ public final class StreamService {
 
   void countError(@Nullable ErrorDetail error) {
     if (error != null) {
-      loop.getMeterRegistry().counter("raftgraph.stream.errors", "code", error.getCode().name()).increment();
+      loop.getMeterRegistry()
+          .counter("raftgraph.stream.errors", "code", error.getCode().name())
+          .increment();
     }
   }
 

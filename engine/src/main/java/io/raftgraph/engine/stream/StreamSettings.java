@@ -1,39 +1,66 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Setting;
 import java.time.Duration;
 import java.util.List;
-import io.raftgraph.engine.runtime.Setting;
+
 /** The node settings of streams and consumer groups. */
 public final class StreamSettings {
   static final Setting<Duration> LINGER =
-      Setting.ofDuration("stream.linger", "10ms",
+      Setting.ofDuration(
+          "stream.linger",
+          "10ms",
           "The interval between the batches of a busy stream. An idle stream sends at once.");
   static final Setting<Long> BATCH_SIZE =
-      Setting.ofSize("stream.batch.size", "32KiB",
+      Setting.ofSize(
+          "stream.batch.size",
+          "32KiB",
           "The size at which a batch is complete, at most 1MiB. A stalled subscription holds one batch.");
   static final Setting<Long> CACHE_SIZE =
-      Setting.ofSize("stream.cache.size", "96MiB",
+      Setting.ofSize(
+          "stream.cache.size",
+          "96MiB",
           "The heap that a node uses for the recent log entries of shards that have subscriptions.");
   static final Setting<Long> HISTORY_RATE =
-      Setting.ofSize("stream.history.rate", "128MiB",
+      Setting.ofSize(
+          "stream.history.rate",
+          "128MiB",
           "The bytes per second that all streams of a node may read from segments and snapshots.");
   static final Setting<Integer> MAX_SUBSCRIPTIONS =
-      Setting.ofCount("stream.subscriptions.max", 20_000,
+      Setting.ofCount(
+          "stream.subscriptions.max",
+          20_000,
           "The number of open subscriptions above which a node answers OVERLOADED.");
   static final Setting<Duration> MAX_LAG =
-      Setting.ofDuration("stream.lag.max", "2s", "The lag above which a replica stops serving streams.");
+      Setting.ofDuration(
+          "stream.lag.max", "2s", "The lag above which a replica stops serving streams.");
   static final Setting<Duration> SNAPSHOT_LEASE =
-      Setting.ofDuration("stream.snapshot.lease", "1m",
+      Setting.ofDuration(
+          "stream.snapshot.lease",
+          "1m",
           "How long a snapshot and the log after it are kept for a bootstrap that has stopped reading.");
   static final Setting<Duration> SNAPSHOT_MAX_TIME =
-      Setting.ofDuration("stream.snapshot.time.max", "6h",
+      Setting.ofDuration(
+          "stream.snapshot.time.max",
+          "6h",
           "The time after which a bootstrap no longer holds its snapshot and the retention floor.");
   static final Setting<Duration> SESSION_TIMEOUT =
-      Setting.ofDuration("stream.group.session.timeout", "10s",
+      Setting.ofDuration(
+          "stream.group.session.timeout",
+          "10s",
           "The silence after which a member of a consumer group loses its shards.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(LINGER, BATCH_SIZE, CACHE_SIZE, HISTORY_RATE, MAX_SUBSCRIPTIONS, MAX_LAG, SNAPSHOT_LEASE, SNAPSHOT_MAX_TIME, SESSION_TIMEOUT);
+      List.of(
+          LINGER,
+          BATCH_SIZE,
+          CACHE_SIZE,
+          HISTORY_RATE,
+          MAX_SUBSCRIPTIONS,
+          MAX_LAG,
+          SNAPSHOT_LEASE,
+          SNAPSHOT_MAX_TIME,
+          SESSION_TIMEOUT);
 
   private StreamSettings() {}
 }

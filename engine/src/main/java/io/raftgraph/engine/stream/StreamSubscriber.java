@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.protocol.v1.ErrorDetail;
 import org.jspecify.annotations.Nullable;
+
 /** The transport of one {@link Subscription}. Called on the subscription's loop. */
 public interface StreamSubscriber {
   /**

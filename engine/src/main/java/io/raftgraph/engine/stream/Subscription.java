@@ -1,17 +1,18 @@
 package io.raftgraph.engine.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import org.jspecify.annotations.Nullable;
+import io.raftgraph.engine.stream.FetchReply.Progress;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
-import io.raftgraph.engine.stream.FetchReply.Progress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One open stream. It has at most one call or timer pending, and fetches a batch only when its
@@ -37,7 +38,11 @@ public final class Subscription {
   private boolean isAwaitingTransport;
   private boolean isClosed;
 
-  Subscription(StreamService service, EngineLoop loop, SubscribeRequest request, StreamSubscriber subscriber) {
+  Subscription(
+      StreamService service,
+      EngineLoop loop,
+      SubscribeRequest request,
+      StreamSubscriber subscriber) {
     this.service = service;
     this.loop = loop;
     this.request = request;
@@ -70,7 +75,8 @@ public final class Subscription {
         start -> {
           if (!request.hasFollow() || request.getFollow()) {
             startAt(start, filter, Long.MAX_VALUE);
-          } else if (request.getFrom() == SubscribeRequest.From.SNAPSHOT || request.getFrom() == SubscribeRequest.From.LATEST) {
+          } else if (request.getFrom() == SubscribeRequest.From.SNAPSHOT
+              || request.getFrom() == SubscribeRequest.From.LATEST) {
             startAt(start, filter, start.sequence());
           } else {
             resolver.findLatest(end -> startAt(start, filter, end.sequence()));
@@ -92,13 +98,19 @@ public final class Subscription {
     int startFieldCount = StreamErrors.countStartFields(request);
     if (startFieldCount > 1 || (startFieldCount == 0 && !hasGroup)) {
       throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, "exactly one of from (earliest, latest or snapshot), from_time_ms and token is required");
+          ErrorCode.INVALID_ARGUMENT,
+          "exactly one of from (earliest, latest or snapshot), from_time_ms and token is required");
     }
-    if (request.getAfterSequence() < 0 || (request.getAfterSequence() > 0 && request.getToken().isEmpty())) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "after_sequence requires token, and must be the sequence of a change");
+    if (request.getAfterSequence() < 0
+        || (request.getAfterSequence() > 0 && request.getToken().isEmpty())) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "after_sequence requires token, and must be the sequence of a change");
     }
     if (hasGroup ? request.getEpoch() <= 0 : request.getEpoch() != 0) {
-      throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, "group and epoch must be set together; JoinGroup returns the epoch");
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "group and epoch must be set together; JoinGroup returns the epoch");
     }
     if (hasGroup) {
       StreamErrors.checkName("group", request.getGroup());
@@ -106,7 +118,14 @@ public final class Subscription {
   }
 
   private void startAt(ResumeToken start, ChangeFilter filter, long endSequence) {
-    options = new FetchOptions(filter, endSequence, service.getBatchBytes(), request.getGroup(), request.getEpoch(), request.getRowTokens());
+    options =
+        new FetchOptions(
+            filter,
+            endSequence,
+            service.getBatchBytes(),
+            request.getGroup(),
+            request.getEpoch(),
+            request.getRowTokens());
     lease = start.isInSnapshot() ? new PinLease(loop, start) : null;
     fetchFrom(start);
   }
@@ -128,7 +147,9 @@ public final class Subscription {
   }
 
   private void handleFailure(ErrorDetail error) {
-    if (error.getCode() == ErrorCode.TOKEN_EXPIRED && !hasSentStart && request.getFrom() == SubscribeRequest.From.EARLIEST) {
+    if (error.getCode() == ErrorCode.TOKEN_EXPIRED
+        && !hasSentStart
+        && request.getFrom() == SubscribeRequest.From.EARLIEST) {
       fetchFrom(ResumeToken.decode(error.getEarliestToken()));
     } else {
       close(error);
@@ -143,10 +164,12 @@ public final class Subscription {
     // A position may be ahead of a follower, but never of the leader.
     resolver.findLatest(
         latest -> {
-          if (reply.position().index() > latest.index() || reply.position().sequence() > latest.sequence()) {
+          if (reply.position().index() > latest.index()
+              || reply.position().sequence() > latest.sequence()) {
             close(StreamErrors.createDivergedError(request.getShard()));
           } else {
-            deliverReply(new FetchReply(reply.position(), reply.nextIndex(), Progress.CAUGHT_UP, NO_ITEMS));
+            deliverReply(
+                new FetchReply(reply.position(), reply.nextIndex(), Progress.CAUGHT_UP, NO_ITEMS));
           }
         });
   }
@@ -158,12 +181,21 @@ public final class Subscription {
     nextIndex = reply.nextIndex();
     if (!hasSentStart) {
       hasSentStart = true;
-      boolean beginsSnapshot = request.getToken().isEmpty() && previous.isInSnapshot() && SnapshotCursor.decode(previous).isAtStart();
-      sendBatch(beginsSnapshot ? StreamBatch.Type.SNAPSHOT_BEGIN : StreamBatch.Type.HEARTBEAT, NO_ITEMS, previous);
+      boolean beginsSnapshot =
+          request.getToken().isEmpty()
+              && previous.isInSnapshot()
+              && SnapshotCursor.decode(previous).isAtStart();
+      sendBatch(
+          beginsSnapshot ? StreamBatch.Type.SNAPSHOT_BEGIN : StreamBatch.Type.HEARTBEAT,
+          NO_ITEMS,
+          previous);
     }
     boolean hasItems = !reply.items().isEmpty();
     if (hasItems) {
-      sendBatch(previous.isInSnapshot() ? StreamBatch.Type.SNAPSHOT_ROWS : StreamBatch.Type.CHANGES, reply.items(), current);
+      sendBatch(
+          previous.isInSnapshot() ? StreamBatch.Type.SNAPSHOT_ROWS : StreamBatch.Type.CHANGES,
+          reply.items(),
+          current);
     } else if (previous.isInSnapshot() && !current.isInSnapshot()) {
       sendBatch(StreamBatch.Type.SNAPSHOT_END, NO_ITEMS, current);
     } else if (loop.getNowNs() >= heartbeatDeadlineNs) {
@@ -174,7 +206,8 @@ public final class Subscription {
 
   private void continueAfter(FetchReply reply, boolean hasAdvanced) {
     ResumeToken current = reply.position();
-    boolean hasEnded = !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
+    boolean hasEnded =
+        !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
     boolean isCaughtUp = reply.progress() == Progress.CAUGHT_UP;
     if (lease != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
       lease.release();

@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The newest applied entries of one replica, shared by all of its readers. Entries are copied into
  * recycled blocks, so that the collector never has to move millions of small, short-lived arrays.

@@ -1,9 +1,11 @@
 package io.raftgraph.engine.stream;
 
-import java.util.SplittableRandom;
-import io.raftgraph.protocol.v1.SubscribeRequest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
 class GroupStateTest {
   private static final int SHARD_COUNT = 64;
 
@@ -20,8 +22,12 @@ class GroupStateTest {
 
     state.addMember("a", state.getGeneration());
 
-    assertThat(state.getAssignments("a")).hasSize(32).allMatch(assignment -> assignment.getEpoch() == firstGeneration);
-    assertThat(state.getAssignments("b")).hasSize(32).allMatch(assignment -> assignment.getEpoch() > firstGeneration);
+    assertThat(state.getAssignments("a"))
+        .hasSize(32)
+        .allMatch(assignment -> assignment.getEpoch() == firstGeneration);
+    assertThat(state.getAssignments("b"))
+        .hasSize(32)
+        .allMatch(assignment -> assignment.getEpoch() > firstGeneration);
     assertThat(state.isRebalancing()).isFalse();
   }
 
@@ -42,7 +48,10 @@ class GroupStateTest {
       for (int heartbeatCount = 0; heartbeatCount < 3; heartbeatCount++) {
         state.getMembers().forEach(member -> state.addMember(member, state.getGeneration()));
       }
-      var counts = state.getMembers().stream().mapToInt(member -> state.getAssignments(member).size()).summaryStatistics();
+      var counts =
+          state.getMembers().stream()
+              .mapToInt(member -> state.getAssignments(member).size())
+              .summaryStatistics();
       assertThat(counts.getSum()).isEqualTo(SHARD_COUNT);
       assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
     }

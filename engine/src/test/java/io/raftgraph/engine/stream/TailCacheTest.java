@@ -1,10 +1,12 @@
 package io.raftgraph.engine.stream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.graph.store.Slice;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 class TailCacheTest {
   private static final int CAPACITY_BYTES = 10_000;
 
@@ -18,7 +20,9 @@ class TailCacheTest {
 
     assertThat(cache.findBlock(4800)).isNull();
     for (int index = 4960; index <= 5000; index++) {
-      assertThat(requireNonNull(cache.findBlock(index)).getPayload(index, new Slice()).toUtf8String()).isEqualTo("%0100d".formatted(index));
+      assertThat(
+              requireNonNull(cache.findBlock(index)).getPayload(index, new Slice()).toUtf8String())
+          .isEqualTo("%0100d".formatted(index));
     }
   }
 

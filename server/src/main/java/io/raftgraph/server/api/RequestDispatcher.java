@@ -124,7 +124,7 @@ public final class RequestDispatcher {
   }
 
   /** Parses a request of {@code method}, and refuses unknown fields. */
- public MessageLite decodeRequest(ApiMethod method, byte[] bytes, int offset, int length) {
+  public MessageLite decodeRequest(ApiMethod method, byte[] bytes, int offset, int length) {
     try {
       int fieldCount = method.requestSchema().countFields(reader.wrap(bytes, offset, length));
       if (fieldCount > MAX_FIELD_COUNT) {

@@ -1,25 +1,5 @@
 package io.raftgraph.server.stream;
 
-import java.io.ByteArrayOutputStream;
-import java.util.ArrayDeque;
-import io.raftgraph.protocol.v1.Change;
-import java.util.concurrent.CompletableFuture;
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.server.http.HttpResponses;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.raftgraph.server.loop.LoopThread;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.protocol.v1.SnapshotRow;
-import io.raftgraph.protocol.v1.StreamBatch;
-import io.raftgraph.engine.stream.StreamService;
-import io.raftgraph.engine.stream.StreamSubscriber;
-import io.raftgraph.protocol.v1.SubscribeRequest;
-import io.raftgraph.engine.stream.Subscription;
-import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -36,6 +16,26 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.server.http.HttpResponses;
+import io.raftgraph.server.loop.LoopThread;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends one subscription as a chunked HTTP response. Batches are converted to JSON one at a time,
@@ -71,7 +71,8 @@ public final class HttpSubscriber implements StreamSubscriber {
     SubscribeRequest request = StreamQuery.parseRequest(uri);
     HttpSubscriber subscriber = new HttpSubscriber(channel, request.getShard());
     EngineLoop loop = LoopThread.getCurrent().getEngineLoop();
-    Subscription subscription = loop.getServices().get(StreamService.class).subscribe(request, subscriber);
+    Subscription subscription =
+        loop.getServices().get(StreamService.class).subscribe(request, subscriber);
     subscriber.subscription = subscription;
     channel.closeFuture().addListener(_ -> subscription.cancel());
   }
@@ -104,7 +105,8 @@ public final class HttpSubscriber implements StreamSubscriber {
   private void sendNextContent() {
     byte[] batch = unsentBatches.peek();
     if (batch != null) {
-      CompletableFuture.supplyAsync(() -> encodeLines(writer -> writeBatch(writer, StreamBatch.parseFrom(batch))))
+      CompletableFuture.supplyAsync(
+              () -> encodeLines(writer -> writeBatch(writer, StreamBatch.parseFrom(batch))))
           .whenCompleteAsync(this::sendLines, channel.eventLoop());
     } else if (lastContent != null) {
       channel.writeAndFlush(lastContent).addListener(ChannelFutureListener.CLOSE);
@@ -119,12 +121,14 @@ public final class HttpSubscriber implements StreamSubscriber {
       channel.close();
       return;
     }
-    channel.writeAndFlush(new DefaultHttpContent(lines))
+    channel
+        .writeAndFlush(new DefaultHttpContent(lines))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-        .addListener(_ -> {
-          unsentBatches.remove();
-          sendNextContent();
-        });
+        .addListener(
+            _ -> {
+              unsentBatches.remove();
+              sendNextContent();
+            });
   }
 
   private void writeBatch(StreamLineWriter writer, StreamBatch batch) throws IOException {
@@ -133,7 +137,10 @@ public final class HttpSubscriber implements StreamSubscriber {
         ResumeToken start = ResumeToken.decode(precedingToken);
         for (Change change : batch.getChangesList()) {
           boolean isLast = change.getSequence() == batch.getLastSequence();
-          writer.writeChange(shard, isLast ? batch.getToken() : start.advanceTo(change.getSequence()).encode(), change);
+          writer.writeChange(
+              shard,
+              isLast ? batch.getToken() : start.advanceTo(change.getSequence()).encode(),
+              change);
         }
       }
       case SNAPSHOT_ROWS -> {
@@ -162,7 +169,8 @@ public final class HttpSubscriber implements StreamSubscriber {
 
   private static HttpResponse createHeaders() {
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-    response.headers()
+    response
+        .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .set("x-content-type-options", "nosniff");

@@ -1,18 +1,18 @@
 package io.raftgraph.server.stream;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import java.io.IOException;
-import io.raftgraph.server.json.JsonMessageWriter;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
-import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.google.protobuf.Message;
+import io.raftgraph.server.json.JsonMessageWriter;
+import io.raftgraph.server.json.ProtoJson;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Writes stream events as JSON Lines. Not thread-safe. */
 public final class StreamLineWriter {

@@ -1,14 +1,14 @@
 package io.raftgraph.server.stream;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.SubscribeRequest;
-import io.netty.handler.codec.http.QueryStringDecoder;
 
 /** Parses the URL of {@code GET /v1/shards/{shard}/changes}. */
 final class StreamQuery {
@@ -22,7 +22,8 @@ final class StreamQuery {
     if (!path.matches()) {
       throw createError("the path must be /v1/shards/{shard}/changes, with a shard number from 0");
     }
-    SubscribeRequest.Builder request = SubscribeRequest.newBuilder().setShard(Integer.parseInt(path.group(1))).setRowTokens(true);
+    SubscribeRequest.Builder request =
+        SubscribeRequest.newBuilder().setShard(Integer.parseInt(path.group(1))).setRowTokens(true);
     Map<String, List<String>> parameters;
     try {
       parameters = uri.parameters();
@@ -33,22 +34,34 @@ final class StreamQuery {
     return request.build();
   }
 
-  private static void setParameter(SubscribeRequest.Builder request, String name, List<String> values) {
+  private static void setParameter(
+      SubscribeRequest.Builder request, String name, List<String> values) {
     switch (name) {
-      case "from" -> request.setFrom(parseChoice(name, getSingleValue(name, values), listConstants(SubscribeRequest.From.values())));
+      case "from" ->
+          request.setFrom(
+              parseChoice(
+                  name,
+                  getSingleValue(name, values),
+                  listConstants(SubscribeRequest.From.values())));
       case "from_time_ms" -> request.setFromTimeMs(parseInteger(name, values));
       case "token" -> request.setToken(getSingleValue(name, values));
       case "after_sequence" -> request.setAfterSequence(parseInteger(name, values));
-      case "follow" -> request.setFollow(parseChoice(name, getSingleValue(name, values), List.of(true, false)));
+      case "follow" ->
+          request.setFollow(parseChoice(name, getSingleValue(name, values), List.of(true, false)));
       case "operations" ->
-          splitValues(values).forEach(value -> request.addOperations(parseChoice(name, value, listConstants(Change.Operation.values()))));
+          splitValues(values)
+              .forEach(
+                  value ->
+                      request.addOperations(
+                          parseChoice(name, value, listConstants(Change.Operation.values()))));
       case "labels" -> request.addAllLabels(splitValues(values));
       case "label" -> request.addAllLabels(values);
       case "group" -> request.setGroup(getSingleValue(name, values));
       case "epoch" -> request.setEpoch(parseInteger(name, values));
       default ->
           throw createError(
-              "unknown query parameter" + (PRINTABLE_NAME.matcher(name).matches() ? " " + name : "")
+              "unknown query parameter"
+                  + (PRINTABLE_NAME.matcher(name).matches() ? " " + name : "")
                   + "; expected from, from_time_ms, token, after_sequence, follow, operations, labels, label, group or epoch");
     }
   }

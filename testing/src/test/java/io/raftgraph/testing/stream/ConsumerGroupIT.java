@@ -1,31 +1,29 @@
 package io.raftgraph.testing.stream;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import io.raftgraph.client.stream.ChangeConsumer;
-import io.raftgraph.testing.process.CommandResult;
-import io.raftgraph.client.stream.ConsumerBuilder;
-import java.time.Duration;
-import java.util.List;
-import java.nio.file.Path;
-import io.raftgraph.client.stream.StartPosition;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
-import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
 import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
 import static io.raftgraph.testing.stream.StreamFixtures.readLines;
-import static io.raftgraph.testing.stream.StreamFixtures.selectLines;
 import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
 import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ConsumerBuilder;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConsumerGroupIT {
   private static TestCluster cluster;
@@ -49,25 +47,35 @@ class ConsumerGroupIT {
       firstMember.getStarted().join();
       assertThat(first.ownedShards).hasSize(SHARD_COUNT);
       try (ChangeConsumer _ = createMember("share").start(second)) {
-        waitUntilAsserted(() -> {
-          keys.addAll(writeVertices(cluster, "share", keys.size(), keys.size() + 10));
-          assertThat(second.changes).isNotEmpty();
-        });
-        assertThat(first.ownedShards).hasSize(SHARD_COUNT / 2).doesNotContainAnyElementsOf(second.ownedShards);
+        waitUntilAsserted(
+            () -> {
+              keys.addAll(writeVertices(cluster, "share", keys.size(), keys.size() + 10));
+              assertThat(second.changes).isNotEmpty();
+            });
+        assertThat(first.ownedShards)
+            .hasSize(SHARD_COUNT / 2)
+            .doesNotContainAnyElementsOf(second.ownedShards);
       }
       assertThat(second.ownedShards).isEmpty();
       keys.addAll(writeVertices(cluster, "share", keys.size(), keys.size() + 40));
 
-      waitUntilAsserted(() ->
-          assertThat(Stream.concat(first.getVertexKeys().stream(), second.getVertexKeys().stream())).containsExactlyInAnyOrderElementsOf(keys));
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      Stream.concat(
+                          first.getVertexKeys().stream(), second.getVertexKeys().stream()))
+                  .containsExactlyInAnyOrderElementsOf(keys));
     }
   }
 
   @Test
   void batchWhoseHandlerFailedIsDeliveredAgain() throws InterruptedException {
-    ChangeConsumer failing = createMember("retry").start(_ -> {
-      throw new IllegalStateException("handler failure");
-    });
+    ChangeConsumer failing =
+        createMember("retry")
+            .start(
+                _ -> {
+                  throw new IllegalStateException("handler failure");
+                });
     failing.getStarted().join();
     List<String> keys = writeVertices(cluster, "retry", 0, 20);
     assertThatThrownBy(failing::awaitCompletion).hasMessage("handler failure");
@@ -80,24 +88,30 @@ class ConsumerGroupIT {
 
   @Test
   void newGroupMustSayWhereItStarts() {
-    ChangeConsumer consumer = ChangeConsumer.newBuilder(cluster.getClient()).setGroup("no-start").start(_ -> {});
+    ChangeConsumer consumer =
+        ChangeConsumer.newBuilder(cluster.getClient()).setGroup("no-start").start(_ -> {});
 
-    assertThatThrownBy(consumer::awaitCompletion).hasMessageContainingAll("INVALID_ARGUMENT", "must say where it starts");
+    assertThatThrownBy(consumer::awaitCompletion)
+        .hasMessageContainingAll("INVALID_ARGUMENT", "must say where it starts");
   }
 
   @Test
   void formerOwnerIsFencedOverHttp() {
     long oldEpoch = joinOverHttp("old");
-    String token = readLines(cluster, 2, "group=http&epoch=" + oldEpoch).getLast().get("token").asText();
-    String acknowledgement = "{\"group\":\"http\",\"shard\":0,\"epoch\":%d,\"token\":\"%s\"}".formatted(oldEpoch, token);
+    String token =
+        readLines(cluster, 2, "group=http&epoch=" + oldEpoch).getLast().get("token").asText();
+    String acknowledgement =
+        "{\"group\":\"http\",\"shard\":0,\"epoch\":%d,\"token\":\"%s\"}".formatted(oldEpoch, token);
     assertThat(cluster.sendPost(3, "/v1/acknowledge", acknowledgement).statusCode()).isEqualTo(200);
     cluster.sendPost(1, "/v1/leave_group", "{\"group\":\"http\",\"member_id\":\"old\"}");
 
     List<JsonNode> lines = readLines(cluster, 2, "group=http&epoch=" + joinOverHttp("new"));
 
     assertThat(lines.getFirst().get("token").asText()).isEqualTo(token);
-    assertThat(cluster.sendPost(3, "/v1/acknowledge", acknowledgement).getErrorCode()).isEqualTo("FENCED");
-    assertThat(extractValues(readLines(cluster, 2, "group=http&epoch=" + oldEpoch), "/error/code")).containsExactly("FENCED");
+    assertThat(cluster.sendPost(3, "/v1/acknowledge", acknowledgement).getErrorCode())
+        .isEqualTo("FENCED");
+    assertThat(extractValues(readLines(cluster, 2, "group=http&epoch=" + oldEpoch), "/error/code"))
+        .containsExactly("FENCED");
   }
 
   @Test
@@ -105,9 +119,16 @@ class ConsumerGroupIT {
     assertThat(consumeWithCommand()).isEmpty();
     List<String> keys = writeVertices(cluster, "cli", 0, 20);
 
-    JsonNode description = cluster.runCommand("group", "describe", "cli", "--format=json").requireSuccess().parseJson();
-    assertThat(description.findValues("lag_changes").stream().mapToLong(JsonNode::asLong).sum()).isEqualTo(keys.size());
-    assertThat(description.findValues("expires_in_ms")).hasSize(SHARD_COUNT).allMatch(value -> value.asLong() > Duration.ofHours(23).toMillis());
+    JsonNode description =
+        cluster
+            .runCommand("group", "describe", "cli", "--format=json")
+            .requireSuccess()
+            .parseJson();
+    assertThat(description.findValues("lag_changes").stream().mapToLong(JsonNode::asLong).sum())
+        .isEqualTo(keys.size());
+    assertThat(description.findValues("expires_in_ms"))
+        .hasSize(SHARD_COUNT)
+        .allMatch(value -> value.asLong() > Duration.ofHours(23).toMillis());
     assertThat(cluster.runCommand("group", "describe", "cli").output()).contains("23h 5");
     assertThat(cluster.runCommand("group", "list").output()).contains("cli");
 
@@ -118,7 +139,8 @@ class ConsumerGroupIT {
 
     writeVertices(cluster, "cli", 20, 40);
     cluster.runCommand("group", "delete", "cli").requireSuccess();
-    assertThat(cluster.runCommand("group", "describe", "cli").errorOutput()).contains("does not exist");
+    assertThat(cluster.runCommand("group", "describe", "cli").errorOutput())
+        .contains("does not exist");
     assertThat(consumeWithCommand()).isEmpty();
   }
 
@@ -127,23 +149,33 @@ class ConsumerGroupIT {
     try (ChangeConsumer member = createMember("busy").start(_ -> {})) {
       member.getStarted().join();
 
-      assertThat(cluster.runCommand("group", "reset", "busy", "--from=latest").errorOutput()).contains("in use");
+      assertThat(cluster.runCommand("group", "reset", "busy", "--from=latest").errorOutput())
+          .contains("in use");
       assertThat(cluster.runCommand("group", "delete", "busy").errorOutput()).contains("in use");
     }
   }
 
   /** The member reads only the vertices whose label is the group's name. */
   private static ConsumerBuilder createMember(String group) {
-    return ChangeConsumer.newBuilder(cluster.getClient()).setGroup(group).setLabels(group).setStart(StartPosition.latest());
+    return ChangeConsumer.newBuilder(cluster.getClient())
+        .setGroup(group)
+        .setLabels(group)
+        .setStart(StartPosition.latest());
   }
 
   private static long joinOverHttp(String member) {
-    String request = "{\"group\":\"http\",\"member_id\":\"%s\",\"from\":\"EARLIEST\"}".formatted(member);
-    return cluster.sendPost(1, "/v1/join_group", request).parseJson().at("/assignments/0/epoch").asLong();
+    String request =
+        "{\"group\":\"http\",\"member_id\":\"%s\",\"from\":\"EARLIEST\"}".formatted(member);
+    return cluster
+        .sendPost(1, "/v1/join_group", request)
+        .parseJson()
+        .at("/assignments/0/epoch")
+        .asLong();
   }
 
   private static List<String> consumeWithCommand() {
-    CommandResult result = cluster.runCommand("stream", "--group=cli", "--from=latest", "--follow=false");
+    CommandResult result =
+        cluster.runCommand("stream", "--group=cli", "--from=latest", "--follow=false");
     return extractValues(parseLines(result.requireSuccess().output()), "/vertex/key");
   }
 }

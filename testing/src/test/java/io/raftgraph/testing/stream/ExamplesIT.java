@@ -1,47 +1,51 @@
 package io.raftgraph.testing.stream;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.raftgraph.client.Elements;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import io.raftgraph.examples.RiskScorer;
-import io.raftgraph.examples.SearchIndex;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
 import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
 import static io.raftgraph.testing.stream.StreamFixtures.readLines;
-import static io.raftgraph.testing.stream.StreamFixtures.selectLines;
 import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
-import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.examples.RiskScorer;
+import io.raftgraph.examples.SearchIndex;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the programs in {@code examples/}. The log keeps 256 KiB, so that writes can expire tokens. */
+/**
+ * Runs the programs in {@code examples/}. The log keeps 256 KiB, so that writes can expire tokens.
+ */
 class ExamplesIT {
   private static final Path ROOT_DIRECTORY = Path.of("..").toAbsolutePath();
   private TestCluster cluster;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, options -> options.putSetting("log.retention.size", "256KiB").putSetting("log.segment.size", "64KiB"));
+    cluster =
+        TestCluster.start(
+            directory,
+            options ->
+                options
+                    .putSetting("log.retention.size", "256KiB")
+                    .putSetting("log.segment.size", "64KiB"));
   }
 
   @AfterEach
@@ -58,17 +62,22 @@ class ExamplesIT {
     writeTransfer("t3", 5);
 
     // Fails between the update of the score and the commit of the token.
-    executeSql(database, "CREATE TRIGGER failure BEFORE INSERT ON tokens WHEN (SELECT score FROM scores) > 10 BEGIN SELECT RAISE(FAIL, 'injected'); END");
-    assertThatThrownBy(() -> RiskScorer.main(createArguments(database))).hasMessageContaining("injected");
+    executeSql(
+        database,
+        "CREATE TRIGGER failure BEFORE INSERT ON tokens WHEN (SELECT score FROM scores) > 10 BEGIN SELECT RAISE(FAIL, 'injected'); END");
+    assertThatThrownBy(() -> RiskScorer.main(createArguments(database)))
+        .hasMessageContaining("injected");
     assertThat(executeSql(database, "SELECT score FROM scores")).containsExactly("10");
     executeSql(database, "DROP TRIGGER failure");
     RiskScorer.main(createArguments(database));
 
-    assertThat(executeSql(database, "SELECT account || '=' || score FROM scores")).containsExactly("mule=12");
+    assertThat(executeSql(database, "SELECT account || '=' || score FROM scores"))
+        .containsExactly("mule=12");
   }
 
   @Test
-  void searchIndexRecoversFromAnExpiredTokenAndDropsDeletedVertices(@TempDir Path directory) throws Exception {
+  void searchIndexRecoversFromAnExpiredTokenAndDropsDeletedVertices(@TempDir Path directory)
+      throws Exception {
     Path database = directory.resolve("index.db");
     List<VertexId> vertices = createVertexIds("merchant", 0, 4);
     for (VertexId vertex : vertices.subList(0, 3)) {
@@ -82,33 +91,63 @@ class ExamplesIT {
     cluster.getClient().write(Mutations.deleteVertex(vertices.get(1)));
     String token = executeSql(database, "SELECT token FROM tokens WHERE shard = 0").getFirst();
     for (int count = 0; count < 8; count++) {
-      cluster.getClient().write(Mutations.putVertex(vertices.get(3), Map.of("padding", " ".repeat(50_000 + count))));
+      cluster
+          .getClient()
+          .write(
+              Mutations.putVertex(vertices.get(3), Map.of("padding", " ".repeat(50_000 + count))));
     }
-    waitUntilAsserted(() -> assertThat(extractValues(readLines(cluster, 1, "token=" + token), "/error/code")).containsExactly("TOKEN_EXPIRED"));
-    waitUntilAsserted(() -> assertThat(cluster.runCommand("stream", "--no-follow", "--token=" + token).errorOutput()).contains("TOKEN_EXPIRED"));
+    waitUntilAsserted(
+        () ->
+            assertThat(extractValues(readLines(cluster, 1, "token=" + token), "/error/code"))
+                .containsExactly("TOKEN_EXPIRED"));
+    waitUntilAsserted(
+        () ->
+            assertThat(
+                    cluster.runCommand("stream", "--no-follow", "--token=" + token).errorOutput())
+                .contains("TOKEN_EXPIRED"));
     SearchIndex.main(createArguments(database));
 
-    assertThat(executeSql(database, "SELECT key FROM words WHERE word = 'café'")).containsExactly(vertices.get(2).getKey());
+    assertThat(executeSql(database, "SELECT key FROM words WHERE word = 'café'"))
+        .containsExactly(vertices.get(2).getKey());
   }
 
   @Test
   void javaScriptConsumerResumesFromItsToken(@TempDir Path directory) throws Exception {
-    Assumptions.assumeTrue(new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0, "npm is not installed");
+    Assumptions.assumeTrue(
+        new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0,
+        "npm is not installed");
     for (String name : List.of("package.json", "consumer.js")) {
-      Files.copy(ROOT_DIRECTORY.resolve("examples/javascript").resolve(name), directory.resolve(name));
+      Files.copy(
+          ROOT_DIRECTORY.resolve("examples/javascript").resolve(name), directory.resolve(name));
     }
     runProcess(directory, "npm", "install", "--no-audit", "--no-fund", "--ignore-scripts");
 
     for (VertexId vertex : createVertexIds("script", 0, 2)) {
       cluster.getClient().write(Mutations.putVertex(vertex, Map.of()));
-      String output = runProcess(directory, "node", "consumer.js", ROOT_DIRECTORY.resolve("protocol/src/main/protobuf").toString(), getAddresses(), "0", "token", "--no-follow");
+      String output =
+          runProcess(
+              directory,
+              "node",
+              "consumer.js",
+              ROOT_DIRECTORY.resolve("protocol/src/main/protobuf").toString(),
+              getAddresses(),
+              "0",
+              "token",
+              "--no-follow");
       assertThat(extractValues(parseLines(output), "/vertex/key")).containsExactly(vertex.getKey());
     }
   }
 
   private void writeTransfer(String key, long amount) {
-    cluster.getClient().write(
-        Mutations.putEdge(Elements.createVertexId("account", "victim"), "transfer", Elements.createVertexId("account", "mule"), key, Map.of("amount", amount)));
+    cluster
+        .getClient()
+        .write(
+            Mutations.putEdge(
+                Elements.createVertexId("account", "victim"),
+                "transfer",
+                Elements.createVertexId("account", "mule"),
+                key,
+                Map.of("amount", amount)));
   }
 
   private String getAddresses() {
@@ -132,10 +171,16 @@ class ExamplesIT {
     return values;
   }
 
-  private static String runProcess(Path directory, String... command) throws IOException, InterruptedException {
+  private static String runProcess(Path directory, String... command)
+      throws IOException, InterruptedException {
     Path outputFile = directory.resolve("stdout.txt");
     Path errorFile = directory.resolve("stderr.txt");
-    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectOutput(outputFile.toFile())
+            .redirectError(errorFile.toFile())
+            .start();
     try {
       assertThat(process.waitFor()).as("%s", Files.readString(errorFile)).isZero();
       return Files.readString(outputFile);

@@ -2,13 +2,14 @@ package io.raftgraph.testing.stream;
 
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.raftgraph.protocol.v1.SnapshotRow;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import io.raftgraph.protocol.v1.SnapshotRow;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /** Records what a consumer delivers. */
 class RecordingHandler implements ChangeHandler {
   final Queue<ChangeEvent> changes = new ConcurrentLinkedQueue<>();

@@ -1,17 +1,17 @@
 package io.raftgraph.testing.stream;
 
-import java.time.Duration;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.client.Elements;
-import io.raftgraph.testing.process.HttpResult;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 
@@ -22,7 +22,10 @@ final class StreamFixtures {
   private StreamFixtures() {}
 
   static void waitUntilAsserted(ThrowingRunnable assertion) {
-    Awaitility.await().atMost(TestCluster.TIMEOUT).pollInterval(Duration.ofMillis(30)).untilAsserted(assertion);
+    Awaitility.await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(30))
+        .untilAsserted(assertion);
   }
 
   /** Returns {@code count} vertex ids of {@code shard}. */
@@ -37,8 +40,12 @@ final class StreamFixtures {
   /** Writes the vertices numbered {@code first} to {@code end} - 1, and returns their keys. */
   static List<String> writeVertices(TestCluster cluster, String label, int first, int end) {
     List<String> keys = IntStream.range(first, end).mapToObj(index -> "k" + index).toList();
-    cluster.getClient().write(
-        keys.stream().map(key -> Mutations.putVertex(Elements.createVertexId(label, key), Map.of())).toArray(Mutation[]::new));
+    cluster
+        .getClient()
+        .write(
+            keys.stream()
+                .map(key -> Mutations.putVertex(Elements.createVertexId(label, key), Map.of()))
+                .toArray(Mutation[]::new));
     return keys;
   }
 
@@ -56,6 +63,10 @@ final class StreamFixtures {
   }
 
   static List<String> extractValues(List<JsonNode> lines, String pointer) {
-    return lines.stream().map(line -> line.at(pointer)).filter(value -> !value.isMissingNode()).map(JsonNode::asText).toList();
+    return lines.stream()
+        .map(line -> line.at(pointer))
+        .filter(value -> !value.isMissingNode())
+        .map(JsonNode::asText)
+        .toList();
   }
 }
