@@ -40,9 +40,9 @@ public final class AnswerDigest {
     }
   }
 
-  /** Completes the digest. */
+  /** Completes the digest. The flag replaces the lowest bit of the hash. */
   public AnswerDigest setTruncated(boolean truncated) {
-    hash = (hash << 1) | (truncated ? 1 : 0);
+    hash = (hash & ~1) | (truncated ? 1 : 0);
     return this;
   }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /** Starts each operation when it is due, whether or not earlier ones have been answered. */
 public final class OpenLoopDriver {
@@ -61,6 +62,16 @@ public final class OpenLoopDriver {
     while (completedCount.sum() < sentCount.sum()) {
       Thread.sleep(5);
     }
+  }
+
+  /** Like {@link #awaitCompletion()}, but stops sending once {@code stopCondition} holds. */
+  public void awaitCompletion(BooleanSupplier stopCondition) throws InterruptedException {
+    while (!laneResults.stream().allMatch(CompletableFuture::isDone)
+        && !stopCondition.getAsBoolean()) {
+      Thread.sleep(50);
+    }
+    stop();
+    awaitCompletion();
   }
 
   private final class Lane implements Runnable {

@@ -13,9 +13,11 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.StartPosition;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -43,7 +45,8 @@ final class ConsumerFleet {
 
   /** Returns when every consumer is positioned at the end of its shards, which must be idle. */
   ConsumerFleet(
-      BenchmarkSession session, Schedule schedule, PaymentLoad load, Violations violations) {
+      BenchmarkSession session, Schedule schedule, PaymentLoad load, Violations violations)
+      throws IOException {
     this.schedule = schedule;
     this.load = load;
     this.violations = violations;
@@ -55,7 +58,12 @@ final class ConsumerFleet {
     for (int first = 0; first < clients.size(); first += setSize) {
       startSet(clients.subList(first, first + setSize), startSequences, session.getWorkload());
     }
-    consumers.forEach(consumer -> consumer.getStarted().orTimeout(1, TimeUnit.MINUTES).join());
+    try {
+      consumers.forEach(consumer -> consumer.getStarted().orTimeout(1, TimeUnit.MINUTES).join());
+    } catch (CompletionException failure) {
+      consumers.forEach(ChangeConsumer::close);
+      throw new IOException("the consumers could not subscribe: " + failure.getCause(), failure);
+    }
   }
 
   LatencySeries getDeliveryLatencies() {

@@ -77,7 +77,8 @@ public final class PaymentRun {
             .toList();
     Duration delay = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
     if (delay.isNegative()) {
-      throw new IllegalArgumentException(
+      consumers.finish();
+      throw new IOException(
           "the start time "
               + startTime
               + " passed before the generator was ready; choose a later one");

@@ -78,7 +78,7 @@ public record PaymentsReport(
       double generatorCpuUsPerPayment,
       double generatorCoresUsed) {}
 
-  static PaymentsReport create(
+  public static PaymentsReport create(
       BenchmarkSession session,
       Schedule schedule,
       PaymentRun.Result result,

@@ -1,0 +1,5 @@
+/** Vertex writes per second against a key-value store made of SOFAJRaft and RocksDB. */
+@NullMarked
+package io.raftgraph.comparisons.jraft;
+
+import org.jspecify.annotations.NullMarked;
