@@ -116,9 +116,17 @@ final class LeaderReplication {
     }
   }
 
+  /**
+   * A learner receives only committed entries. With the longest log it could veto a unanimous
+   * election among replicas that count it as a voter, and it would not campaign itself.
+   */
+  private long getSendLimit(FollowerProgress member) {
+    return member.voter ? log.lastIndex() : log.commitIndex();
+  }
+
   private boolean canSendEntries(FollowerProgress member) {
     return member.mode == Mode.STREAM
-        && member.nextIndex <= log.lastIndex()
+        && member.nextIndex <= getSendLimit(member)
         && member.inFlightBytes() < state.options.maxInFlightBytes()
         && !member.loading;
   }
@@ -131,7 +139,10 @@ final class LeaderReplication {
   private void sendEntries(FollowerProgress member) {
     while (canSendEntries(member)) {
       if (member.nextIndex > log.baseIndex()) {
-        sendAppend(member, log.getEntries(member.nextIndex, state.options.maxMessageBytes()));
+        sendAppend(
+            member,
+            log.getEntries(
+                member.nextIndex, getSendLimit(member), state.options.maxMessageBytes()));
       } else if (log.baseIndex() - member.nextIndex < state.options.maxReplayEntries()) {
         member.loading = true;
         state.host.loadEntries(member.nodeId, member.nextIndex, state.options.maxMessageBytes());

@@ -73,8 +73,13 @@ final class Membership {
           ? MembershipResult.NOT_LEADER
           : MembershipResult.NOT_READY;
     }
-    return proposeChange(
-        copyWithout(configuration.voters(), nodeId), copyWithout(configuration.learners(), nodeId));
+    // A voter first becomes a learner. The second entry then proves in every log that the first has
+    // committed, so that no recovery waits for the removed voter after the commit index is lost.
+    List<Integer> learners =
+        configuration.isVoter(nodeId)
+            ? copyWith(configuration.learners(), nodeId)
+            : copyWithout(configuration.learners(), nodeId);
+    return proposeChange(copyWithout(configuration.voters(), nodeId), learners);
   }
 
   private boolean isChangePending() {

@@ -2,7 +2,6 @@ package io.raftgraph.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ final class RaftLog {
   private static final int INITIAL_CAPACITY = 16;
 
   private final RaftHost host;
-  private final ArrayDeque<Configuration> uncommittedConfigurations = new ArrayDeque<>();
 
   /** Ring buffers, addressed by the low bits of an entry's index. */
   private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -25,6 +23,7 @@ final class RaftLog {
   private long[] walPositions = new long[INITIAL_CAPACITY];
 
   private Configuration committedConfiguration;
+  private Configuration latestConfiguration;
   private long baseIndex;
   private long baseTerm;
   private long appliedIndex;
@@ -36,7 +35,7 @@ final class RaftLog {
 
   RaftLog(RaftHost host, StoredState stored) {
     this.host = host;
-    committedConfiguration = stored.configuration();
+    committedConfiguration = latestConfiguration = stored.configuration();
     baseTerm = stored.appliedTerm();
     baseIndex = appliedIndex = commitIndex = lastIndex = stored.appliedIndex();
     for (Entry entry : stored.entries()) {
@@ -83,8 +82,7 @@ final class RaftLog {
   }
 
   Configuration latestConfiguration() {
-    Configuration latest = uncommittedConfigurations.peekLast();
-    return latest == null ? committedConfiguration : latest;
+    return latestConfiguration;
   }
 
   /** Returns the entry at {@code index}, which must be in memory. */
@@ -100,16 +98,18 @@ final class RaftLog {
     return index < baseIndex || index > lastIndex ? 0 : getEntry(index).term();
   }
 
-  /** Returns at least one entry from {@code fromIndex} on, and more up to {@code maxBytes}. */
-  List<Entry> getEntries(long fromIndex, int maxBytes) {
+  /**
+   * Returns the entry at {@code fromIndex}, and more up to {@code toIndex} and {@code maxBytes}.
+   */
+  List<Entry> getEntries(long fromIndex, long toIndex, int maxBytes) {
     Entry first = getEntry(fromIndex);
-    if (fromIndex == lastIndex) {
+    if (fromIndex == toIndex) {
       return List.of(first);
     }
     List<Entry> batch = new ArrayList<>();
     batch.add(first);
     long bytes = first.sizeBytes();
-    for (long index = fromIndex + 1; index <= lastIndex; index++) {
+    for (long index = fromIndex + 1; index <= toIndex; index++) {
       bytes += getEntry(index).sizeBytes();
       if (bytes > maxBytes) {
         break;
@@ -137,9 +137,8 @@ final class RaftLog {
 
   void commitThrough(long index) {
     commitIndex = Math.max(commitIndex, index);
-    while (!uncommittedConfigurations.isEmpty()
-        && uncommittedConfigurations.getFirst().index() <= commitIndex) {
-      committedConfiguration = uncommittedConfigurations.removeFirst();
+    if (latestConfiguration.index() <= commitIndex) {
+      committedConfiguration = latestConfiguration;
     }
   }
 
@@ -181,6 +180,9 @@ final class RaftLog {
     if (configuration.index() > committedConfiguration.index()) {
       committedConfiguration = configuration;
     }
+    if (configuration.index() > latestConfiguration.index()) {
+      latestConfiguration = configuration;
+    }
     return discardsTail;
   }
 
@@ -189,7 +191,7 @@ final class RaftLog {
       Entry entry = removeEntry(lastIndex--);
       unappliedBytes -= entry.sizeBytes();
       if (entry.type() == Entry.CONFIGURATION) {
-        uncommittedConfigurations.pollLast();
+        latestConfiguration = committedConfiguration;
       }
     }
     durableIndex = Math.min(durableIndex, index);
@@ -204,7 +206,9 @@ final class RaftLog {
     walPositions[toSlot(lastIndex)] = walPosition;
     unappliedBytes += entry.sizeBytes();
     if (entry.type() == Entry.CONFIGURATION) {
-      uncommittedConfigurations.add(Configuration.decode(entry.payload()));
+      // A leader appends a configuration only after the previous one has committed.
+      committedConfiguration = latestConfiguration;
+      latestConfiguration = Configuration.decode(entry.payload());
     }
   }
 

@@ -58,4 +58,17 @@ class MembershipTest {
     }
     assertThat(request.get()).isEqualTo(MembershipResult.DONE);
   }
+
+  @Test
+  void recoveryAfterLostCommitIndexDoesNotWaitForRemovedVoter() {
+    repeatUntilDone(() -> leader.removeMember(3));
+    cluster.crashReplica(3);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      cluster.disks.get(nodeId).appliedEntries.clear();
+      cluster.startWithoutWitness(nodeId, cluster.disks.get(nodeId));
+    }
+    cluster.runFor(2000);
+
+    assertThat(cluster.getLeaderIds()).hasSize(1);
+  }
 }

@@ -172,7 +172,7 @@ class RandomizedClusterTest {
     private void checkProgressAfterHealing() {
       healCluster();
       cluster.runFor(10_000);
-      assertThat(cluster.getLeaderIds()).hasSize(1);
+      assertThat(cluster.getLeaderIds()).as("the leaders among %s", cluster.replicas).hasSize(1);
       int leaderId = cluster.getLeaderIds().getFirst();
       Entry entry = cluster.proposeEntries(leaderId, 1);
       cluster.runFor(10);

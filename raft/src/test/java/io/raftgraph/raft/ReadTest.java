@@ -66,4 +66,14 @@ class ReadTest {
 
     assertThat(cluster.getNode(2).lagNs()).isEqualTo(TimeUnit.MILLISECONDS.toNanos(600));
   }
+
+  @Test
+  void leaderInMinorityOfFiveGivesItsFollowerNoReadIndex() {
+    TestCluster cluster = TestCluster.startWithLeader(5);
+    cluster.dropFilter = packet -> packet.receiverId() > 2;
+    cluster.replicas.get(2).startRead();
+    cluster.runFor(500);
+
+    assertThat(cluster.replicas.get(2).confirmedReadCount).isZero();
+  }
 }

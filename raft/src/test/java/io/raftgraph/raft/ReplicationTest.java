@@ -100,4 +100,22 @@ class ReplicationTest {
 
     assertThat(cluster.getNode(3).lastIndex()).isEqualTo(2);
   }
+
+  @Test
+  void entryOfEarlierTermCommitsOnlyWithEntryOfLeadersTerm() {
+    TestCluster cluster = TestCluster.startWithLeader(3, TestCluster.createSmallOptions(0));
+    cluster.crashReplica(3);
+    cluster.isolateReplica(1);
+    Entry earlier = cluster.getNode(1).propose(new byte[150]);
+    cluster.runFor(2000);
+    cluster.dropFilter =
+        packet ->
+            packet.envelope().message() instanceof Message.Append append
+                && append.entries().stream().anyMatch(entry -> entry.term() > earlier.term());
+    cluster.runFor(2000);
+
+    assertThat(cluster.getNode(1).getFollowerStatuses().getFirst().matchIndex())
+        .isEqualTo(earlier.index());
+    assertThat(cluster.getNode(1).commitIndex()).isLessThan(earlier.index());
+  }
 }

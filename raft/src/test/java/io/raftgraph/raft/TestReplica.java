@@ -163,4 +163,15 @@ final class TestReplica implements RaftHost {
       walPosition++;
     }
   }
+
+  @Override
+  public String toString() {
+    return "%s in term %d with %d entries, %s, awaiting %s%n"
+        .formatted(
+            node.role(),
+            node.term(),
+            node.lastIndex(),
+            node.configuration(),
+            node.getAwaitedVoters());
+  }
 }
