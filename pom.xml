@@ -281,4 +281,14 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Side-by-side benchmarks against other systems; see docs/internals/benchmarks.md. -->
+      <id>comparisons</id>
+      <modules>
+        <module>comparisons</module>
+      </modules>
+    </profile>
+  </profiles>
 </project>
