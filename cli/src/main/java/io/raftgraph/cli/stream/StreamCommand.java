@@ -47,13 +47,13 @@ public final class StreamCommand implements Callable<Integer> {
   @Nullable StartPosition start;
 
   @Option(
-      names = "--token",
+      names = "--resume-token",
       paramLabel = "TOKEN",
       description = "Resume the shard of this token after it.")
   @Nullable String token;
 
   @Option(
-      names = "--token-file",
+      names = "--resume-file",
       paramLabel = "FILE",
       description = "Resume from this file if it exists, and keep it current.")
   @Nullable Path tokenFile;
@@ -116,14 +116,16 @@ public final class StreamCommand implements Callable<Integer> {
   private void checkOptions() {
     long tokenSourceCount = Stream.of(token, tokenFile, group).filter(Objects::nonNull).count();
     if (tokenSourceCount > 1) {
-      throw output.createUsageError("only one of --token, --token-file and --group may be set");
+      throw output.createUsageError(
+          "only one of --resume-token, --resume-file and --group may be set");
     }
     if (tokenSourceCount == 0 && start == null) {
-      throw output.createUsageError("one of --from, --token, --token-file and --group is required");
+      throw output.createUsageError(
+          "one of --from, --resume-token, --resume-file and --group is required");
     }
     if (token != null && (shards.size() > 1 || start != null)) {
       throw output.createUsageError(
-          "--token resumes one shard, and cannot be combined with --from");
+          "--resume-token resumes one shard, and cannot be combined with --from");
     }
     if (group != null && (group.isEmpty() || !shards.isEmpty())) {
       throw output.createUsageError("--group needs a name, and cannot be combined with --shard");

@@ -12,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The content of a {@code --token-file}: one token per shard. */
+/** The content of a {@code --resume-file}: one token per shard. */
 record TokenFile(int version, Map<Integer, String> tokens) {
   private static final int VERSION = 1;
   private static final ObjectMapper MAPPER =

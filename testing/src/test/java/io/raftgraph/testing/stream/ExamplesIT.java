@@ -103,7 +103,9 @@ class ExamplesIT {
     waitUntilAsserted(
         () ->
             assertThat(
-                    cluster.runCommand("stream", "--no-follow", "--token=" + token).errorOutput())
+                    cluster
+                        .runCommand("stream", "--no-follow", "--resume-token=" + token)
+                        .errorOutput())
                 .contains("TOKEN_EXPIRED"));
     SearchIndex.main(createArguments(database));
 

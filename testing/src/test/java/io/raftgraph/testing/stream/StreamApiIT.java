@@ -193,7 +193,7 @@ class StreamApiIT {
       "--from=earliest",
       "--no-follow",
       "--labels=cli",
-      "--token-file=" + directory.resolve("tokens.json")
+      "--resume-file=" + directory.resolve("tokens.json")
     };
 
     for (int first = 0; first < 40; first += 20) {
@@ -209,7 +209,7 @@ class StreamApiIT {
     Path file = Files.writeString(directory.resolve("notes.txt"), "notes");
 
     CommandResult result =
-        cluster.runCommand("stream", "--from=latest", "--follow=false", "--token-file=" + file);
+        cluster.runCommand("stream", "--from=latest", "--follow=false", "--resume-file=" + file);
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("is not a token file");
