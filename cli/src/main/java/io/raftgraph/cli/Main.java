@@ -8,6 +8,8 @@ import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
 import io.raftgraph.cli.bench.BenchCommand;
 import io.raftgraph.cli.bench.DemoCommand;
+import io.raftgraph.cli.bulk.ExportCommand;
+import io.raftgraph.cli.bulk.ImportCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
@@ -64,6 +66,8 @@ public final class Main {
           ScanCommand.class,
           StreamCommand.class,
           GroupCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
           CallCommand.class,
           BenchCommand.class,
           AdminCommand.class,

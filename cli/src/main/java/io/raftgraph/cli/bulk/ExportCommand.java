@@ -1,0 +1,96 @@
+package io.raftgraph.cli.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.Change;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import me.tongfei.progressbar.ProgressBar;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph export}. */
+@Command(
+    name = "export",
+    description =
+        "Writes all vertices and edges to a file that import reads, while the cluster runs.")
+public final class ExportCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The JSON Lines file; gzipped if it ends in .gz.")
+  Path file = Path.of("");
+
+  @Option(names = "--overwrite", description = "Replaces FILE if it exists.")
+  boolean overwrites;
+
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (Files.exists(file) && !(overwrites && Files.isRegularFile(file))) {
+      throw new CommandException(file + " exists; --overwrite replaces a regular file");
+    }
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    if (!Files.isDirectory(directory)) {
+      throw new CommandException("no such directory: " + directory);
+    }
+    ExportFormat.Counts counts;
+    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
+    temporaryFile.toFile().deleteOnExit();
+    try (RaftGraphClient client = connection.connect();
+        FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      counts = exportRows(client, Channels.newOutputStream(channel));
+      channel.force(false);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    output
+        .getWriter()
+        .println(
+            output.isJson()
+                ? JsonLinesTable.MAPPER.writeValueAsString(counts)
+                : "Exported "
+                    + counts.vertexCount()
+                    + " vertices and "
+                    + counts.edgeCount()
+                    + " edges to "
+                    + file);
+    return 0;
+  }
+
+  private ExportFormat.Counts exportRows(RaftGraphClient client, OutputStream target)
+      throws IOException, InterruptedException {
+    try (ProgressBar bar =
+            ProgressBars.createBar(
+                "Exporting", ProgressBars.UNKNOWN_ROW_COUNT, output.getErrorWriter());
+        ExecutorService encoders =
+            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      ExportWriter writer = new ExportWriter(target, InputFile.isCompressed(file), bar::stepBy);
+      try (ChangeConsumer consumer =
+          ChangeConsumer.newBuilder(client)
+              .setStart(StartPosition.snapshot())
+              .setFollow(false)
+              .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.PUT_OUT_EDGE)
+              .setHandlerExecutor(encoders)
+              .start(writer)) {
+        consumer.awaitCompletion();
+      }
+      return writer.writeTrailer();
+    }
+  }
+}

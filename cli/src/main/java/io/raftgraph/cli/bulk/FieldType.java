@@ -1,0 +1,13 @@
+package io.raftgraph.cli.bulk;
+
+/** How the text of a field becomes a value. */
+enum FieldType {
+  STRING,
+  INTEGER,
+  DOUBLE,
+  BOOLEAN,
+  /** A date and time, stored as integer epoch milliseconds. */
+  TIMESTAMP,
+  /** A JSON array. */
+  LIST
+}

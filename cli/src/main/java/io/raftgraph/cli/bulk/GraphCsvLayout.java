@@ -1,0 +1,164 @@
+package io.raftgraph.cli.bulk;
+
+import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Creates the layout of a file with an Amazon Neptune or Neo4j header. */
+final class GraphCsvLayout {
+  /** Matches {@code ~from}, {@code :START_ID(Person)} and {@code personId:ID}. */
+  private static final Pattern SYSTEM_HEADER =
+      Pattern.compile(
+          "~(?<neptune>id|label|from|to)|(?<name>[^:]*):(?<neo4j>id|label|type|start_id|end_id|ignore)(\\((?<space>[^()]*)\\))?",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern CARDINALITY =
+      Pattern.compile("\\((single|set)\\)", Pattern.CASE_INSENSITIVE);
+
+  private enum Role {
+    ID,
+    LABEL,
+    SOURCE,
+    TARGET,
+    IGNORED
+  }
+
+  private record SystemColumn(Column column, String idSpace) {}
+
+  private final InputFile file;
+  private final MappingOptions options;
+  private final VertexLabelIndex labelIndex;
+  private final Map<Role, SystemColumn> systemColumns = new EnumMap<>(Role.class);
+  private final List<Column> properties = new ArrayList<>();
+
+  private GraphCsvLayout(InputFile file, MappingOptions options, VertexLabelIndex labelIndex) {
+    this.file = file;
+    this.options = options;
+    this.labelIndex = labelIndex;
+  }
+
+  static TableLayout readLayout(
+      InputFile file, MappingOptions options, VertexLabelIndex labelIndex) {
+    CsvTable table =
+        CsvTable.findHeader(
+            file,
+            fields -> fields.stream().anyMatch(SYSTEM_HEADER.asMatchPredicate()),
+            "Neptune (~id, ~from) or Neo4j (:ID, :START_ID) columns; other files need --edges or --vertices");
+    GraphCsvLayout layout = new GraphCsvLayout(file, options, labelIndex);
+    for (int index = 0; index < table.headers().size(); index++) {
+      layout.addColumn(index, table.headers().get(index));
+    }
+    boolean hasEdges =
+        layout.systemColumns.containsKey(Role.SOURCE)
+            || layout.systemColumns.containsKey(Role.TARGET);
+    return new TableLayout(
+        table, hasEdges ? layout.mapEdges() : layout.mapVertices(), layout.properties);
+  }
+
+  private void addColumn(int index, String header) {
+    Matcher system = SYSTEM_HEADER.matcher(header);
+    if (!system.matches()) {
+      properties.add(parsePropertyHeader(index, header));
+      return;
+    }
+    Role role =
+        switch (Objects.requireNonNullElseGet(system.group("neptune"), () -> system.group("neo4j"))
+            .toLowerCase(Locale.ROOT)) {
+          case "id" -> Role.ID;
+          case "label", "type" -> Role.LABEL;
+          case "from", "start_id" -> Role.SOURCE;
+          case "to", "end_id" -> Role.TARGET;
+          default -> Role.IGNORED;
+        };
+    SystemColumn column =
+        new SystemColumn(
+            new Column(index, header, null), Objects.requireNonNullElse(system.group("space"), ""));
+    if (systemColumns.put(role, column) != null && role != Role.IGNORED) {
+      throw file.createError(
+          "column " + quoteText(header) + " repeats the role of an earlier column");
+    }
+    String name = system.group("name");
+    if (role == Role.ID && name != null && !name.isEmpty()) {
+      properties.add(new Column(index, name, ColumnType.STRING));
+    }
+  }
+
+  private Column parsePropertyHeader(int index, String header) {
+    int separator = header.lastIndexOf(':');
+    if (separator < 0 || header.startsWith("\\", separator - 1)) {
+      return new Column(index, header.replace("\\:", ":"), ColumnType.STRING);
+    }
+    ColumnType type =
+        ColumnType.parseName(CARDINALITY.matcher(header.substring(separator + 1)).replaceAll(""));
+    if (type == null) {
+      throw file.createError("column " + quoteText(header) + " has an unsupported type");
+    }
+    return new Column(index, header.substring(0, separator).replace("\\:", ":"), type);
+  }
+
+  private TableLayout.VertexMapping mapVertices() {
+    SystemColumn id = requireColumn(Role.ID, "~id or :ID");
+    String defaultLabel =
+        Objects.requireNonNullElse(
+            options.vertexLabel, id.idSpace.isEmpty() ? "vertex" : id.idSpace);
+    Function<Row, String> label = mapLabel(defaultLabel);
+    return new TableLayout.VertexMapping(
+        row -> {
+          VertexId vertex =
+              Elements.createVertexId(label.apply(row), id.column.readRequiredText(row));
+          if (!vertex.getLabel().equals(labelIndex.findLabel(id.idSpace, vertex.getKey()))) {
+            throw id.column.createRejection(row, "has another label in an earlier row");
+          }
+          return vertex;
+        },
+        row -> labelIndex.addVertex(id.idSpace, id.column.readText(row), label.apply(row)));
+  }
+
+  private TableLayout.EdgeMapping mapEdges() {
+    SystemColumn id = systemColumns.get(Role.ID);
+    return new TableLayout.EdgeMapping(
+        mapEndpoint(requireColumn(Role.SOURCE, "~from or :START_ID")),
+        mapLabel(Objects.requireNonNullElse(options.label, "edge")),
+        mapEndpoint(requireColumn(Role.TARGET, "~to or :END_ID")),
+        id == null ? null : id.column);
+  }
+
+  private Function<Row, String> mapLabel(String defaultLabel) {
+    SystemColumn label = systemColumns.get(Role.LABEL);
+    return row ->
+        label == null || label.column.readText(row).isEmpty()
+            ? defaultLabel
+            : label.column.readText(row);
+  }
+
+  private Function<Row, VertexId> mapEndpoint(SystemColumn endpoint) {
+    return row -> {
+      String key = endpoint.column.readRequiredText(row);
+      String label = labelIndex.findLabel(endpoint.idSpace, key);
+      label = label == null ? options.vertexLabel : label;
+      if (label == null) {
+        throw endpoint.column.createRejection(
+            row, "is in no vertex file; add that file, or --vertex-label");
+      }
+      return Elements.createVertexId(label, key);
+    };
+  }
+
+  private SystemColumn requireColumn(Role role, String headers) {
+    SystemColumn column = systemColumns.get(role);
+    if (column == null) {
+      throw file.createError("the header has no column " + headers);
+    }
+    return column;
+  }
+}

@@ -1,0 +1,210 @@
+package io.raftgraph.cli.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.server.json.ProtoJson;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code raftgraph import}. */
+@Command(
+    name = "import",
+    description = "Loads CSV, JSON Lines, Neptune, Neo4j or export files, plain or gzipped.",
+    footer = {
+      "%nExamples:",
+      "  raftgraph import --vertices accounts.csv --label account --key id",
+      "  raftgraph import --edges transfers.csv --label transfer \\",
+      "      --source account:from --target account:to --timestamp time",
+      "  raftgraph import nodes.csv edges.csv"
+    })
+public final class ImportCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "Files with Neptune or Neo4j headers, or exports.")
+  List<Path> files = new ArrayList<>();
+
+  @Mixin MappingOptions mapping = new MappingOptions();
+
+  @Option(names = "--dry-run", description = "Checks every row without connecting to a cluster.")
+  boolean isDryRun;
+
+  @Option(
+      names = "--preview",
+      paramLabel = "N",
+      description = "With --dry-run: prints the first N mutations as JSON.")
+  long previewCount;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "The maximum rows per second. Default: unlimited.")
+  @Nullable Double rowsPerSecond;
+
+  @Option(names = "--resume", description = "Continues an interrupted import after its saved rows.")
+  boolean resumes;
+
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description = "Receives rejected rows. Default: ./INPUT.rejects.jsonl.")
+  @Nullable Path rejectsPath;
+
+  @Option(
+      names = "--progress-file",
+      paramLabel = "FILE",
+      description = "Holds the state for --resume. Default: ./INPUT.progress.json.")
+  @Nullable Path progressPath;
+
+  @Mixin ClientOptions connection = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    checkOptions();
+    if (isDryRun) {
+      ImportTotals totals = new ImportTotals();
+      return importFiles(totals, 0, _ -> row -> previewRow(row, totals));
+    }
+    try (RaftGraphClient client = connection.connect()) {
+      return importIntoCluster(client);
+    }
+  }
+
+  private int importIntoCluster(RaftGraphClient client) throws IOException {
+    long historyId = client.getTopology().routing().getClusterMap().getHistoryId();
+    ProgressFile progress =
+        new ProgressFile(
+            getProgressPath(), getInputs(), mapping, historyId, output.getErrorWriter());
+    Optional<ProgressFile.SavedProgress> saved =
+        resumes ? progress.loadProgress() : Optional.empty();
+    ImportTotals totals =
+        saved.map(ProgressFile.SavedProgress::totals).orElseGet(ImportTotals::new);
+    try {
+      return importFiles(
+          totals,
+          saved.map(ProgressFile.SavedProgress::rejectsBytes).orElse(0L),
+          rejects -> new ClusterDestination(client, progress, totals, rejects, rowsPerSecond));
+    } catch (RaftGraphException e) {
+      output
+          .getErrorWriter()
+          .println("The import is incomplete. Repeat the command with --resume to continue it.");
+      throw e;
+    }
+  }
+
+  private int importFiles(
+      ImportTotals totals,
+      long rejectsBytes,
+      Function<RejectsFile, ImportDestination> destinationFactory)
+      throws IOException {
+    PrintWriter errorOutput = output.getErrorWriter();
+    try (Arena arena = Arena.ofShared();
+        VertexLabelIndex labelIndex = new VertexLabelIndex(arena);
+        RejectsFile rejects =
+            new RejectsFile(getRejectsPath(), rejectsBytes, totals, errorOutput)) {
+      List<ImportSource> sources =
+          ImportAnalysis.analyzeFiles(
+              getInputs(),
+              mapping,
+              labelIndex,
+              warning -> errorOutput.println("warning: " + warning));
+      ImportReport report = new ImportReport(output, sources);
+      report.printTypes();
+      importRows(sources, totals.getRowCount(), destinationFactory.apply(rejects), rejects);
+      rejects.syncContent();
+      report.printTotals(totals, isDryRun, getRejectsPath());
+    }
+    return totals.rejectedCount > 0 ? 1 : 0;
+  }
+
+  private void importRows(
+      List<ImportSource> sources,
+      long skippedRowCount,
+      ImportDestination destination,
+      RejectsFile rejects)
+      throws IOException {
+    long rowCount = sources.stream().mapToLong(ImportSource::getRowCount).sum() - skippedRowCount;
+    try (ConversionPipeline pipeline = new ConversionPipeline();
+        ProgressBar bar = ProgressBars.createBar("Importing", rowCount, output.getErrorWriter())) {
+      for (ImportSource source : sources) {
+        if (skippedRowCount < source.getRowCount()) {
+          pipeline.convertRows(
+              source,
+              skippedRowCount,
+              row -> {
+                switch (row) {
+                  case ConvertedRow.Accepted accepted -> destination.addRow(accepted);
+                  case ConvertedRow.Rejected rejected -> rejects.addRow(rejected);
+                }
+                bar.step();
+              });
+        }
+        skippedRowCount = Math.max(0, skippedRowCount - source.getRowCount());
+      }
+      destination.finishImport();
+    }
+  }
+
+  private void previewRow(ConvertedRow.Accepted row, ImportTotals totals) {
+    if (totals.validatedCount++ < previewCount) {
+      output.getWriter().println(ProtoJson.toText(row.decodeMutation()));
+    }
+  }
+
+  private void checkOptions() throws IOException {
+    String problem = mapping.findUsageError(!files.isEmpty());
+    if (problem != null) {
+      throw output.createUsageError(problem);
+    } else if (rowsPerSecond != null && !(rowsPerSecond > 0)) {
+      throw output.createUsageError("--rate must be positive, but is " + rowsPerSecond);
+    } else if (isDryRun ? resumes : previewCount != 0) {
+      throw output.createUsageError("--preview needs --dry-run, and --resume excludes it");
+    }
+    for (Path written : List.of(getRejectsPath(), getProgressPath())) {
+      for (Path input : getInputs()) {
+        if (Files.exists(written) && Files.isSameFile(written, input)) {
+          throw output.createUsageError(
+              "--rejects and --progress-file must not name the input " + input);
+        }
+      }
+    }
+    if (Files.exists(getProgressPath()) && !Files.isRegularFile(getProgressPath())) {
+      throw output.createUsageError("--progress-file must name a regular file");
+    }
+  }
+
+  private List<Path> getInputs() {
+    return files.isEmpty()
+        ? List.of(
+            requireNonNull(mapping.edgesFile != null ? mapping.edgesFile : mapping.verticesFile))
+        : files;
+  }
+
+  private Path getRejectsPath() {
+    return rejectsPath != null
+        ? rejectsPath
+        : Path.of(getInputs().getFirst().getFileName() + ".rejects.jsonl");
+  }
+
+  private Path getProgressPath() {
+    return progressPath != null
+        ? progressPath
+        : Path.of(getInputs().getFirst().getFileName() + ".progress.json");
+  }
+}

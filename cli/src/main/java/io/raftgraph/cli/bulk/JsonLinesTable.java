@@ -1,0 +1,89 @@
+package io.raftgraph.cli.bulk;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.BufferedReader;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A file with one flat JSON object per line. Its columns are the field names of all objects. */
+record JsonLinesTable(InputFile file, List<String> headers) implements Table {
+  static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .build();
+  private static final int MAX_COLUMN_COUNT = 4096;
+
+  static JsonLinesTable findColumns(InputFile file) {
+    return file.runPass(
+        text -> {
+          Set<String> names = new LinkedHashSet<>();
+          RowReader lines = RowReader.readLines(text);
+          for (Row line = lines.readRow(); line != null; line = lines.readRow()) {
+            parseLine(line).fieldNames().forEachRemaining(names::add);
+            if (names.size() > MAX_COLUMN_COUNT) {
+              throw file.createError(
+                  line.line(), "the file has more than " + MAX_COLUMN_COUNT + " field names");
+            }
+          }
+          return new JsonLinesTable(file, List.copyOf(names));
+        });
+  }
+
+  /**
+   * Returns the value of a row of {@link RowReader#readLines}, or a missing node if it is invalid.
+   */
+  static JsonNode parseLine(Row line) {
+    try {
+      return MAPPER.readTree(line.values().getFirst());
+    } catch (JsonProcessingException _) {
+      return MAPPER.missingNode();
+    }
+  }
+
+  @Override
+  public RowReader openRows(BufferedReader text) {
+    RowReader lines = RowReader.readLines(text);
+    return () -> {
+      Row line = lines.readRow();
+      return line == null ? null : splitObject(line);
+    };
+  }
+
+  private Row splitObject(Row line) {
+    JsonNode object = parseLine(line);
+    if (!object.isObject()) {
+      return new Row(
+          line.line(), line.values(), List.of(), "the line is not one valid JSON object");
+    }
+    List<String> values = new ArrayList<>(headers.size());
+    List<FieldType> types = new ArrayList<>(headers.size());
+    for (String header : headers) {
+      JsonNode value = object.path(header);
+      String text = value.isContainerNode() ? value.toString() : value.asText("");
+      // Encoding would replace an unpaired surrogate, and so make different keys equal.
+      if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+        return new Row(
+            line.line(), line.values(), List.of(), "a string has an unpaired UTF-16 surrogate");
+      }
+      values.add(text);
+      types.add(
+          switch (value.getNodeType()) {
+            case NUMBER -> value.isIntegralNumber() ? FieldType.INTEGER : FieldType.DOUBLE;
+            case BOOLEAN -> FieldType.BOOLEAN;
+            case ARRAY -> FieldType.LIST;
+            default -> FieldType.STRING;
+          });
+    }
+    return new Row(line.line(), values, types, null);
+  }
+}

@@ -1,0 +1,159 @@
+package io.raftgraph.cli.bulk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.protocol.v1.VertexId;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how columns become vertices and edges. */
+final class MappingOptions {
+  @Option(
+      names = "--edges",
+      paramLabel = "FILE",
+      description = "A CSV or JSON Lines file with one edge per row.")
+  @Nullable Path edgesFile;
+
+  @Option(
+      names = "--vertices",
+      paramLabel = "FILE",
+      description = "A CSV or JSON Lines file with one vertex per row.")
+  @Nullable Path verticesFile;
+
+  @Option(
+      names = "--label",
+      paramLabel = "LABEL",
+      description = "The label of the edges or vertices. With FILE: of edges that have none.")
+  @Nullable String label;
+
+  @Option(
+      names = "--source",
+      paramLabel = "LABEL:COLUMN",
+      description = "The label and the key column of source vertices.")
+  @Nullable VertexId source;
+
+  @Option(
+      names = "--target",
+      paramLabel = "LABEL:COLUMN",
+      description = "The label and the key column of target vertices.")
+  @Nullable VertexId target;
+
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMN",
+      description =
+          "The key column. Default for edges: derived from the row's values and record number.")
+  @Nullable String keyColumn;
+
+  @Option(
+      names = "--timestamp",
+      paramLabel = "COLUMN",
+      description = "The timestamp column of edges. Default: all timestamps are 0.")
+  @Nullable String timestampColumn;
+
+  @Option(
+      names = "--timestamp-unit",
+      paramLabel = "s|ms|us|ns",
+      description = "The unit of numeric timestamps.")
+  TimestampParser.@Nullable EpochUnit epochUnit;
+
+  @Option(
+      names = "--type",
+      paramLabel = "COLUMN:TYPE",
+      description =
+          "The type of a column: string, integer, double, boolean, timestamp, TYPE[] (values separated by ';') or list (a JSON array).")
+  List<String> types = new ArrayList<>();
+
+  @Option(names = "--ignore", paramLabel = "COLUMN", description = "A column to leave out.")
+  List<String> ignoredColumns = new ArrayList<>();
+
+  @Option(
+      names = "--decimal-separator",
+      paramLabel = ".|,",
+      description = "The decimal separator. Also allows digit grouping.")
+  @Nullable Character decimalSeparator;
+
+  @Option(
+      names = "--vertex-label",
+      paramLabel = "LABEL",
+      description =
+          "With FILE: the label of vertices that have none or that are in no vertex file.")
+  @Nullable String vertexLabel;
+
+  /** Returns why the options are invalid, or null. */
+  @Nullable String findUsageError(boolean hasPositionalFiles) {
+    if ((edgesFile != null ? 1 : 0) + (verticesFile != null ? 1 : 0) + (hasPositionalFiles ? 1 : 0)
+        != 1) {
+      return "give exactly one of --edges FILE, --vertices FILE and FILE...";
+    } else if (edgesFile != null && (label == null || source == null || target == null)) {
+      return "--edges needs --label, --source and --target";
+    } else if (edgesFile == null && (source != null || target != null)) {
+      return "--source and --target need --edges";
+    } else if (verticesFile != null && (label == null || keyColumn == null)) {
+      return "--vertices needs --label and --key";
+    } else if (verticesFile != null && timestampColumn != null) {
+      return "--timestamp applies only to edges; use --type COLUMN:timestamp for a property";
+    } else if (hasPositionalFiles ? keyColumn != null : vertexLabel != null) {
+      return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
+    } else if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
+      return "--decimal-separator must be '.' or ','";
+    }
+    return types.stream()
+        .filter(option -> option.lastIndexOf(':') < 1 || parseType(option) == null)
+        .map(
+            option ->
+                "--type "
+                    + option
+                    + ": expected COLUMN:string|integer|double|boolean|timestamp|list")
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the columns that give identities and timestamps. */
+  List<String> getMappedColumns() {
+    List<String> columns = new ArrayList<>();
+    if (source != null && target != null) {
+      columns.addAll(List.of(source.getKey(), target.getKey()));
+    }
+    Optional.ofNullable(keyColumn).ifPresent(columns::add);
+    Optional.ofNullable(timestampColumn).ifPresent(columns::add);
+    return columns;
+  }
+
+  Map<String, ColumnType> getTypesByColumn() {
+    Map<String, ColumnType> typesByColumn = new LinkedHashMap<>();
+    for (String option : types) {
+      typesByColumn.put(
+          option.substring(0, option.lastIndexOf(':')), requireNonNull(parseType(option)));
+    }
+    return typesByColumn;
+  }
+
+  /** Returns text that is equal for two invocations only if they convert rows alike. */
+  String describeConversion() {
+    return Arrays.toString(
+        new @Nullable Object[] {
+          label,
+          source,
+          target,
+          keyColumn,
+          timestampColumn,
+          epochUnit,
+          types,
+          ignoredColumns,
+          decimalSeparator,
+          vertexLabel
+        });
+  }
+
+  private static @Nullable ColumnType parseType(String option) {
+    return ColumnType.parseName(option.substring(option.lastIndexOf(':') + 1));
+  }
+}

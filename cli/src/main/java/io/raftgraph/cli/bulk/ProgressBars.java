@@ -1,0 +1,34 @@
+package io.raftgraph.cli.bulk;
+
+import java.io.PrintWriter;
+import java.util.function.Consumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+
+/** Creates progress bars that are drawn only when the command runs in a terminal. */
+final class ProgressBars {
+  static final long UNKNOWN_ROW_COUNT = -1;
+  private static final int WIDTH = 79;
+
+  private ProgressBars() {}
+
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null without a terminal.
+  static ProgressBar createBar(String task, long rowCount, PrintWriter errorOutput) {
+    boolean isVisible = System.console() != null && System.console().isTerminal();
+    Consumer<String> drawLine =
+        line -> {
+          if (isVisible) {
+            errorOutput.append('\r').append(line).append('\r').flush();
+          }
+        };
+    return new ProgressBarBuilder()
+        .setTaskName(task)
+        .setInitialMax(rowCount)
+        .setStyle(ProgressBarStyle.ASCII)
+        .clearDisplayOnFinish()
+        .setConsumer(new DelegatingProgressBarConsumer(drawLine, WIDTH))
+        .build();
+  }
+}

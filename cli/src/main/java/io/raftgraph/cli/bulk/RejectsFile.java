@@ -1,0 +1,90 @@
+package io.raftgraph.cli.bulk;
+
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/** Reports rejected rows: the first few on the terminal, and all in a JSON Lines file. */
+final class RejectsFile implements Closeable {
+  private static final int MAX_PRINTED_COUNT = 20;
+
+  private final Path path;
+  private final ImportTotals totals;
+  private final PrintWriter errorOutput;
+  private long sizeBytes;
+  private int printedCount;
+  private @Nullable FileChannel channel;
+  private OutputStream output = OutputStream.nullOutputStream();
+
+  /**
+   * Creates the file only when the first row is rejected.
+   *
+   * @param sizeBytes the length of the existing content to keep
+   */
+  RejectsFile(Path path, long sizeBytes, ImportTotals totals, PrintWriter errorOutput) {
+    this.path = path;
+    this.sizeBytes = sizeBytes;
+    this.totals = totals;
+    this.errorOutput = errorOutput;
+  }
+
+  /** Returns the message of an error about a single mutation, without its index. */
+  static String toReason(ErrorDetail error) {
+    return error.getMessage().replace("mutations[0]: ", "");
+  }
+
+  void addRow(ConvertedRow.Rejected row) {
+    totals.rejectedCount++;
+    if (printedCount < MAX_PRINTED_COUNT) {
+      printedCount++;
+      errorOutput.println(row.file() + ":" + row.line() + ": " + row.reason());
+    }
+    try {
+      if (channel == null) {
+        channel =
+            FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+                .truncate(sizeBytes);
+        output = new BufferedOutputStream(Channels.newOutputStream(channel));
+      }
+      output.write(JsonLinesTable.MAPPER.writeValueAsBytes(row));
+      output.write('\n');
+    } catch (IOException e) {
+      throw createWriteError(e);
+    }
+  }
+
+  /** Makes all rejected rows durable, and returns the size of the file. */
+  long syncContent() {
+    try {
+      if (channel != null) {
+        output.flush();
+        if (channel.size() != sizeBytes) {
+          channel.force(false);
+          sizeBytes = channel.size();
+        }
+      }
+      return sizeBytes;
+    } catch (IOException e) {
+      throw createWriteError(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
+
+  private CommandException createWriteError(IOException cause) {
+    return new CommandException(
+        "cannot write " + path + "; choose another file with --rejects: " + cause);
+  }
+}

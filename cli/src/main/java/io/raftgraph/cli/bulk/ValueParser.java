@@ -1,0 +1,156 @@
+package io.raftgraph.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.Value;
+import io.raftgraph.server.json.ProtoJson;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the text of fields to values. Thread-safe. The reason of an {@link InvalidRowException}
+ * is a predicate whose subject is the field.
+ */
+final class ValueParser {
+  private static final Pattern ARRAY_SEPARATOR = Pattern.compile("(?<!\\\\);");
+  private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
+  private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
+  private static final int MAX_GROUPED_LENGTH = 40;
+
+  /** A double holds every integer with this many digits. */
+  private static final int EXACT_DOUBLE_DIGITS = 15;
+
+  private final @Nullable Character decimalSeparator;
+  private final TimestampParser.@Nullable EpochUnit epochUnit;
+
+  ValueParser(@Nullable Character decimalSeparator, TimestampParser.@Nullable EpochUnit epochUnit) {
+    this.decimalSeparator = decimalSeparator;
+    this.epochUnit = epochUnit;
+  }
+
+  static boolean isBoolean(String text) {
+    return text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
+  }
+
+  /** Returns whether {@code text} is a number that needs {@code --decimal-separator} to be read. */
+  boolean isAmbiguousNumber(String text) {
+    return decimalSeparator == null
+        && (matchesNumber(POINT_NUMBER, text) || matchesNumber(COMMA_NUMBER, text));
+  }
+
+  /**
+   * Removes digit grouping from a number and gives it a decimal point. Other text stays invalid.
+   */
+  String normalizeNumber(String text) {
+    if (decimalSeparator == null) {
+      return text;
+    }
+    if (!matchesNumber(decimalSeparator == '.' ? POINT_NUMBER : COMMA_NUMBER, text)) {
+      return decimalSeparator == '.' ? text : text.replace('.', ' ').replace(',', '.');
+    }
+    StringBuilder number = new StringBuilder();
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == decimalSeparator) {
+        number.append('.');
+      } else if (character == '-' || Character.isDigit(character)) {
+        number.append(character);
+      }
+    }
+    return number.toString();
+  }
+
+  /** Returns a value that {@link Elements#createProperty} accepts. */
+  Object parseValue(String text, ColumnType type) {
+    return type.isArray()
+        ? ARRAY_SEPARATOR
+            .splitAsStream(text)
+            .map(item -> parseElement(item.replace("\\;", ";"), type.element()))
+            .toList()
+        : parseElement(text, type.element());
+  }
+
+  long parseTimestamp(String text) {
+    String number =
+        NumberSyntax.classifyText(text) == NumberSyntax.INVALID ? normalizeNumber(text) : text;
+    return NumberSyntax.classifyText(number) == NumberSyntax.INVALID
+        ? TimestampParser.parseDate(text)
+        : TimestampParser.parseNumber(number, epochUnit);
+  }
+
+  private Object parseElement(String text, FieldType type) {
+    return switch (type) {
+      case STRING -> text;
+      case INTEGER -> parseInteger(normalizeNumber(text.strip()));
+      case DOUBLE -> parseDouble(normalizeNumber(text.strip()));
+      case BOOLEAN -> parseBoolean(text.strip());
+      case TIMESTAMP -> parseTimestamp(text.strip());
+      case LIST -> parseJsonArray(text);
+    };
+  }
+
+  private static long parseInteger(String number) {
+    Long value = Longs.tryParse(number);
+    try {
+      return value != null ? value : new BigDecimal(number).longValueExact();
+    } catch (NumberFormatException | ArithmeticException _) {
+      throw new InvalidRowException("is not a 64-bit integer");
+    }
+  }
+
+  private static double parseDouble(String number) {
+    NumberSyntax syntax = NumberSyntax.classifyText(number);
+    double value = syntax == NumberSyntax.INVALID ? Double.NaN : Double.parseDouble(number);
+    if (!Double.isFinite(value)) {
+      throw new InvalidRowException("is not a finite number");
+    }
+    if (syntax == NumberSyntax.INTEGER
+        && number.length() > EXACT_DOUBLE_DIGITS
+        && new BigDecimal(value).compareTo(new BigDecimal(number)) != 0) {
+      throw new InvalidRowException("is an integer that a double cannot hold exactly");
+    }
+    return value;
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!isBoolean(text) && !text.equals("0") && !text.equals("1")) {
+      throw new InvalidRowException("is not true or false");
+    }
+    return text.equals("1") || Boolean.parseBoolean(text);
+  }
+
+  private static Object parseJsonArray(String text) {
+    String problem = "is not a JSON array of strings, numbers or booleans";
+    Value value;
+    try {
+      value = ProtoJson.parse(text.getBytes(UTF_8), Value.newBuilder()).build();
+    } catch (RaftGraphException _) {
+      throw new InvalidRowException(problem);
+    }
+    if (!value.hasListValue()) {
+      throw new InvalidRowException(problem);
+    }
+    Property list = Property.newBuilder().setListValue(value.getListValue()).build();
+    return requireNonNull(Elements.toMap(List.of(list)).get(list.getName()));
+  }
+
+  private static boolean matchesNumber(Pattern pattern, String text) {
+    return !text.isEmpty()
+        && text.length() <= MAX_GROUPED_LENGTH
+        && text.charAt(0) <= '9'
+        && pattern.matcher(text).matches();
+  }
+
+  private static Pattern createNumberPattern(String decimalSeparator, String groupSeparator) {
+    return Pattern.compile(
+        "[+-]?(\\d+|[1-9]\\d{0,2}([%s'\\h]\\d{3})+)(%s\\d+)?"
+            .formatted(groupSeparator, decimalSeparator));
+  }
+}

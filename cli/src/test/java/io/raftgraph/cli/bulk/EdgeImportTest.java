@@ -1,0 +1,169 @@
+package io.raftgraph.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.v1.PutEdge;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class EdgeImportTest {
+  private static final String MAPPING =
+      "--label transfer --source account:from --target account:to --timestamp time";
+  private static final String CLEAN =
+      """
+      from,to,time,amount
+      00123,b,2024-03-15T10:30:00Z,12.5
+      00123,b,2024-03-15T10:30:00Z,12.5
+      b,é,2024-03-16,7
+      """;
+
+  @TempDir Path directory;
+
+  static Stream<String> getEquivalentFiles() {
+    return Stream.of(
+        CLEAN.replace(',', ';'),
+        CLEAN.replace(',', '\t'),
+        CLEAN.replace(',', '|'),
+        CLEAN.replace(",", ", "),
+        "\uFEFF" + CLEAN,
+        CLEAN.replace("\n", "\r\n"),
+        CLEAN.replace("\n", "\r"),
+        CLEAN.strip(),
+        CLEAN.replace("\n", "\n\n  \n,,,\n"),
+        CLEAN.replace("\n", ",\n"),
+        CLEAN.replace("from,to,time,amount", "FROM,To,TIME,Amount"),
+        "\"March\" transfers; all, of them\n\n" + CLEAN,
+        CLEAN.replaceAll("[^,\n]+", "\"$0\""),
+        CLEAN.replaceAll("(?m)^(.*),(.*)$", "$2,$1"),
+        CLEAN.replaceAll("[^,\n]+", "\"$0\"").replace(",", "\t\t"));
+  }
+
+  @Test
+  void repeatedRowsBecomeParallelEdgesAndKeysStayText() throws IOException {
+    List<PutEdge> edges = importText(CLEAN, "").getEdges();
+    assertThat(edges).extracting(PutEdge::getKey).hasSize(3).doesNotHaveDuplicates();
+    assertThat(edges.getFirst().getSource()).isEqualTo(Elements.createVertexId("account", "00123"));
+    assertThat(Elements.toMap(edges.getLast().getPropertiesList()))
+        .isEqualTo(Map.of("amount", 7.0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getEquivalentFiles")
+  void equivalentFileGivesTheSameMutations(String content) throws IOException {
+    DryRun result = importText(content, "");
+    assertThat(result.getEdges()).isEqualTo(importText(CLEAN, "").getEdges());
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void gzipIsReadAndTruncatedGzipIsRefused() throws IOException {
+    Path file = directory.resolve("edges.CSV.GZ");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(CLEAN.getBytes(UTF_8));
+    }
+    assertThat(DryRun.runImport(MAPPING + " --edges", file).getEdges())
+        .isEqualTo(importText(CLEAN, "").getEdges());
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 60));
+    DryRun.runImport(MAPPING + " --edges", file).assertRefusal("cannot be read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1710498600.2509, 1710498600250",
+    "1.7104986e9, 1710498600000",
+    "-0.0001, -1",
+    "1e-999999999, 0",
+    "2024-03-15 10:30, 1710498600000",
+    "2024-03-15 10:30:00 UTC, 1710498600000",
+    "2024-03-15 11:30:00.25+01, 1710498600250",
+    "2024-03-15T16:00:00+0530, 1710498600000",
+    "2024-03-15 05:30:00 -05:00, 1710498600000",
+    "2024-03-15T11:30[Europe/Paris], 1710498600000"
+  })
+  void timestampIsConverted(String text, long expectedMs) throws IOException {
+    assertThat(importText("from,to,time\na,b," + text, " --timestamp-unit s").getEdges())
+        .extracting(PutEdge::getTimestampMs)
+        .containsExactly(expectedMs);
+  }
+
+  @Test
+  void invalidRowsAreReportedWithTheirLinesAndTheOthersAreImported() throws IOException {
+    DryRun result =
+        importText(
+            CLEAN
+                + "\"two\nlines\",b,2024-03-16,1\n,b,2024-03-16,1\na,b,2024-02-30,1\na,b,2024-03-16,n/a\na,b\n"
+                + "a,b,2024-03-16,1,250\n"
+                + "k".repeat(2000)
+                + ",b,2024-03-16,1\nfrom,to,time,amount\n",
+            "");
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.getEdges().getLast().getSource().getKey()).isEqualTo("two\nlines");
+    assertThat(result.errorOutput())
+        .contains(
+            "edges.csv:7: column \"from\" is empty",
+            ":8: column \"time\"",
+            ":9: column \"amount\": \"n/a\"",
+            ":10: the row has 2 fields",
+            ":11: the row has 5 fields",
+            ":12: source.key has 2000 bytes",
+            ":13: the row repeats");
+    JsonNode report = result.getReport();
+    assertThat(
+            Stream.of("row_count", "validated_count", "rejected_count")
+                .map(name -> report.get(name).asInt()))
+        .containsExactly(11, 4, 7);
+    assertThat(Files.readAllLines(result.rejectsFile()))
+        .hasSize(7)
+        .element(3)
+        .asString()
+        .contains("\"line\":10", "[\"a\",\"b\"]");
+  }
+
+  @Test
+  void ambiguousOrUnreadableFileIsRefusedWithItsCause() throws IOException {
+    importText("from,to,time\na,b,1700000000", "").assertRefusal(":2:", "--timestamp-unit");
+    importText("from,to,time\na,b,1700000000000", " --timestamp-unit s")
+        .assertRefusal("--timestamp-unit");
+    importText("from,to,time\na,b,01/02/2024", "").assertRefusal("01/02/2024", "ISO");
+    importText("from;to;time;amount\na;b;2024-03-16;1,5", "")
+        .assertRefusal(":2:", "--decimal-separator");
+    importText("from,too,time\na,b,2024-03-16", "").assertRefusal("no header", "\"too\"");
+    importText("from,to,time,x,x\n", "").assertRefusal("two columns");
+    importText(CLEAN + "\"a,b,2024-03-16,1\n" + CLEAN, "").assertRefusal("invalid CSV", "line 5");
+    importText(CLEAN, " --type amont:double").assertRefusal("amont", "\"amount\"");
+    importText("\n", "").assertRefusal("empty");
+    DryRun.runImport(
+            MAPPING + " --edges",
+            Files.writeString(directory.resolve("latin.csv"), CLEAN, StandardCharsets.ISO_8859_1))
+        .assertRefusal("UTF-8");
+  }
+
+  @Test
+  void rejectsFileMustNotOverwriteTheInput() throws IOException {
+    Path file = Files.writeString(directory.resolve("rejects.jsonl"), CLEAN + "a\n");
+    assertThat(DryRun.runImport(MAPPING + " --edges", file).exitCode()).isEqualTo(2);
+    assertThat(file).hasContent(CLEAN + "a\n");
+  }
+
+  private DryRun importText(String content, String extraOptions) throws IOException {
+    return DryRun.runImport(
+        MAPPING + extraOptions + " --edges",
+        Files.writeString(directory.resolve("edges.csv"), content));
+  }
+}

@@ -1,0 +1,106 @@
+package io.raftgraph.cli.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.v1.PutEdge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GraphFileImportTest {
+  private static final String EXPORTED_VERTEX =
+      "{\"put_vertex\":{\"vertex\":{\"label\":\"a\",\"key\":\"1\"}}}\n";
+  private static final String EXPORT_TRAILER = "{\"end\":{\"vertex_count\":2,\"edge_count\":0}}\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void neptuneEdgesTakeEndpointLabelsFromVertexFilesInAnyOrder() throws IOException {
+    DryRun result =
+        DryRun.runImport(
+            "",
+            writeFile(
+                "e.csv", "~id,~from,~to,~label,dist:Int\n9,2,1,contains,809\n10,1,404,route,1\n"),
+            writeFile(
+                "v.csv",
+                "~id,~label,code,lat:Double(single),tags:String[]\n1,airport,007,33,a;b\n2,country,US,,\n1,city,x,,\n"));
+    assertThat(result.getVertexProperties())
+        .containsExactly(
+            Map.of("code", "007", "lat", 33.0, "tags", List.of("a", "b")), Map.of("code", "US"));
+    assertThat(result.getEdges())
+        .containsExactly(
+            PutEdge.newBuilder()
+                .setSource(Elements.createVertexId("country", "2"))
+                .setLabel("contains")
+                .setTarget(Elements.createVertexId("airport", "1"))
+                .setKey("9")
+                .setTimestampMs(0)
+                .addProperties(Elements.createProperty("dist", 809))
+                .build());
+    assertThat(result.errorOutput())
+        .contains(
+            "e.csv:3: column \"~to\": \"404\" is in no vertex file", "v.csv:4:", "another label");
+  }
+
+  @Test
+  void neo4jIdSpacesSeparateEqualIds() throws IOException {
+    DryRun result =
+        DryRun.runImport(
+            "--timestamp since",
+            writeFile("people.csv", "personId:ID(Person),note:IGNORE\n1,x\n"),
+            writeFile("movies.csv", ":ID(Movie),:LABEL\n1,Film\n"),
+            writeFile(
+                "roles.csv",
+                ":START_ID(Person),since:date,:END_ID(Movie),:TYPE\n1,1970-01-02,1,ACTED_IN\n"));
+    assertThat(result.getVertexProperties()).containsExactly(Map.of("personId", "1"), Map.of());
+    PutEdge edge = result.getEdges().getFirst();
+    assertThat(List.of(edge.getSource().getLabel(), edge.getLabel(), edge.getTarget().getLabel()))
+        .containsExactly("Person", "ACTED_IN", "Film");
+    assertThat(edge.getTimestampMs()).isEqualTo(86_400_000);
+  }
+
+  @Test
+  void vertexLabelOptionReplacesTheVertexFile() throws IOException {
+    assertThat(
+            DryRun.runImport("--vertex-label account", writeFile("e.csv", "~from,~to\n1,2\n"))
+                .getEdges())
+        .extracting(PutEdge::getTarget)
+        .containsExactly(Elements.createVertexId("account", "2"));
+  }
+
+  @Test
+  void incompleteOrUnknownFileIsRefused() throws IOException {
+    String start = ExportFormat.HEADER + "\n" + EXPORTED_VERTEX;
+    DryRun.runImport("", writeFile("a", start)).assertRefusal("truncated");
+    DryRun.runImport("", writeFile("b", start + EXPORT_TRAILER)).assertRefusal("counts 2 rows");
+    DryRun.runImport("", writeFile("c", "{\"raftgraph_export\":2}\n")).assertRefusal("format 2");
+    DryRun.runImport("", writeFile("d", "{\"id\":2}\n")).assertRefusal("--edges");
+    DryRun.runImport("", writeFile("e", "from,to\n1,2\n")).assertRefusal("--edges");
+    DryRun.runImport("", directory.resolve("absent")).assertRefusal("no such file");
+  }
+
+  @Test
+  void exportMayHoldOnlyPuts() throws IOException {
+    DryRun result =
+        DryRun.runImport(
+            "",
+            writeFile(
+                "a",
+                ExportFormat.HEADER
+                    + "\n"
+                    + EXPORTED_VERTEX
+                    + EXPORTED_VERTEX.replace("put_", "delete_")
+                    + EXPORT_TRAILER));
+    assertThat(result.getVertices()).hasSize(1);
+    assertThat(result.errorOutput()).contains(":3: expected put_vertex or put_edge");
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content);
+  }
+}
