@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark and checks its answers.",
     subcommands = {
       PaymentsCommand.class,
+      ReconnectCommand.class,
       RepairCommand.class,
       LoadCommand.class,
       OperationsCommand.class,

@@ -1,0 +1,84 @@
+package io.raftgraph.cli.bench;
+
+import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.payments.BenchmarkSession;
+import io.raftgraph.bench.payments.Profile;
+import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.reconnect.ReconnectBenchmark;
+import io.raftgraph.bench.reconnect.ReconnectReport;
+import io.raftgraph.engine.retention.RetentionSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "reconnect",
+    description =
+        "Crashes a node under load with consumers on all shards, then reconnects all of them at once. Exits with 1 if a promise was violated.")
+final class ReconnectCommand implements Callable<Integer> {
+  private static final int DEFAULT_RATE = 2000;
+  private static final Duration MIN_DURATION = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description =
+          "Payments per second. Each consumer receives all of them. Default: 2000; smoke 400.")
+  @Nullable Integer rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "D",
+      description = "The measured time, at least 15s. Default: 60s.")
+  Duration duration = Duration.ofMinutes(1);
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "D",
+      description = "The time before that, in which the rate rises from 0.")
+  @Nullable Duration warmUp;
+
+  @Mixin ProfileOptions profile = new ProfileOptions();
+  @Mixin ReportOptions output = new ReportOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    output.requireUsage(
+        !profile.usesExternalCluster(), "this benchmark kills a node, so it cannot use --address");
+    output.requireUsage(duration.compareTo(MIN_DURATION) >= 0, "--duration must be at least 15s");
+    Schedule schedule = createSchedule(profile.getProfile());
+    profile.launcher.settings.putIfAbsent(
+        RetentionSettings.TIME.key(), ReconnectBenchmark.getRetention(duration).toMillis() + "ms");
+    SessionOptions options = profile.createSessionOptions(output);
+    // One more consumer records the changes for the answer checker.
+    SessionOptions liveOptions =
+        new SessionOptions(
+            options.cluster(),
+            options.seed(),
+            options.scale(),
+            options.generator(),
+            options.threadCount(),
+            1,
+            1);
+    try (BenchmarkSession session = new BenchmarkSession(liveOptions, output::printProgress)) {
+      session.loadDataSet();
+      ReconnectReport report =
+          new ReconnectBenchmark(session, schedule, profile.consumerCount).run();
+      output.printReport(report);
+      return report.violationCount() == 0 ? 0 : 1;
+    }
+  }
+
+  private Schedule createSchedule(Profile defaults) {
+    int paymentRate =
+        Objects.requireNonNullElse(rate, Math.min(DEFAULT_RATE, defaults.initialSearchRate));
+    Duration warmUpTime = Objects.requireNonNullElse(warmUp, defaults.warmUp);
+    output.requireUsage(Schedule.isValid(paymentRate, warmUpTime, duration), Schedule.REQUIREMENTS);
+    return new Schedule(paymentRate, warmUpTime, duration);
+  }
+}
