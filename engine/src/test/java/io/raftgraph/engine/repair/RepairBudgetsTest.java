@@ -1,0 +1,37 @@
+package io.raftgraph.engine.repair;
+
+import java.util.Map;
+import io.raftgraph.engine.runtime.Settings;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class RepairBudgetsTest {
+  private final RepairBudgets budgets = new RepairBudgets(new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS));
+
+  @Test
+  void transfersArePacedToTheRate() {
+    assertThat(budgets.sending.reserve(8000, 0)).isZero();
+    assertThat(budgets.sending.reserve(8000, 0)).isEqualTo(500_000_000);
+    assertThat(budgets.sending.reserve(8000, 1_000_000_000)).isZero();
+  }
+
+  @Test
+  void sendingYieldsToALateLoopAndRecovers() {
+    runPeriods(0, 10_000_000);
+    assertThat(budgets.sending.getRate()).isEqualTo(1000);
+    runPeriods(0, 0);
+    assertThat(budgets.sending.getRate()).isEqualTo(16_000);
+  }
+
+  @Test
+  void sendingStaysAboveTheWriteRate() {
+    runPeriods(5000, 10_000_000);
+    assertThat(budgets.sending.getRate()).isBetween(95_000L, 100_000L);
+  }
+
+  private void runPeriods(long bytesPerPeriod, long loopDelayNs) {
+    for (int period = 0; period < 20; period++) {
+      budgets.addSample(bytesPerPeriod, loopDelayNs);
+      budgets.adjustRates();
+    }
+  }
+}
