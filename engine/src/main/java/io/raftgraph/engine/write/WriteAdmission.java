@@ -2,6 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.mirror.MirrorSender;
+import io.raftgraph.engine.retention.DiskSpace;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
@@ -17,6 +18,7 @@ final class WriteAdmission {
 
   private final ClusterClock clock;
   private final MemoryLimit memoryLimit;
+  private final DiskSpace diskSpace;
   private final long windowMs;
   private final long maxOutcomeBytes;
   private final long maxUncommittedBytes;
@@ -26,6 +28,7 @@ final class WriteAdmission {
     Settings settings = loop.getSettings();
     clock = loop.getServices().get(ClusterClock.class);
     memoryLimit = MemoryLimit.install(loop);
+    diskSpace = loop.getNode().getServices().get(DiskSpace.class);
     windowMs = settings.get(Writes.DEDUPLICATION_WINDOW).toMillis();
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);
@@ -60,6 +63,12 @@ final class WriteAdmission {
   }
 
   private void checkStorage(Replica leader) {
+    if (diskSpace.isFull()) {
+      throw new RaftGraphException(
+          ErrorCode.STORAGE_FULL,
+          "node %d, the leader of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
+              .formatted(leader.getLoop().getNodeId(), leader.getShard()));
+    }
     if (memoryLimit.isExceeded()) {
       throw new RaftGraphException(
           ErrorCode.STORAGE_FULL,

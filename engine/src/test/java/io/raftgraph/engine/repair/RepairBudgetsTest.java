@@ -1,11 +1,14 @@
 package io.raftgraph.engine.repair;
 
-import java.util.Map;
-import io.raftgraph.engine.runtime.Settings;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.engine.runtime.Settings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class RepairBudgetsTest {
-  private final RepairBudgets budgets = new RepairBudgets(new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS));
+  private final RepairBudgets budgets =
+      new RepairBudgets(new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS));
 
   @Test
   void transfersArePacedToTheRate() {

@@ -1,39 +1,58 @@
 package io.raftgraph.engine.repair;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.storage.file.ChecksummedFileWriter;
-import java.util.List;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RepairPlanTest {
   private static final int ENTRY_BYTES = 100;
 
   @Test
   void shortLagCopiesOnlyTheLog() {
-    RepairPlan plan = RepairPlan.choose(List.of(createManifest(false, 1000, createPosition(990), createOffer(995))), 990);
+    RepairPlan plan =
+        RepairPlan.choose(
+            List.of(createManifest(false, 1000, createPosition(990), createOffer(995))), 990);
     assertThat(plan).isEqualTo(new RepairPlan(null, 1000, 10 * ENTRY_BYTES));
   }
 
   @Test
   void longLagOrDeletedLogCopiesTheSnapshot() {
-    assertThat(RepairPlan.choose(List.of(createManifest(false, 1000, createPosition(10), createOffer(995))), 10).snapshot()).isNotNull();
-    assertThat(RepairPlan.choose(List.of(createManifest(false, 1000, null, createOffer(995))), 990).snapshot()).isNotNull();
+    assertThat(
+            RepairPlan.choose(
+                    List.of(createManifest(false, 1000, createPosition(10), createOffer(995))), 10)
+                .snapshot())
+        .isNotNull();
+    assertThat(
+            RepairPlan.choose(List.of(createManifest(false, 1000, null, createOffer(995))), 990)
+                .snapshot())
+        .isNotNull();
   }
 
   @Test
   void slightlyOlderSnapshotOfAFollowerSparesTheLeader() {
-    List<Manifest> manifests = List.of(createManifest(true, 1000, null, createOffer(995)), createManifest(false, 1000, null, createOffer(950)));
+    List<Manifest> manifests =
+        List.of(
+            createManifest(true, 1000, null, createOffer(995)),
+            createManifest(false, 1000, null, createOffer(950)));
     assertThat(RepairPlan.choose(manifests, 0).snapshot().getId().index()).isEqualTo(950);
   }
 
   @Test
   void peerThatIsNotAheadOffersNoPlan() {
-    assertThat(RepairPlan.choose(List.of(createManifest(false, 500, createPosition(500), createOffer(400))), 500)).isNull();
+    assertThat(
+            RepairPlan.choose(
+                List.of(createManifest(false, 500, createPosition(500), createOffer(400))), 500))
+        .isNull();
   }
 
-  private static Manifest createManifest(boolean isLeader, long lastIndex, LogPosition requested, Manifest.SnapshotOffer snapshot) {
-    return new Manifest(isLeader ? 1 : 2, isLeader, 0, createPosition(lastIndex), requested, null, snapshot);
+  private static Manifest createManifest(
+      boolean isLeader, long lastIndex, LogPosition requested, Manifest.SnapshotOffer snapshot) {
+    return new Manifest(
+        isLeader ? 1 : 2, isLeader, 0, createPosition(lastIndex), requested, null, snapshot);
   }
 
   private static LogPosition createPosition(long index) {
@@ -41,7 +60,8 @@ class RepairPlanTest {
   }
 
   private static Manifest.SnapshotOffer createOffer(long index) {
-    try (ChecksummedFileWriter writer = new ChecksummedFileWriter(new SimulatedFileSystem(), "snapshot", 1000)) {
+    try (ChecksummedFileWriter writer =
+        new ChecksummedFileWriter(new SimulatedFileSystem(), "snapshot", 1000)) {
       writer.write(new byte[200 * ENTRY_BYTES]);
       return new Manifest.SnapshotOffer(createPosition(index), writer.commit());
     }

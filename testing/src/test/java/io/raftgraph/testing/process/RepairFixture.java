@@ -54,6 +54,7 @@ final class RepairFixture implements AutoCloseable {
   static void waitUntil(String description, Callable<Boolean> condition) {
     await(description)
         .atMost(TestCluster.TIMEOUT)
+        .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofMillis(50))
         .ignoreExceptions()
         .until(condition);
@@ -135,7 +136,7 @@ final class RepairFixture implements AutoCloseable {
    */
   List<Path> listFiles(int nodeId, String directory, String suffix) throws IOException {
     try (Stream<Path> files =
-        Files.list(cluster.getDisk(nodeId).getDataDirectory().resolve(directory))) {
+        Files.list(Path.of(cluster.getLauncher().getNode(nodeId).dataDirectory(), directory))) {
       return files
           .filter(file -> file.toString().endsWith(suffix) && Files.isRegularFile(file))
           .sorted()
