@@ -15,7 +15,10 @@ import java.util.concurrent.Executors;
 
 /** Writes a snapshot of one shard, which the change stream supplies, to its backup file. */
 final class ShardBackup implements ChangeHandler {
-  private final OutputStream output;
+  private static final long STALL_TIMEOUT_SECONDS = 60;
+
+private final OutputStream output;
+private final AtomicBoolean hasProgress = new AtomicBoolean();
   private long vertexCount;
   private long edgeCount;
 
@@ -37,16 +40,28 @@ final class ShardBackup implements ChangeHandler {
               .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.PUT_OUT_EDGE)
               .setHandlerExecutor(executor)
               .start(backup)) {
-        consumer.awaitCompletion();
+        backup.awaitCompletion(consumer, shard);
       }
     }
     return new Manifest.ShardFile(
         shard, backup.vertexCount, backup.edgeCount, directory.sealShardFile(shard));
   }
 
-  @Override
-  public void onSnapshotRow(int shard, SnapshotRow row) throws IOException {
+  /** The consumer retries forever, but a scheduled backup must end if a shard is unavailable. */
+  private void awaitCompletion(ChangeConsumer consumer, int shard) throws InterruptedException {
+    CountDownLatch ended = new CountDownLatch(1);
+    var _ = consumer.getCompletion().whenComplete((_, _) -> ended.countDown());
+    while (!ended.await(STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      if (!hasProgress.getAndSet(false)) {
+        throw new CommandException("shard %d sent no row for %d s, so the backup is incomplete; see raftgraph status".formatted(shard, STALL_TIMEOUT_SECONDS));
+      }
+    }
+    consumer.awaitCompletion();
+  }
+
+  @Override public void onSnapshotRow(int shard, SnapshotRow row) throws IOException {
     row.writeDelimitedTo(output);
+hasProgress.set(true);
     if (row.hasVertex()) {
       vertexCount++;
     } else {
