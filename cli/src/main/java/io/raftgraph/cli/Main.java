@@ -6,11 +6,14 @@ import io.raftgraph.cli.admin.AdminCommand;
 import io.raftgraph.cli.admin.ServerCommand;
 import io.raftgraph.cli.admin.SettingsCommand;
 import io.raftgraph.cli.admin.StatusCommand;
+import io.raftgraph.cli.backup.BackupCommand;
+import io.raftgraph.cli.backup.RestoreCommand;
 import io.raftgraph.cli.bench.BenchCommand;
 import io.raftgraph.cli.bench.DemoCommand;
 import io.raftgraph.cli.bulk.ExportCommand;
 import io.raftgraph.cli.bulk.ImportCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
+import io.raftgraph.cli.maintenance.VerifyCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
 import io.raftgraph.cli.request.GetCommand;
@@ -69,6 +72,9 @@ public final class Main {
           ImportCommand.class,
           ExportCommand.class,
           CallCommand.class,
+          VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           BenchCommand.class,
           AdminCommand.class,
           SettingsCommand.class);

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.backup;
 
+import io.raftgraph.cli.CommandException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
@@ -10,15 +11,18 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Writes a snapshot of one shard, which the change stream supplies, to its backup file. */
 final class ShardBackup implements ChangeHandler {
   private static final long STALL_TIMEOUT_SECONDS = 60;
 
-private final OutputStream output;
-private final AtomicBoolean hasProgress = new AtomicBoolean();
+  private final OutputStream output;
+  private final AtomicBoolean hasProgress = new AtomicBoolean();
   private long vertexCount;
   private long edgeCount;
 
@@ -53,15 +57,18 @@ private final AtomicBoolean hasProgress = new AtomicBoolean();
     var _ = consumer.getCompletion().whenComplete((_, _) -> ended.countDown());
     while (!ended.await(STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       if (!hasProgress.getAndSet(false)) {
-        throw new CommandException("shard %d sent no row for %d s, so the backup is incomplete; see raftgraph status".formatted(shard, STALL_TIMEOUT_SECONDS));
+        throw new CommandException(
+            "shard %d sent no row for %d s, so the backup is incomplete; see raftgraph status"
+                .formatted(shard, STALL_TIMEOUT_SECONDS));
       }
     }
     consumer.awaitCompletion();
   }
 
-  @Override public void onSnapshotRow(int shard, SnapshotRow row) throws IOException {
+  @Override
+  public void onSnapshotRow(int shard, SnapshotRow row) throws IOException {
     row.writeDelimitedTo(output);
-hasProgress.set(true);
+    hasProgress.set(true);
     if (row.hasVertex()) {
       vertexCount++;
     } else {
