@@ -1,10 +1,12 @@
 package io.raftgraph.protocol;
 
+import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** Passes an encoded message through gRPC without parsing it. */
@@ -13,7 +15,7 @@ public enum BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
 
   @Override
   public InputStream stream(byte[] message) {
-    return new ByteArrayInputStream(message);
+    return new DrainableBytes(message);
   }
 
   @Override
@@ -27,6 +29,21 @@ public enum BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
       return message;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** gRPC copies a stream that is not {@link Drainable} through a new 8 KiB buffer. */
+  private static final class DrainableBytes extends ByteArrayInputStream implements Drainable {
+    DrainableBytes(byte[] message) {
+      super(message);
+    }
+
+    @Override
+    public int drainTo(OutputStream target) throws IOException {
+      int length = count - pos;
+      target.write(buf, pos, length);
+      pos = count;
+      return length;
     }
   }
 }

@@ -2,6 +2,9 @@ package io.raftgraph.bench.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -14,6 +17,8 @@ public final class Keys {
   public static final List<String> CURRENCIES = List.of("USD", "EUR", "GBP", "JPY");
   public static final List<String> CHANNELS = List.of("web", "pos", "mobile", "atm");
 
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int MAX_AMOUNT = 100_000;
   private static final byte[] DIGITS = "0123456789abcdef".getBytes(UTF_8);
 
@@ -63,11 +68,15 @@ public final class Keys {
 
   /** Parses the digits at {@code offset} of {@code source}. */
   public static long parseKey(byte[] source, int offset) {
-    long key = 0;
-    for (int i = 0; i < LENGTH; i++) {
-      int digit = source[offset + i];
-      key = (key << 4) + (digit & 15) + 9L * (digit >> 6);
-    }
-    return key;
+    return (parseEightDigits(source, offset) << 32) | parseEightDigits(source, offset + Long.BYTES);
+  }
+
+  private static long parseEightDigits(byte[] source, int offset) {
+    long digits = (long) BIG_ENDIAN_LONG.get(source, offset);
+    // Converts all bytes at once: a letter has bit 6 set, and its low four bits are 9 too small.
+    long value = (digits & 0x0f0f0f0f0f0f0f0fL) + 9 * ((digits >>> 6) & 0x0101010101010101L);
+    value = (value | (value >>> 4)) & 0x00ff00ff00ff00ffL;
+    value = (value | (value >>> 8)) & 0x0000ffff0000ffffL;
+    return (value | (value >>> 16)) & 0xffffffffL;
   }
 }

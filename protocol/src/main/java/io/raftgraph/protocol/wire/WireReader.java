@@ -96,6 +96,10 @@ public final class WireReader {
 
   /** Reads a varint that must be a non-negative int. */
   public int readVarint32() {
+    // Nearly every tag and length has one byte.
+    if (position < limit && array[position] >= 0) {
+      return array[position++];
+    }
     long value = readVarint();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedDataException("varint is outside the range of a non-negative int");
