@@ -12,6 +12,7 @@ build_if_outdated() (
     [ -n "$(find pom.xml ./*/pom.xml ./*/src/main conf -newer target/build.started -print -quit)" ]; then
     echo "Building raftgraph; the log is $1/target/build.log" >&2
     touch target/build.starting
+    export MAVEN_OPTS="${MAVEN_OPTS:--XX:TieredStopAtLevel=1 -XX:+UseParallelGC}"
     if ! mvn --batch-mode --threads 4 --projects cli --also-make package \
       -Dmaven.test.skip=true </dev/null >target/build.log 2>&1; then
       tail -n 30 target/build.log >&2

@@ -17,6 +17,9 @@ import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
 import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.metrics.ConsumerGroupMetrics;
+import io.raftgraph.server.metrics.ProcessMetrics;
+import io.raftgraph.server.metrics.ReplicaMetrics;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialStore;
@@ -111,6 +114,8 @@ public final class NodeServer {
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     CredentialStore.install(engine.getNode(), api.authenticator());
     engine.getNode().getLoops().forEach(readiness::watchLoop);
+    ReplicaMetrics.install(engine.getNode());
+    ConsumerGroupMetrics.install(engine.getNode());
     platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);

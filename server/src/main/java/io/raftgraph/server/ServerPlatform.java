@@ -42,7 +42,7 @@ final class ServerPlatform implements Platform {
   private final MeterRegistry registry;
   private final Counter droppedBatches;
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
-  private final WalThread walThread = new WalThread();
+  private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
 
   ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
@@ -50,6 +50,7 @@ final class ServerPlatform implements Platform {
     this.dataFiles = new LocalFileSystem(directories.getDataDirectory());
     this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());
     this.registry = registry;
+    this.walThread = new WalThread(registry);
     this.droppedBatches = registry.counter("raftgraph.peer.dropped.batches");
     for (Pool pool : Pool.values()) {
       // The engine bounds the number of tasks that it has in progress.

@@ -1,7 +1,13 @@
 package io.raftgraph.server;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.raftgraph.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +15,25 @@ import org.jspecify.annotations.Nullable;
  * next.
  */
 final class WalThread {
+  private static final long[] FSYNC_BUCKETS_US = {
+    250, 500, 1000, 2500, 5000, 10_000, 25_000, 100_000, 1_000_000
+  };
+
+  private final Counter fsyncCounter;
+  private final Timer fsyncTimer;
   private volatile @Nullable Thread thread;
+
+  WalThread(MeterRegistry registry) {
+    fsyncCounter = registry.counter("raftgraph.wal.fsyncs");
+    fsyncTimer =
+        Timer.builder("raftgraph.wal.fsync.duration")
+            .serviceLevelObjectives(
+                LongStream.of(FSYNC_BUCKETS_US)
+                    .map(TimeUnit.MICROSECONDS::toNanos)
+                    .mapToObj(Duration::ofNanos)
+                    .toArray(Duration[]::new))
+            .register(registry);
+  }
 
   void start(WriteAheadLog wal) {
     Thread writer = Thread.ofPlatform().name("wal").daemon().unstarted(() -> commitBatches(wal));
@@ -22,10 +46,11 @@ final class WalThread {
     LockSupport.unpark(thread);
   }
 
-  private static void commitBatches(WriteAheadLog wal) {
+  private void commitBatches(WriteAheadLog wal) {
     while (true) {
       while (wal.writeBatch()) {
-        wal.syncBatch();
+        fsyncTimer.record(wal::syncBatch);
+        fsyncCounter.increment();
       }
       LockSupport.park();
     }

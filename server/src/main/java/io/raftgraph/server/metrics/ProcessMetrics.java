@@ -1,4 +1,4 @@
-package io.raftgraph.server;
+package io.raftgraph.server.metrics;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -11,10 +11,10 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The metrics of the JVM, the process and the data disk. */
-final class ProcessMetrics {
+public final class ProcessMetrics {
   private ProcessMetrics() {}
 
-  static void register(MeterRegistry registry, Path dataDirectory) {
+  public static void register(MeterRegistry registry, Path dataDirectory) {
     List.of(
             new JvmMemoryMetrics(),
             new JvmGcMetrics(),

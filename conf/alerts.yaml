@@ -1,0 +1,80 @@
+# Example Prometheus alert rules for a scrape job named raftgraph.
+# docs/operating/runbook.md has a section for each alert.
+groups:
+  - name: raftgraph
+    rules:
+      - alert: ShardWithoutLeader
+        expr: raftgraph_replicas_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"}
+
+      - alert: WritesRefused
+        expr: raftgraph_disk_full > 0 or raftgraph_memory_limit_ratio >= 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is out of disk or graph memory"}
+
+      - alert: ConsumerTokenExpiring
+        expr: raftgraph_group_token_expiry_seconds < 4 * 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} loses its position within 4 hours"}
+
+      - alert: NodeDown
+        expr: up{job="raftgraph"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: ReplicaBehind
+        expr: >-
+          raftgraph_replicas_recovering + raftgraph_replicas_repairing > 0
+          or raftgraph_replica_lag_entries > 10000
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Replicas on {{ $labels.instance }} do not catch up"}
+
+      - alert: CorruptionDetected
+        expr: increase(raftgraph_replicas_quarantined_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found a corrupt file"}
+
+      - alert: Overloaded
+        expr: sum by (instance) (rate(raftgraph_request_errors_total{code="OVERLOADED"}[1m])) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses requests"}
+
+      - alert: SlowRequests
+        expr: >-
+          histogram_quantile(0.99, sum by (le, method)
+          (rate(raftgraph_request_duration_seconds_bucket{method=~"write|traverse"}[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of {{ $labels.method }} is above 50 ms"}
+
+      - alert: SlowDisk
+        expr: histogram_quantile(0.99, rate(raftgraph_wal_fsync_duration_seconds_bucket[5m])) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of fsync on {{ $labels.instance }} is above 25 ms"}
+
+      - alert: CapacityLow
+        expr: >-
+          disk_free_bytes{job="raftgraph"} / disk_total_bytes < 0.2
+          or raftgraph_memory_limit_ratio > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has used 80% of its disk or graph memory"}
+
+      - alert: OutboxBacklog
+        expr: sum by (instance) (raftgraph_outbox_bytes) > 8e6
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Edges on {{ $labels.instance }} wait for their target shards"}
+
+      - alert: RetentionShortened
+        expr: raftgraph_retention_effective_seconds < 12 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A log on {{ $labels.instance }} holds less than 12 hours"}

@@ -1,0 +1,111 @@
+package io.raftgraph.testing;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+  private static final List<String> MODULES =
+      List.of(
+          "protocol",
+          "client",
+          "raft",
+          "storage",
+          "graph",
+          "engine",
+          "server",
+          "bench",
+          "cli",
+          "testing");
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/protocol/v1/"))
+          .importPackages("io.raftgraph");
+  private static final String[] DETERMINISTIC_PACKAGES =
+      toPackages(Stream.of("raft", "storage", "graph", "engine"));
+
+  private static String[] toPackages(Stream<String> modules) {
+    return modules.map(module -> "io.raftgraph." + module + "..").toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, ''",
+    "client, protocol",
+    "raft, ''",
+    "storage, ''",
+    "graph, protocol storage",
+    "engine, protocol storage graph raft",
+    "server, protocol storage graph raft engine",
+    "bench, protocol client",
+    "cli, protocol storage graph engine server client bench"
+  })
+  void moduleImportsOnlyLowerModules(String module, String lowerModules) {
+    List<String> allowed = List.of((module + " " + lowerModules).split(" "));
+
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(Stream.of(module)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages(MODULES.stream().filter(other -> !allowed.contains(other))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatedCodeUsesNoClockThreadOrSocket() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callConstructor(Random.class)
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class,
+            ExecutorService.class,
+            ScheduledExecutorService.class,
+            ThreadLocalRandom.class,
+            SecureRandom.class)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "java.net..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatedCodeReachesFilesOnlyThroughTheFileSystemInterface() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .and()
+        .resideOutsideOfPackage("io.raftgraph.storage.file")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Files.class, FileChannel.class, File.class)
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,184 @@
+package io.raftgraph.testing.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.config.ConfigFile;
+import io.raftgraph.server.json.ProtoJson;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts, restarts and misconfigures nodes as an operator does. */
+class OperationsIT {
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startWithProxy(directory, _ -> {});
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void awaitReadyNodes() {
+    cluster.getLauncher().getNodeIds().forEach(nodeId -> awaitReadiness(nodeId, 200));
+  }
+
+  private static void awaitReadiness(int nodeId, int expectedStatusCode) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.sendGet(nodeId, "/health/ready").statusCode() == expectedStatusCode);
+  }
+
+  private static CommandResult runClusterCommand(String action, int nodeId) {
+    return CommandResult.run(
+        "cluster", action, "--dir=" + directory, "--node=" + nodeId, "--format=json");
+  }
+
+  /**
+   * Increments a counter until {@code isDone}, and checks after each increment that it applied
+   * once.
+   */
+  private static void incrementCounter(String key, AtomicBoolean isDone) {
+    VertexId vertex = Elements.createVertexId("counter", key);
+    Mutation increment =
+        Mutation.newBuilder()
+            .setPutVertex(
+                PutVertex.newBuilder()
+                    .setVertex(vertex)
+                    .addIncrements(Elements.createProperty("count", 1L)))
+            .build();
+    for (long expected = 1; !isDone.get(); expected++) {
+      cluster.getClient().write(increment);
+      assertThat(cluster.getClient().get(vertex).getProperties(0).getIntegerValue())
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void rollingRestartFailsNoRequest() throws Exception {
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      var writers =
+          IntStream.range(0, 6)
+              .mapToObj(
+                  index ->
+                      CompletableFuture.runAsync(
+                          () -> incrementCounter("c" + index, isDone), executor))
+              .toList();
+      try {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+          cluster.stopNodes(nodeId);
+          assertThat(Files.readString(cluster.getLauncher().getLogFile(nodeId)))
+              .containsSubsequence("handing over leadership", "stopped");
+          cluster.startNodes(nodeId);
+          awaitReadiness(nodeId, 200);
+        }
+      } finally {
+        isDone.set(true);
+      }
+      writers.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void isolatedNodeIsNotReadyAndStatusPutsItFirst() {
+    cluster.getNetwork().isolate(3);
+    try {
+      awaitReadiness(3, 503);
+      assertThat(cluster.sendGet(3, "/health/live").statusCode()).isEqualTo(200);
+      assertThat(
+              CommandResult.run(
+                      "status",
+                      "--timeout=60s",
+                      "--address",
+                      cluster.getLauncher().getNode(1).grpcAddress())
+                  .output())
+          .containsSubsequence("Remedy:", "2 of 3 nodes are reachable", "node 3 UNREACHABLE");
+    } finally {
+      cluster.getNetwork().heal();
+    }
+  }
+
+  @Test
+  void secondInitIsRefused() {
+    CommandResult result = cluster.runCommand("admin", "init");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("already in a cluster");
+  }
+
+  @Test
+  void misconfiguredNodeRefusesToStart() throws IOException {
+    Path configFile = cluster.getLauncher().getConfigFile(2);
+    Map<String, String> original = ConfigFile.read(configFile);
+    runClusterCommand("stop", 2).requireSuccess();
+    List<List<String>> cases =
+        List.of(
+            List.of("log.retension.time", "1h", "unknown setting 'log.retension.time'"),
+            List.of("cluster.name", "other", "was created with cluster.name"),
+            List.of("node.id", "9", "was created with node.id '2'"),
+            List.of(
+                "node.data_directory",
+                cluster.getLauncher().getNode(1).dataDirectory(),
+                "locked by another process"));
+    try {
+      for (List<String> testCase : cases) {
+        Map<String, String> settings = new HashMap<>(original);
+        settings.put(testCase.get(0), testCase.get(1));
+        ConfigFile.write(configFile, settings);
+
+        CommandResult result = runClusterCommand("start", 2);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.errorOutput()).contains(testCase.get(2));
+      }
+    } finally {
+      ConfigFile.write(configFile, original);
+      cluster.startNodes(2);
+    }
+  }
+
+  @Test
+  void emptiedNodeRejoinsThroughItsSeeds() {
+    VertexId vertex = Elements.createVertexId("account", "saved");
+    cluster.getClient().write(Mutations.putVertex(vertex, Map.of()));
+
+    cluster.killNodes(1);
+    cluster.getDisk(1).wipe();
+    cluster.startNodes(1);
+
+    awaitReadiness(1, 200);
+    String request =
+        ProtoJson.toText(
+            GetRequest.newBuilder().setVertex(vertex).setConsistency(Consistency.FOLLOWER).build());
+    assertThat(cluster.sendPost(1, "/v1/get", request).body()).contains("\"found\":true");
+  }
+}
