@@ -1,0 +1,184 @@
+package io.raftgraph.testing.stream;
+
+import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
+import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
+import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java consumer and the transports, while real nodes fail or real sockets stall. */
+class ConsumerFailoverIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = TestCluster.startWithProxy(directory, _ -> {});
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void awaitRecovery() {
+    cluster.getNetwork().heal();
+    cluster.awaitComplete();
+  }
+
+  @Test
+  void consumersLeaveAnIsolatedNodeAndAPausedNode() {
+    List<RecordingHandler> handlers = Stream.generate(RecordingHandler::new).limit(8).toList();
+    List<ChangeConsumer> consumers =
+        handlers.stream()
+            .map(
+                ChangeConsumer.newBuilder(cluster.getClient()).setStart(StartPosition.latest())
+                    ::start)
+            .toList();
+    consumers.forEach(consumer -> consumer.getStarted().join());
+    List<String> keys = new ArrayList<>();
+    Runnable writeAndAwaitDelivery =
+        () -> {
+          keys.addAll(writeVertices(cluster, "failover", keys.size(), keys.size() + 40));
+          waitUntilAsserted(
+              () ->
+                  handlers.forEach(
+                      handler ->
+                          assertThat(handler.getVertexKeys())
+                              .containsExactlyInAnyOrderElementsOf(keys)));
+        };
+
+    cluster.getNetwork().isolate(1);
+    writeAndAwaitDelivery.run();
+    awaitRecovery();
+    cluster.pauseNode(2);
+    writeAndAwaitDelivery.run();
+    cluster.resumeNode(2);
+    writeAndAwaitDelivery.run();
+
+    consumers.forEach(ChangeConsumer::close);
+  }
+
+  @Test
+  void snapshotResumesAfterAllNodesCrashAndHandsOverExactly() {
+    // Larger than the flow control window, so the server cannot finish while the handler blocks.
+    List<VertexId> vertices = createVertexIds("bootstrap", 1, 300);
+    cluster
+        .getClient()
+        .write(
+            vertices.stream()
+                .map(vertex -> Mutations.putVertex(vertex, Map.of("text", "x".repeat(10_000))))
+                .toArray(Mutation[]::new));
+    CompletableFuture<Boolean> restarted = new CompletableFuture<>();
+    RecordingHandler handler =
+        new RecordingHandler() {
+          @Override
+          public void onSnapshotRow(int shard, SnapshotRow row) {
+            restarted.join();
+            super.onSnapshotRow(shard, row);
+          }
+        };
+    double checkpointCount = sumCounter("raftgraph.checkpoints");
+    ChangeConsumer consumer =
+        ChangeConsumer.newBuilder(cluster.getClient())
+            .setShards(List.of(1))
+            .setLabels("bootstrap")
+            .setStart(StartPosition.snapshot())
+            .start(handler);
+    consumer.getStarted().join();
+    waitUntilAsserted(
+        () ->
+            assertThat(sumCounter("raftgraph.checkpoints"))
+                .isGreaterThanOrEqualTo(checkpointCount + 3));
+
+    cluster.getClient().write(Mutations.deleteVertex(vertices.getFirst()));
+    cluster.killNodes(1, 2, 3);
+    cluster.startNodes(1, 2, 3);
+    restarted.complete(true);
+
+    waitUntilAsserted(
+        () -> assertThat(handler.getVertexKeys()).containsExactly(vertices.getFirst().getKey()));
+    assertThat(handler.rows)
+        .map(SnapshotRow::getVertex)
+        .containsExactlyInAnyOrderElementsOf(vertices);
+    consumer.close();
+  }
+
+  @Test
+  void serverBuffersLittleForStalledConsumers() throws IOException {
+    ManagedChannel channel =
+        NettyChannelBuilder.forTarget(cluster.getLauncher().getGrpcAddresses().getFirst())
+            .usePlaintext()
+            .flowControlWindow(64 << 10)
+            .build();
+    URI uri = cluster.getHttpUri(1, "");
+    try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+      double batchCount = sumCounter("raftgraph.stream.batches");
+      double byteCount = sumCounter("raftgraph.stream.bytes");
+      socket.setReceiveBufferSize(64 << 10);
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/shards/2/changes?from=latest HTTP/1.1\r\nHost: localhost\r\n\r\n"
+                  .getBytes(UTF_8));
+      for (int count = 0; count < 100; count++) {
+        ClientCall<SubscribeRequest, StreamBatch> call =
+            channel.newCall(ChangeStreamsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+        call.start(new ClientCall.Listener<>() {}, new Metadata());
+        call.sendMessage(
+            SubscribeRequest.newBuilder()
+                .setShard(2)
+                .setFrom(SubscribeRequest.From.LATEST)
+                .build());
+        call.halfClose();
+      }
+      waitUntilAsserted(
+          () -> assertThat(sumCounter("raftgraph.stream.batches")).isGreaterThan(batchCount + 100));
+
+      for (VertexId vertex : createVertexIds("stalled", 2, 300)) {
+        cluster.getClient().write(Mutations.putVertex(vertex, Map.of("text", "x".repeat(100_000))));
+      }
+
+      // 3 GB are undelivered. Each consumer may hold one change, and the socket a few megabytes.
+      assertThat(sumCounter("raftgraph.stream.bytes") - byteCount).isBetween(10e6, 25e6);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static double sumCounter(String name) {
+    return cluster.getClient().getStatus().getNodesList().stream()
+        .mapToDouble(node -> node.getCountersOrDefault(name, 0))
+        .sum();
+  }
+}
