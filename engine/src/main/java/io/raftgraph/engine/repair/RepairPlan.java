@@ -22,8 +22,17 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
   /**
    * Returns the cheapest plan, or null if no peer can extend a log that ends at {@code
    * appliedIndex}.
+   *
+   * @param prefersLog whether to take a snapshot only if no peer holds the log. Each round of log
+   *     is shorter than the last, whereas one snapshot after another need never catch up
    */
-  static @Nullable RepairPlan choose(List<Manifest> manifests, long appliedIndex) {
+  static @Nullable RepairPlan choose(
+      List<Manifest> manifests, long appliedIndex, boolean prefersLog) {
+    boolean skipsSnapshots =
+        prefersLog
+            && manifests.stream()
+                .flatMap(manifest -> listPlans(manifest, appliedIndex).stream())
+                .anyMatch(plan -> plan.snapshot == null);
     long lastIndex =
         manifests.stream().mapToLong(manifest -> manifest.end().index()).max().orElse(0);
     RepairPlan best = null;
@@ -37,7 +46,7 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
                         + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
                 * (lastIndex - appliedIndex)
                 / (plan.lastIndex - appliedIndex);
-        if (cost < bestCost) {
+        if (cost < bestCost && (plan.snapshot == null || !skipsSnapshots)) {
           best = plan;
           bestCost = cost;
         }

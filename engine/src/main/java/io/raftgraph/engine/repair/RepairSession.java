@@ -30,6 +30,7 @@ final class RepairSession {
   private long totalBytes;
   private long earlierRoundBytes;
   private long resumedBytes;
+  private boolean hasInstalledSnapshot;
 
   RepairSession(
       Replica replica,
@@ -77,7 +78,7 @@ final class RepairSession {
   }
 
   private void executePlan(List<Manifest> manifests) {
-    RepairPlan plan = RepairPlan.choose(manifests, replica.getAppliedIndex());
+    RepairPlan plan = RepairPlan.choose(manifests, replica.getAppliedIndex(), hasInstalledSnapshot);
     if (plan == null || replica.isClosed()) {
       syncAndFinish();
       return;
@@ -96,6 +97,7 @@ final class RepairSession {
             plan.snapshot(),
             isInstalled -> {
               if (isInstalled) {
+                hasInstalledSnapshot = true;
                 copyLog(plan);
               } else {
                 syncAndFinish();

@@ -46,14 +46,13 @@ final class SourceSet {
 
   private static final class Source {
     final int nodeId;
-    final boolean isLeader;
+
     int inFlightCount;
     long backoffUntilNs;
     long receivedBytes;
 
     Source(Manifest manifest) {
       nodeId = manifest.nodeId();
-      isLeader = manifest.isLeader();
     }
   }
 
@@ -93,7 +92,7 @@ final class SourceSet {
     }
     requestsSinceLeaderRequest++;
     Source source = Collections.min(candidates, Comparator.comparingInt(this::getRank));
-    if (source.isLeader) {
+    if (isLeader(source)) {
       requestsSinceLeaderRequest = 0;
     }
     source.inFlightCount++;
@@ -146,12 +145,16 @@ final class SourceSet {
     request.onContent().accept(content);
   }
 
+  private boolean isLeader(Source source) {
+    return source.nodeId == replica.getRaft().leaderId();
+  }
+
   /** Returns the order of preference of {@code source}; the lowest is asked. */
   private int getRank(Source source) {
     if (source.backoffUntilNs > loop.getNowNs()) {
       return Integer.MAX_VALUE;
     }
-    if (!source.isLeader) {
+    if (!isLeader(source)) {
       return source.inFlightCount;
     }
     return requestsSinceLeaderRequest < REQUESTS_PER_LEADER_REQUEST

@@ -15,7 +15,9 @@ class RepairPlanTest {
   void shortLagCopiesOnlyTheLog() {
     RepairPlan plan =
         RepairPlan.choose(
-            List.of(createManifest(false, 1000, createPosition(990), createOffer(995))), 990);
+            List.of(createManifest(false, 1000, createPosition(990), createOffer(995))),
+            990,
+            false);
     assertThat(plan).isEqualTo(new RepairPlan(null, 1000, 10 * ENTRY_BYTES));
   }
 
@@ -23,11 +25,14 @@ class RepairPlanTest {
   void longLagOrDeletedLogCopiesTheSnapshot() {
     assertThat(
             RepairPlan.choose(
-                    List.of(createManifest(false, 1000, createPosition(10), createOffer(995))), 10)
+                    List.of(createManifest(false, 1000, createPosition(10), createOffer(995))),
+                    10,
+                    false)
                 .snapshot())
         .isNotNull();
     assertThat(
-            RepairPlan.choose(List.of(createManifest(false, 1000, null, createOffer(995))), 990)
+            RepairPlan.choose(
+                    List.of(createManifest(false, 1000, null, createOffer(995))), 990, false)
                 .snapshot())
         .isNotNull();
   }
@@ -38,14 +43,22 @@ class RepairPlanTest {
         List.of(
             createManifest(true, 1000, null, createOffer(995)),
             createManifest(false, 1000, null, createOffer(950)));
-    assertThat(RepairPlan.choose(manifests, 0).snapshot().getId().index()).isEqualTo(950);
+    assertThat(RepairPlan.choose(manifests, 0, false).snapshot().getId().index()).isEqualTo(950);
+  }
+
+  @Test
+  void secondSnapshotIsNotTakenWhileTheLogIsAvailable() {
+    Manifest manifest = createManifest(false, 1000, createPosition(10), createOffer(995));
+    assertThat(RepairPlan.choose(List.of(manifest), 10, true).snapshot()).isNull();
   }
 
   @Test
   void peerThatIsNotAheadOffersNoPlan() {
     assertThat(
             RepairPlan.choose(
-                List.of(createManifest(false, 500, createPosition(500), createOffer(400))), 500))
+                List.of(createManifest(false, 500, createPosition(500), createOffer(400))),
+                500,
+                false))
         .isNull();
   }
 
