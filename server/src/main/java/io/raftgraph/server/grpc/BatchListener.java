@@ -30,12 +30,15 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final long QUEUE_POLL_MS = 1;
 
+  /** An empty call takes two bytes, and its error result about eighty. */
+  private static final int MAX_CALLS_PER_MESSAGE = 100_000;
+
   private final ApiContext api;
   private final ServerCall<byte[], byte[]> stream;
   private final LoopThread thread = LoopThread.getCurrent();
   private final BatchWorker[] workers;
   private final IntArrayList[] callOffsetsByLoop;
-  private final BatchCallReader reader = new BatchCallReader();
+
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Runnable flushTask = this::flushResponse;
   private WireWriter response = new WireWriter();
@@ -76,7 +79,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
       assignCalls(batch);
     } catch (MalformedDataException e) {
       stream.close(
-          Status.INVALID_ARGUMENT.withDescription("malformed BatchRequest: " + e.getMessage()),
+          Status.INVALID_ARGUMENT.withDescription("invalid BatchRequest: " + e.getMessage()),
           new Metadata());
       return;
     }
@@ -110,8 +113,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private void assignCalls(byte[] batch) {
     EngineLoop loop = thread.getEngineLoop();
     int shardCount = loop.getTopology().getShardCount();
+    BatchCallReader reader = new BatchCallReader();
     reader.seek(batch, 0);
-    while (reader.readNext()) {
+    for (int callCount = 1; reader.readNext(); callCount++) {
+      if (callCount > MAX_CALLS_PER_MESSAGE) {
+        throw new MalformedDataException("it has more than " + MAX_CALLS_PER_MESSAGE + " calls");
+      }
       int shard = reader.findShard(shardCount);
       EngineLoop target = shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
       callOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);

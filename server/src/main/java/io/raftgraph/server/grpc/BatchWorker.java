@@ -31,12 +31,15 @@ final class BatchWorker {
       Errors.createDetail(
           ErrorCode.INVALID_ARGUMENT, "a BatchCall needs exactly one request and no unknown field");
 
+  /** With retries, a saturated node sends more refusals than answers. */
+  private static final byte[] ENCODED_OVERLOADED = RequestDispatcher.OVERLOADED.toByteArray();
+
   private final LoopThread thread;
   private final RequestDispatcher dispatcher;
   private final ServerCall<?, ?> stream;
   private final Principal principal;
   private final ResultSink sink;
-  private final BatchCallReader reader = new BatchCallReader();
+
   private final Runnable flushTask = this::flushResults;
   private WireWriter results = new WireWriter();
   private int resultCount;
@@ -52,6 +55,7 @@ final class BatchWorker {
 
   /** Starts the calls at {@code callOffsets} of a well-formed {@code batch}. */
   void startCalls(byte[] batch, int[] callOffsets) {
+    BatchCallReader reader = new BatchCallReader();
     dispatcher.beginRequests();
     for (int offset : callOffsets) {
       reader.seek(batch, offset);
@@ -70,7 +74,8 @@ final class BatchWorker {
   }
 
   private void addError(long id, ErrorDetail error) {
-    byte[] encoded = error.toByteArray();
+    byte[] encoded =
+        error.equals(RequestDispatcher.OVERLOADED) ? ENCODED_OVERLOADED : error.toByteArray();
     addResult(id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
   }
 
