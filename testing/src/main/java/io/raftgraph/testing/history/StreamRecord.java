@@ -24,7 +24,7 @@ public final class StreamRecord {
     startNs = clock.getAsLong();
   }
 
-  /** Records a batch. If the request has a token, first add the batch that the token came from. */
+  /** Records a batch. If the request has a token, first add an empty batch with its sequence. */
   public synchronized void addBatch(StreamBatch batch) {
     deliveries.add(new Delivery(clock.getAsLong(), batch));
   }

@@ -1,0 +1,126 @@
+package io.raftgraph.testing.simulation;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.history.History;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Carries one request to an endpoint of a node, and its result back. */
+final class ClientConnection implements RequestContext {
+  /** Longer than the requests' own timeout, so that it ends only the waits for a paused node. */
+  private static final long CLIENT_TIMEOUT_NS = 1200 * Scheduler.MILLISECOND_NS;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private final Message request;
+  private final Consumer<Message> onResult;
+  private final Runnable abandonment = this::abandonRequest;
+  private boolean completed;
+  private boolean delivered;
+
+  private ClientConnection(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      Message request,
+      Consumer<Message> onResult) {
+    this.cluster = cluster;
+    this.process = process;
+    this.request = request;
+    this.onResult = onResult;
+  }
+
+  /**
+   * Sends {@code request}, and calls {@code onResult} once with a response or an {@link
+   * ErrorDetail}.
+   */
+  static void sendRequest(
+      SimulatedCluster cluster,
+      SimulatedProcess process,
+      Message request,
+      Consumer<Message> onResult) {
+    ClientConnection connection = new ClientConnection(cluster, process, request, onResult);
+    Scheduler scheduler = cluster.scheduler;
+    process.getExitListeners().add(connection.abandonment);
+    // An early timeout with a late delivery makes a first attempt race with its own retry.
+    boolean isDelayed =
+        cluster.profile.faults().contains(Fault.MESSAGE_DELAY) && scheduler.drawChance(0.05);
+    long delayNs = cluster.profile.networkDelayNs() * (isDelayed ? 20 : 1);
+    scheduler.schedule(isDelayed ? delayNs : CLIENT_TIMEOUT_NS, connection.abandonment);
+    EngineLoop loop = scheduler.drawElement(process.getLoops());
+    scheduler.scheduleRandomly(
+        delayNs,
+        () -> process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, connection)));
+  }
+
+  static <T> T parseMessage(Parser<T> parser, byte[] bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("the engine produced an invalid protobuf message", e);
+    }
+  }
+
+  @Override
+  public String getPrincipal() {
+    return "";
+  }
+
+  @Override
+  public boolean isCancelled() {
+    return false;
+  }
+
+  @Override
+  public void respond(byte[] encodedResponse, int offset, int length) {
+    Parser<? extends Message> parser =
+        switch (request) {
+          case WriteRequest _ -> WriteResponse.parser();
+          case GetRequest _ -> GetResponse.parser();
+          case TraverseRequest _ -> TraverseResponse.parser();
+          default -> Empty.parser();
+        };
+    completeRequest(
+        parseMessage(parser, Arrays.copyOfRange(encodedResponse, offset, offset + length)));
+  }
+
+  @Override
+  public void fail(ErrorDetail error) {
+    completeRequest(error);
+  }
+
+  private void completeRequest(Message result) {
+    if (completed) {
+      throw new AssertionError("a " + request.getClass().getSimpleName() + " was completed twice");
+    }
+    completed = true;
+    if (process.isAlive()) {
+      process.getExitListeners().remove(abandonment);
+      cluster.scheduler.scheduleRandomly(
+          cluster.profile.networkDelayNs(), () -> deliverResult(result));
+    }
+  }
+
+  private void abandonRequest() {
+    deliverResult(History.NO_RESPONSE);
+  }
+
+  private void deliverResult(Message result) {
+    if (!delivered) {
+      delivered = true;
+      process.getExitListeners().remove(abandonment);
+      onResult.accept(result);
+    }
+  }
+}

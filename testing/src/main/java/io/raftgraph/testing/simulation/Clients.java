@@ -1,0 +1,121 @@
+package io.raftgraph.testing.simulation;
+
+import com.google.protobuf.Message;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.history.History;
+import io.raftgraph.testing.history.Operation;
+import io.raftgraph.testing.history.Workload;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the {@link Workload} to random nodes, retries writes, and records every attempt. */
+final class Clients {
+  private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
+  private static final int REQUEST_TIMEOUT_MS = 500;
+  private static final long THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
+  private static final long RETRY_DELAY_NS = 20 * Scheduler.MILLISECOND_NS;
+
+  final History history;
+  final Workload workload;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private boolean running;
+  private int pendingCount;
+
+  Clients(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+    history = new History(scheduler::getNowNs);
+    workload =
+        new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
+  }
+
+  void startLoad() {
+    running = true;
+    for (int i = 0; i < cluster.profile.clientCount(); i++) {
+      sendNextRequest();
+    }
+  }
+
+  void stopLoad() {
+    running = false;
+  }
+
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  void sendUntilSuccessful(Message request) {
+    sendWithRetries(request, Integer.MAX_VALUE, () -> {});
+  }
+
+  /** Sends and records one attempt. */
+  void sendOnce(SimulatedProcess process, Message request, Consumer<Operation> onCompleted) {
+    int operationId = history.beginOperation(request);
+    ClientConnection.sendRequest(
+        cluster,
+        process,
+        request,
+        result -> {
+          Operation operation = history.completeOperation(operationId, result);
+          LOG.debug("{} {}", process.machine, operation);
+          workload.observeOperation(operation);
+          cluster.coverage.increment(describeOutcome(operation));
+          onCompleted.accept(operation);
+        });
+  }
+
+  private void sendNextRequest() {
+    if (running) {
+      sendWithRetries(
+          workload.createRequest(),
+          scheduler.getRandom().nextInt(4),
+          () -> scheduler.scheduleRandomly(THINK_TIME_NS, this::sendNextRequest));
+    }
+  }
+
+  private void sendWithRetries(Message request, int retryCount, Runnable onDone) {
+    pendingCount++;
+    sendAttempt(
+        request,
+        retryCount,
+        () -> {
+          pendingCount--;
+          onDone.run();
+        });
+  }
+
+  private void sendAttempt(Message request, int retryCount, Runnable onDone) {
+    SimulatedProcess process = scheduler.drawElement(cluster.getMachines()).process;
+    if (process == null) {
+      scheduler.scheduleRandomly(RETRY_DELAY_NS, () -> sendAttempt(request, retryCount, onDone));
+      return;
+    }
+    sendOnce(
+        process,
+        request,
+        operation -> {
+          if (operation.result() instanceof ErrorDetail && retryCount > 0) {
+            scheduler.scheduleRandomly(
+                RETRY_DELAY_NS, () -> sendAttempt(request, retryCount - 1, onDone));
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private static String describeOutcome(Operation operation) {
+    String outcome =
+        switch (operation.result()) {
+          case ErrorDetail error ->
+              error.equals(History.NO_RESPONSE) ? "no_response" : error.getCode().name();
+          case WriteResponse response when response.getDuplicate() -> "duplicate";
+          default -> "ok";
+        };
+    return (operation.request() instanceof WriteRequest ? "write." : "read.") + outcome;
+  }
+}

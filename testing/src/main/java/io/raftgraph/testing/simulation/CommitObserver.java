@@ -1,0 +1,114 @@
+package io.raftgraph.testing.simulation;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.testing.history.PromiseViolation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches every replica of a run: checks that a term has one leader and an index one entry, and
+ * keeps the changes for the history checker, since retention removes them from the cluster.
+ */
+final class CommitObserver implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitObserver.class);
+
+  private static final class Group {
+    final List<Entry> entries = new ArrayList<>();
+    final List<Change> changes = new ArrayList<>();
+    final Map<Long, Integer> leadersByTerm = new HashMap<>();
+  }
+
+  /** The last group is the metadata group. */
+  private final List<Group> groups;
+
+  private final Coverage coverage;
+  private long unmirroredChangeCount;
+
+  CommitObserver(int shardCount, Coverage coverage) {
+    this.coverage = coverage;
+    groups = Stream.generate(Group::new).limit(shardCount + 1L).toList();
+  }
+
+  List<List<Change>> getChangesByShard() {
+    return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
+  }
+
+  long getLastIndex(int shard) {
+    return groups.get(shard).entries.size();
+  }
+
+  long getLastSequence(int shard) {
+    return groups.get(shard).changes.size();
+  }
+
+  /** Returns the number of changes of out halves minus that of in halves. */
+  long getUnmirroredChangeCount() {
+    return unmirroredChangeCount;
+  }
+
+  @Override
+  public void onRoleChanged(Replica replica) {
+    if (LOG.isInfoEnabled()) {
+      LOG.info("{}", Convergence.describeReplica(replica));
+    }
+    if (replica.getRaft().isLeader()) {
+      int nodeId = replica.getLoop().getNodeId();
+      Integer other = groups.get(replica.getShard()).leadersByTerm.put(replica.getTerm(), nodeId);
+      if (other == null) {
+        coverage.increment("raft.elections");
+      } else if (other != nodeId) {
+        throw new PromiseViolation(
+            "P1", "node", other, "led the term of", Convergence.describeReplica(replica));
+      }
+    }
+  }
+
+  @Override
+  public void onStateReplaced(Replica replica) {
+    coverage.increment("replica.state_replaced");
+  }
+
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    Group group = groups.get(replica.getShard());
+    if (entry.index() == group.entries.size() + 1L) {
+      group.entries.add(entry);
+      if (entry.type() == Entry.COMMAND) {
+        addChanges(group, entry.payload());
+      } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {
+        coverage.increment("raft.configuration_changes");
+      }
+    }
+    Entry committed = group.entries.get((int) entry.index() - 1);
+    if (committed.term() != entry.term() || !Arrays.equals(committed.payload(), entry.payload())) {
+      throw new PromiseViolation(
+          "P1",
+          "another entry was committed at the index of",
+          Convergence.describeReplica(replica));
+    }
+  }
+
+  private void addChanges(Group group, byte[] payload) {
+    EntryReader reader = new EntryReader().wrap(payload);
+    while (reader.nextChange()) {
+      Change change = ClientConnection.parseMessage(Change.parser(), reader.body().toByteArray());
+      group.changes.add(change);
+      unmirroredChangeCount +=
+          switch (change.getOperation()) {
+            case PUT_OUT_EDGE, DELETE_OUT_EDGE -> 1;
+            case PUT_IN_EDGE, DELETE_IN_EDGE -> -1;
+            default -> 0;
+          };
+    }
+  }
+}

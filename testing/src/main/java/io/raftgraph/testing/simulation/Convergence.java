@@ -1,0 +1,85 @@
+package io.raftgraph.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.store.GraphDigest;
+import io.raftgraph.raft.RaftNode;
+import io.raftgraph.testing.history.PromiseViolation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the replicas of a healed cluster have reached the same state. */
+final class Convergence {
+  private Convergence() {}
+
+  static String describeReplica(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    return "shard %d on node %d: %s%s, term %d, leader %d, applied %d of %d, %s"
+        .formatted(
+            replica.getShard(),
+            replica.getLoop().getNodeId(),
+            raft.role(),
+            raft.isRepairing() ? " (repairing)" : "",
+            raft.term(),
+            raft.leaderId(),
+            replica.getAppliedIndex(),
+            raft.lastIndex(),
+            raft.configuration());
+  }
+
+  /** Returns what keeps {@code cluster} from being settled, or an empty list. */
+  static List<String> findObstacles(SimulatedCluster cluster) {
+    Topology topology = cluster.findNewestTopology().orElse(null);
+    if (topology == null) {
+      return List.of("no node runs");
+    }
+    List<String> obstacles = new ArrayList<>();
+    if (cluster.observer.getUnmirroredChangeCount() != 0) {
+      obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
+    }
+    for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
+      if (topology.getPlacement(shard).getJoiningNode() != Topology.NO_NODE) {
+        obstacles.add("shard " + shard + " is moving");
+      }
+      for (int nodeId : topology.getReplicaNodes(shard)) {
+        Replica replica = findReplica(cluster, nodeId, shard);
+        if (replica == null) {
+          obstacles.add("shard " + shard + " is not open on node " + nodeId);
+        } else if (!replica.isCurrent()
+            || replica.getRaft().isRepairing()
+            || replica.getRaft().leaderId() < 0
+            || !replica.getRaft().configuration().isVoter(nodeId)
+            || replica.getAppliedIndex() != cluster.observer.getLastIndex(shard)) {
+          obstacles.add(describeReplica(replica));
+        }
+      }
+    }
+    return obstacles;
+  }
+
+  /** Compares the graphs of each shard's replicas. Requires that no obstacle remains. */
+  static void checkDigests(SimulatedCluster cluster) {
+    Topology topology = cluster.findNewestTopology().orElseThrow();
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      Map<Integer, GraphDigest> digests = new TreeMap<>();
+      for (int nodeId : topology.getReplicaNodes(shard)) {
+        Replica replica = requireNonNull(findReplica(cluster, nodeId, shard));
+        digests.put(nodeId, GraphDigest.compute(replica.getState().getGraph()));
+      }
+      if (Set.copyOf(digests.values()).size() > 1) {
+        throw new PromiseViolation("P7", "the replicas of shard", shard, "differ:", digests);
+      }
+    }
+  }
+
+  private static @Nullable Replica findReplica(SimulatedCluster cluster, int nodeId, int shard) {
+    SimulatedProcess process = cluster.getMachine(nodeId).process;
+    return process == null ? null : process.findReplica(shard);
+  }
+}

@@ -1,0 +1,97 @@
+package io.raftgraph.testing.simulation;
+
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Destroys durable data, on one machine at a time: damage on a majority could destroy every copy of
+ * a saved write, which no protocol survives.
+ */
+final class DiskDamage {
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Map<Integer, SimulatedFileSystem.Image> backups = new HashMap<>();
+  private @Nullable Machine damagedMachine;
+
+  /** A flipped bit may stay unnoticed, so its machine counts as damaged for the rest of the run. */
+  private boolean hasLatentDamage;
+
+  DiskDamage(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+  }
+
+  boolean flipBit(Machine machine) {
+    List<String> paths = machine.disk.getFilePaths();
+    if (paths.isEmpty() || !reserveDamage(machine)) {
+      return false;
+    }
+    hasLatentDamage = true;
+    for (int count = scheduler.getRandom().nextInt(1, 4); count > 0; count--) {
+      String path = scheduler.drawElement(paths);
+      cluster.logEvent("flipping a bit of " + path + " on " + machine);
+      machine.disk.flipRandomBit(path, scheduler.getRandom());
+    }
+    return true;
+  }
+
+  boolean wipeDisk(Machine machine, long downtimeNs) {
+    return replaceDisk(machine, downtimeNs, machine.disk::wipe);
+  }
+
+  void takeBackup(Machine machine) {
+    backups.put(machine.nodeId, machine.disk.captureImage());
+  }
+
+  boolean restoreBackup(Machine machine, long downtimeNs) {
+    SimulatedFileSystem.Image backup = backups.get(machine.nodeId);
+    return backup != null
+        && replaceDisk(machine, downtimeNs, () -> machine.disk.restoreImage(backup));
+  }
+
+  private boolean replaceDisk(Machine machine, long downtimeNs, Runnable replacement) {
+    if (!reserveDamage(machine)) {
+      return false;
+    }
+    if (scheduler.drawChance(0.5)) {
+      cluster.crashNode(machine, downtimeNs);
+    } else {
+      cluster.cutPower(machine, downtimeNs);
+    }
+    replacement.run();
+    return true;
+  }
+
+  private boolean reserveDamage(Machine machine) {
+    boolean allowed =
+        cluster.profile.replicaCount() > 1
+            && (damagedMachine == null
+                || damagedMachine.equals(machine)
+                || (!hasLatentDamage && hasRecovered(damagedMachine)));
+    if (allowed) {
+      damagedMachine = machine;
+    }
+    return allowed;
+  }
+
+  private boolean hasRecovered(Machine machine) {
+    SimulatedProcess process = machine.process;
+    if (process == null || cluster.getProcesses().size() < cluster.getMachines().size()) {
+      return false;
+    }
+    Topology topology = cluster.findNewestTopology().orElseThrow();
+    for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
+
+      if (topology.getReplicaNodes(shard).contains(machine.nodeId)
+          && !process.hasReplicaMatching(shard, Replica::isCurrent)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,33 @@
+package io.raftgraph.testing.simulation;
+
+/** What {@link FaultInjector} can do to a cluster. */
+enum Fault {
+  /** A process dies. Its written data stays in the page cache, and its connections close. */
+  CRASH,
+  /** A crash or a power loss between two file operations of one task. */
+  CRASH_DURING_FILE_OPERATION,
+  /** Unsynced data is lost or torn, the witness is lost, and connections go silent. */
+  POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  FAILED_FSYNC,
+  FULL_DISK,
+  SLOW_DISK,
+  BIT_ROT,
+  WIPED_DISK,
+  ROLLED_BACK_DISK,
+  PAUSE,
+  /** The wall clock jumps in either direction. */
+  CLOCK_JUMP,
+  ISOLATION,
+  /** Random pairs of nodes lose their link. */
+  PARTIAL_PARTITION,
+  ONE_WAY_PARTITION,
+  CONNECTION_RESET,
+  MESSAGE_LOSS,
+  MESSAGE_DELAY,
+  MESSAGE_DUPLICATION,
+  /** A node is added, drained or undrained, replicas are rebalanced, or a leader is moved. */
+  MEMBERSHIP_CHANGE,
+  /** A node hands over its leaderships and then stops. */
+  GRACEFUL_RESTART
+}

@@ -1,0 +1,203 @@
+package io.raftgraph.testing.simulation;
+
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Injects the faults of a {@link Profile} at random times, and ends all of them on request. */
+final class FaultInjector {
+  private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
+  private static final int MAX_ADDED_NODES = 2;
+
+  /** Below the deduplication window, which is defined by cluster time. */
+  private static final long MAX_CLOCK_OFFSET_MS = 60_000;
+
+  final DiskDamage damage;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
+  private boolean healed;
+
+  FaultInjector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.scheduler;
+    network = cluster.network;
+    damage = new DiskDamage(cluster);
+  }
+
+  void startRandomFaults() {
+    // Bursts put a second fault into the short recovery from the first.
+    long meanDelayNs = cluster.profile.faultIntervalNs() / (scheduler.drawChance(0.25) ? 30 : 1);
+    scheduler.scheduleRandomly(
+        meanDelayNs,
+        () -> {
+          if (!healed) {
+            injectRandomFault();
+            startRandomFaults();
+          }
+        });
+  }
+
+  /** Ends all faults. A pause, a scheduled crash or a failing fsync may still take effect once. */
+  void healCluster() {
+    cluster.logEvent("healing");
+    healed = true;
+    pendingUndos.forEach(Runnable::run);
+    pendingUndos.clear();
+    cluster.getMachines().forEach(machine -> machine.downUntilNs = 0);
+  }
+
+  /** Injects {@code fault} for {@code durationNs}, and returns false if it does not apply now. */
+  boolean injectFault(Fault fault, Machine machine, long durationNs) {
+    cluster.logEvent(
+        fault + " on " + machine + " for " + durationNs / Scheduler.MILLISECOND_NS + " ms");
+    SplittableRandom random = scheduler.getRandom();
+    switch (fault) {
+      case CRASH -> cluster.crashNode(machine, durationNs);
+      case POWER_LOSS -> cluster.cutPower(machine, durationNs);
+      case CLUSTER_POWER_LOSS ->
+          cluster
+              .getMachines()
+              .forEach(each -> cluster.cutPower(each, random.nextLong(durationNs)));
+      case FULL_DISK -> {
+        machine.disk.setCapacityBytes(machine.disk.getUsedBytes() + random.nextInt(4096));
+        undoAfter(
+            durationNs,
+            () -> machine.disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES));
+      }
+      case SLOW_DISK -> {
+        machine.diskDelayNs = random.nextLong(Math.min(durationNs, Scheduler.SECOND_NS));
+        undoAfter(durationNs, () -> machine.diskDelayNs = cluster.profile.diskDelayNs());
+      }
+      case CLOCK_JUMP ->
+          machine.wallClockOffsetMs = random.nextLong(-MAX_CLOCK_OFFSET_MS, MAX_CLOCK_OFFSET_MS);
+      case ISOLATION, PARTIAL_PARTITION, ONE_WAY_PARTITION -> cutLinks(fault, machine, durationNs);
+      case CONNECTION_RESET -> network.resetConnections(machine);
+      case MESSAGE_LOSS -> {
+        network.lossProbability = random.nextDouble(0.3);
+        undoAfter(durationNs, () -> network.lossProbability = 0);
+      }
+      case MESSAGE_DELAY -> {
+        network.delayProbability = random.nextDouble(0.3);
+        undoAfter(2 * durationNs, () -> network.delayProbability = 0);
+      }
+      case MESSAGE_DUPLICATION -> {
+        network.duplicationProbability = random.nextDouble(0.5);
+        undoAfter(3 * durationNs, () -> network.duplicationProbability = 0);
+      }
+      default -> {
+        return injectConditionalFault(fault, machine, durationNs);
+      }
+    }
+    return true;
+  }
+
+  private void injectRandomFault() {
+    Fault fault = scheduler.drawElement(cluster.profile.faults());
+    if (cluster.profile.faults().contains(Fault.ROLLED_BACK_DISK)) {
+      damage.takeBackup(scheduler.drawElement(cluster.getMachines()));
+    }
+    long durationNs =
+        scheduler.drawDelayNs(MEAN_DURATION_NS / (scheduler.drawChance(0.3) ? 30 : 1));
+    if (injectFault(fault, scheduler.drawElement(cluster.getMachines()), durationNs)) {
+      cluster.coverage.increment("fault." + fault);
+    } else {
+      cluster.logEvent(fault + " was skipped");
+    }
+  }
+
+  private boolean injectConditionalFault(Fault fault, Machine machine, long durationNs) {
+    return switch (fault) {
+      case BIT_ROT -> damage.flipBit(machine);
+      case WIPED_DISK -> damage.wipeDisk(machine, durationNs);
+      case ROLLED_BACK_DISK -> damage.restoreBackup(machine, durationNs);
+      default -> {
+        SimulatedProcess process = machine.process;
+        if (process != null) {
+          injectProcessFault(fault, process, durationNs);
+        }
+        yield process != null;
+      }
+    };
+  }
+
+  private void injectProcessFault(Fault fault, SimulatedProcess process, long durationNs) {
+    Machine machine = process.machine;
+    switch (fault) {
+      case CRASH_DURING_FILE_OPERATION ->
+          machine.disk.scheduleCrash(scheduler.getRandom().nextInt(200));
+      case FAILED_FSYNC -> {
+        machine.expectsIoFailure = true;
+        machine.disk.failNextSync();
+      }
+      case PAUSE -> process.pause(durationNs);
+      case MEMBERSHIP_CHANGE -> changeMembership(process);
+      case GRACEFUL_RESTART -> {
+        Runnable stopNode =
+            () -> scheduler.schedule(0, () -> cluster.crashNode(machine, healed ? 0 : durationNs));
+        process.runOnNode(() -> process.getEngine().handOverLeadership(stopNode));
+      }
+      default -> throw new IllegalArgumentException(fault + " is not a fault of a process");
+    }
+  }
+
+  private void cutLinks(Fault fault, Machine machine, long durationNs) {
+    boolean cutsOutgoing = fault != Fault.ONE_WAY_PARTITION || scheduler.drawChance(0.5);
+    boolean cutsIncoming = fault != Fault.ONE_WAY_PARTITION || !cutsOutgoing;
+    for (Machine other : cluster.getOtherMachines(machine)) {
+      boolean isAffected = fault != Fault.PARTIAL_PARTITION || scheduler.drawChance(0.5);
+      if (isAffected && cutsOutgoing) {
+        undoAfter(durationNs, network.cutLink(machine.nodeId, other.nodeId));
+      }
+      if (isAffected && cutsIncoming) {
+        undoAfter(durationNs, network.cutLink(other.nodeId, machine.nodeId));
+      }
+    }
+  }
+
+  private void changeMembership(SimulatedProcess process) {
+    Profile profile = cluster.profile;
+    int nodeId = scheduler.drawElement(cluster.getMachines()).nodeId;
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    switch (scheduler.getRandom().nextInt(8)) {
+      case 0, 1 ->
+          change.setAddNode(
+              cluster.getMachines().size() < profile.nodeCount() + MAX_ADDED_NODES
+                  ? cluster.addMachine()
+                  : cluster.describeNode(nodeId));
+      case 2, 3, 4 -> change.setDrainNode(nodeId);
+      case 5 -> change.setUndrainNode(nodeId);
+      case 6 -> change.setRebalance(MembershipChange.Rebalance.getDefaultInstance());
+      default ->
+          change
+              .getPreferLeaderBuilder()
+              .setNode(nodeId)
+              .setShard(scheduler.getRandom().nextInt(profile.shardCount()));
+    }
+    ClientConnection.sendRequest(
+        cluster,
+        process,
+        change.build(),
+        result -> {
+          if (!(result instanceof ErrorDetail)) {
+            cluster.coverage.increment("membership." + change.getChangeCase());
+          }
+        });
+  }
+
+  private void undoAfter(long durationNs, Runnable undo) {
+    pendingUndos.add(undo);
+    scheduler.schedule(
+        durationNs,
+        () -> {
+          if (pendingUndos.remove(undo)) {
+            undo.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,31 @@
+package io.raftgraph.testing.simulation;
+
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** The disks and clocks of one node, which outlive its processes. */
+final class Machine {
+  final int nodeId;
+  final SimulatedFileSystem disk = new SimulatedFileSystem();
+  final SimulatedFileSystem witnessDisk = new SimulatedFileSystem();
+
+  @Nullable SimulatedProcess process;
+  long wallClockOffsetMs;
+  long diskDelayNs;
+
+  /** The time before which the node is not restarted. */
+  long downUntilNs;
+
+  /** Whether an injected disk fault explains a halt with an I/O error. */
+  boolean expectsIoFailure;
+
+  Machine(int nodeId, long diskDelayNs) {
+    this.nodeId = nodeId;
+    this.diskDelayNs = diskDelayNs;
+  }
+
+  @Override
+  public String toString() {
+    return "node " + nodeId;
+  }
+}

@@ -1,0 +1,71 @@
+package io.raftgraph.testing.simulation;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * The shape of one run. Sizes are tiny, so that checkpoints, WAL reuse, retention and repair happen
+ * all the time. Each run enables a random subset of the faults, which finds more than enabling all.
+ */
+record Profile(
+    int nodeCount,
+    int shardCount,
+    int replicaCount,
+    int vertexCount,
+    int clientCount,
+    long networkDelayNs,
+    long diskDelayNs,
+    long faultIntervalNs,
+    List<Fault> faults,
+    Map<String, String> settings) {
+
+  private static final SortedMap<String, List<String>> SETTING_CHOICES =
+      new TreeMap<>(
+          Map.ofEntries(
+              Map.entry("raft.tail.size", List.of("1KiB", "4KiB", "2MiB")),
+              Map.entry("raft.replay.entries", List.of("2", "8", "16", "1000000")),
+              Map.entry("log.batch.interval", List.of("0ms", "0ms", "3ms")),
+              Map.entry("log.segment.size", List.of("1KiB", "4KiB", "16KiB")),
+              Map.entry("log.retention.size", List.of("4KiB", "16KiB", "1GiB")),
+              Map.entry("log.retention.time", List.of("1s", "4s", "24h", "24h")),
+              Map.entry("wal.file.size", List.of("16KiB", "64KiB")),
+              Map.entry("wal.reuse.size", List.of("16KiB", "64KiB", "512KiB")),
+              Map.entry("checkpoint.log.size", List.of("2KiB", "8KiB", "32KiB")),
+              Map.entry("node.dead.timeout", List.of("3s", "30m", "30m")),
+              Map.entry("query.leader_confirmation", List.of("coordinator", "read_index")),
+              Map.entry("query.slice_edges", List.of("17", "1024")),
+              Map.entry("write.outbox.size", List.of("1KiB", "4MiB", "4MiB")),
+              Map.entry("write.uncommitted.size", List.of("2KiB", "8MiB", "8MiB")),
+              Map.entry("repair.rate", List.of("64KiB", "512MiB")),
+              Map.entry("repair.chunk.size", List.of("1KiB", "256KiB")),
+              Map.entry("scrub.interval", List.of("2s", "30s")),
+              Map.entry("stream.batch.size", List.of("1KiB", "32KiB")),
+              Map.entry("stream.cache.size", List.of("2KiB", "16KiB", "1MiB")),
+              Map.entry("stream.snapshot.lease", List.of("3s", "1m"))));
+
+  static Profile draw(Scheduler scheduler) {
+    SplittableRandom random = scheduler.getRandom();
+    int replicaCount = scheduler.drawChance(0.9) ? 3 : scheduler.drawElement(List.of(1, 5));
+    Map<String, String> settings = new TreeMap<>();
+    SETTING_CHOICES.forEach((key, choices) -> settings.put(key, scheduler.drawElement(choices)));
+    List<Fault> faults =
+        Arrays.stream(Fault.values())
+            .filter(fault -> fault == Fault.CRASH || scheduler.drawChance(0.4))
+            .toList();
+    return new Profile(
+        replicaCount + scheduler.drawElement(List.of(0, 0, 1, 2)),
+        random.nextInt(1, 4),
+        replicaCount,
+        random.nextInt(2, 9),
+        random.nextInt(2, 7),
+        scheduler.drawElement(List.of(50, 500, 3000)) * Scheduler.MICROSECOND_NS,
+        scheduler.drawElement(List.of(100, 1000, 8000)) * Scheduler.MICROSECOND_NS,
+        random.nextInt(200, 1500) * Scheduler.MILLISECOND_NS,
+        faults,
+        settings);
+  }
+}

@@ -1,0 +1,187 @@
+package io.raftgraph.testing.simulation;
+
+import com.google.common.base.Throwables;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.engine.runtime.NodeConfig;
+import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.storage.file.StorageFullException;
+import io.raftgraph.storage.simulation.SimulatedCrashError;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The machines of a run. Starts and stops their processes as a supervisor would. */
+final class SimulatedCluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedCluster.class);
+  private static final long SUPERVISION_INTERVAL_NS = 30 * Scheduler.MILLISECOND_NS;
+  private static final long HALT_DOWNTIME_NS = 500 * Scheduler.MILLISECOND_NS;
+
+  final Scheduler scheduler;
+  final Profile profile;
+  final Settings settings;
+  final Coverage coverage;
+  final Network network;
+  final CommitObserver observer;
+
+  private final List<Machine> machines = new ArrayList<>();
+  private final boolean logsEvents = LOG.isInfoEnabled();
+
+  SimulatedCluster(Scheduler scheduler, Profile profile, Coverage coverage) {
+    this.scheduler = scheduler;
+    this.profile = profile;
+    this.coverage = coverage;
+    settings = new Settings(profile.settings(), Engine.SETTINGS);
+    network = new Network(this, scheduler);
+    observer = new CommitObserver(profile.shardCount(), coverage);
+    List<NodeInfo> nodes = Stream.generate(this::addMachine).limit(profile.nodeCount()).toList();
+    ClusterMap map =
+        Placement.createMap(
+            nodes, profile.shardCount(), profile.replicaCount(), scheduler.getRandom());
+    for (Machine machine : machines) {
+      SimulatedProcess process = new SimulatedProcess(this, machine);
+      startProcess(process, () -> Engine.create(process.createConfig(), process, map));
+    }
+    superviseMachines();
+  }
+
+  /** Adds a machine, whose node starts once a cluster map names it. */
+  NodeInfo addMachine() {
+    int nodeId = machines.size() + 1;
+    machines.add(new Machine(nodeId, profile.diskDelayNs()));
+    return describeNode(nodeId);
+  }
+
+  NodeInfo describeNode(int nodeId) {
+    return NodeInfo.newBuilder()
+        .setId(nodeId)
+        .setRack("rack-" + nodeId % profile.replicaCount())
+        .setGrpcAddress("node-" + nodeId + ".invalid:1")
+        .setHttpAddress("node-" + nodeId + ".invalid:2")
+        .setPeerAddress("node-" + nodeId + ".invalid:3")
+        .build();
+  }
+
+  List<Machine> getMachines() {
+    return machines;
+  }
+
+  Machine getMachine(int nodeId) {
+    return machines.get(nodeId - 1);
+  }
+
+  List<Machine> getOtherMachines(Machine machine) {
+    return machines.stream().filter(other -> other.nodeId != machine.nodeId).toList();
+  }
+
+  List<SimulatedProcess> getProcesses() {
+    return machines.stream().flatMap(machine -> Stream.ofNullable(machine.process)).toList();
+  }
+
+  /** Returns the topology with the newest cluster map among the running nodes. */
+  Optional<Topology> findNewestTopology() {
+    return getProcesses().stream()
+        .map(SimulatedProcess::getTopology)
+        .max(Comparator.comparingLong(topology -> topology.getClusterMap().getVersion()));
+  }
+
+  /** Kills the node's process, if it runs. The node restarts after {@code downtimeNs}. */
+  void crashNode(Machine machine, long downtimeNs) {
+    stopProcess(machine, downtimeNs, false);
+  }
+
+  void cutPower(Machine machine, long downtimeNs) {
+    stopProcess(machine, downtimeNs, true);
+    machine.disk.losePower(scheduler.getRandom());
+    machine.witnessDisk.wipe();
+  }
+
+  /** Fails the run unless an injected fault explains {@code cause}. */
+  void onHalted(Machine machine, Throwable cause) {
+    List<Throwable> causes = Throwables.getCausalChain(cause);
+    boolean interrupted = causes.getLast() instanceof SimulatedCrashError;
+    boolean ioFailed = machine.expectsIoFailure && causes.getLast() instanceof IOException;
+    boolean diskFull = causes.stream().anyMatch(StorageFullException.class::isInstance);
+    if (!interrupted && !ioFailed && !diskFull) {
+      throw new AssertionError(machine + " halted: " + cause, cause);
+    }
+    logEvent(machine + " halted: " + cause);
+    coverage.increment(
+        interrupted ? "halt.interrupted" : diskFull ? "halt.full_disk" : "halt.failed_fsync");
+    if (interrupted && scheduler.drawChance(0.5)) {
+      cutPower(machine, scheduler.drawDelayNs(HALT_DOWNTIME_NS));
+    } else {
+      crashNode(machine, scheduler.drawDelayNs(HALT_DOWNTIME_NS));
+    }
+  }
+
+  void logEvent(String description) {
+    setLogContext("simulator");
+    LOG.info("{}", description);
+  }
+
+  /** Puts the simulated time and {@code source} where log lines show the thread's name. */
+  void setLogContext(Object source) {
+    if (logsEvents) {
+      Thread.currentThread().setName("%,d ns, %s".formatted(scheduler.getNowNs(), source));
+    }
+  }
+
+  @Override
+  public void close() {
+    machines.forEach(machine -> crashNode(machine, 0));
+  }
+
+  private void stopProcess(Machine machine, long downtimeNs, boolean silently) {
+    SimulatedProcess process = machine.process;
+    machine.process = null;
+    if (process != null) {
+      process.exit();
+      network.announceChange(machine, silently);
+    }
+    machine.disk.crashProcess();
+    machine.witnessDisk.crashProcess();
+    machine.expectsIoFailure = false;
+    machine.downUntilNs = scheduler.getNowNs() + downtimeNs;
+  }
+
+  private void superviseMachines() {
+    for (Machine machine : machines) {
+      if (machine.process == null && machine.downUntilNs <= scheduler.getNowNs()) {
+        restartNode(machine);
+      }
+    }
+    scheduler.scheduleRandomly(SUPERVISION_INTERVAL_NS, this::superviseMachines);
+  }
+
+  /** Like the server, a node without a stored map takes that of any peer whose map names it. */
+  private void restartNode(Machine machine) {
+    SimulatedProcess process = new SimulatedProcess(this, machine);
+    NodeConfig config = process.createConfig();
+    SimulatedProcess seed = scheduler.drawElement(machines).process;
+    if (Engine.loadClusterMap(config, process).isPresent()) {
+      startProcess(process, () -> Engine.open(config, process));
+    } else if (seed != null) {
+      ClusterMap map = seed.getTopology().getClusterMap();
+      if (map.getNodesList().stream().anyMatch(node -> node.getId() == machine.nodeId)) {
+        startProcess(process, () -> Engine.join(config, process, map));
+      }
+    }
+  }
+
+  private void startProcess(SimulatedProcess process, Supplier<Engine> factory) {
+    logEvent("starting " + process.machine);
+    process.machine.process = process;
+    process.startEngine(factory);
+    network.announceChange(process.machine, false);
+  }
+}

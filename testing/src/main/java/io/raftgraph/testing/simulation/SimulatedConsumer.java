@@ -1,0 +1,231 @@
+package io.raftgraph.testing.simulation;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.testing.history.History;
+import io.raftgraph.testing.history.StreamRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one shard through random nodes. It stalls, reconnects, rewinds to old tokens and starts
+ * over from the earliest change, the latest, or a snapshot.
+ */
+final class SimulatedConsumer {
+  private static final long RECONNECT_DELAY_NS = 40 * Scheduler.MILLISECOND_NS;
+  private static final long DISRUPTION_INTERVAL_NS = Scheduler.SECOND_NS;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final History history;
+  private final int shard;
+
+  /** The batches outside a snapshot, whose tokens a new stream can start from. */
+  private final List<StreamBatch> rewindTargets = new ArrayList<>();
+
+  private @Nullable StreamBatch lastBatch;
+  private boolean inSnapshot;
+  private StreamRecord record;
+  private @Nullable Connection connection;
+  private boolean disrupting = true;
+
+  SimulatedConsumer(SimulatedCluster cluster, History history, int shard) {
+    this.cluster = cluster;
+    this.history = history;
+    this.shard = shard;
+    scheduler = cluster.scheduler;
+    record = history.beginStream(drawRequest(scheduler, shard));
+    reconnect();
+    scheduler.scheduleRandomly(DISRUPTION_INTERVAL_NS, this::disruptStream);
+  }
+
+  void stopDisruptions() {
+    disrupting = false;
+  }
+
+  boolean hasCaughtUp() {
+    return lastBatch != null
+        && !inSnapshot
+        && lastBatch.getLastSequence() == cluster.observer.getLastSequence(shard);
+  }
+
+  @Override
+  public String toString() {
+    return "the consumer of shard %d is at sequence %d of %d on %s"
+        .formatted(
+            shard,
+            lastBatch == null ? -1 : lastBatch.getLastSequence(),
+            cluster.observer.getLastSequence(shard),
+            connection == null ? "no node" : connection.process.machine);
+  }
+
+  private static SubscribeRequest drawRequest(Scheduler scheduler, int shard) {
+    SubscribeRequest.Builder request =
+        SubscribeRequest.newBuilder()
+            .setShard(shard)
+            .setFromValue(scheduler.getRandom().nextInt(1, 4))
+            .setFollow(scheduler.drawChance(0.8));
+    if (scheduler.drawChance(0.2)) {
+      request.addOperationsValue(scheduler.getRandom().nextInt(1, 7));
+    }
+    return request.build();
+  }
+
+  private void disruptStream() {
+    if (!disrupting) {
+      return;
+    }
+    int choice = scheduler.getRandom().nextInt(4);
+    if (choice == 0) {
+      startOver();
+    } else if (choice == 1 && !rewindTargets.isEmpty()) {
+      rewindTo(scheduler.drawElement(rewindTargets));
+    } else if (choice == 2 && connection != null) {
+      connection.stall(scheduler.drawDelayNs(2 * Scheduler.SECOND_NS));
+    } else {
+      reconnect();
+    }
+    scheduler.scheduleRandomly(DISRUPTION_INTERVAL_NS, this::disruptStream);
+  }
+
+  private void startOver() {
+    lastBatch = null;
+    inSnapshot = false;
+    record = history.beginStream(drawRequest(scheduler, shard));
+    reconnect();
+  }
+
+  private void rewindTo(StreamBatch batch) {
+
+    record =
+        history.beginStream(
+            record.getRequest().toBuilder().clearFrom().setToken(batch.getToken()).build());
+    record.addBatch(StreamBatch.newBuilder().setLastSequence(batch.getLastSequence()).build());
+    lastBatch = batch;
+    inSnapshot = false;
+    reconnect();
+  }
+
+  private void reconnect() {
+    if (connection != null) {
+      connection.disconnect();
+      connection = null;
+    }
+    scheduler.scheduleRandomly(RECONNECT_DELAY_NS, this::connect);
+  }
+
+  private void connect() {
+    if (connection != null) {
+      return;
+    }
+    SimulatedProcess process = scheduler.drawElement(cluster.getMachines()).process;
+    if (process == null) {
+      reconnect();
+      return;
+    }
+    SubscribeRequest.Builder request = record.getRequest().toBuilder();
+    if (lastBatch != null) {
+      request.clearFrom().setToken(lastBatch.getToken());
+    }
+    connection = new Connection(process);
+    connection.subscribe(request.build());
+  }
+
+  private void receiveBatch(StreamBatch batch) {
+    record.addBatch(batch);
+    cluster.coverage.increment(
+        "stream."
+            + (batch.hasError() ? batch.getError().getCode().name() : batch.getType().name()));
+    if (batch.getType() == StreamBatch.Type.END
+        || batch.getError().getCode() == ErrorCode.TOKEN_EXPIRED) {
+      startOver();
+    } else if (batch.hasError()) {
+      reconnect();
+    } else {
+      lastBatch = batch;
+      inSnapshot =
+          (inSnapshot || batch.getType() == StreamBatch.Type.SNAPSHOT_BEGIN)
+              && batch.getType() != StreamBatch.Type.SNAPSHOT_END;
+      if (!inSnapshot) {
+        rewindTargets.add(batch);
+      } else if (disrupting && scheduler.drawChance(0.3)) {
+        reconnect();
+      }
+    }
+  }
+
+  /**
+   * One subscription. Batches arrive without delay, which is the strictest case for the checker.
+   */
+  private final class Connection implements StreamSubscriber {
+    private final SimulatedProcess process;
+    private final EngineLoop loop;
+    private final Runnable exitListener = SimulatedConsumer.this::reconnect;
+    private @Nullable Subscription subscription;
+    private long stalledUntilNs;
+    private boolean disconnected;
+
+    Connection(SimulatedProcess process) {
+      this.process = process;
+      loop = scheduler.drawElement(process.getLoops());
+    }
+
+    void subscribe(SubscribeRequest request) {
+      process.getExitListeners().add(exitListener);
+      process.runOnLoop(
+          loop,
+          () ->
+              subscription = loop.getServices().get(StreamService.class).subscribe(request, this));
+    }
+
+    void stall(long durationNs) {
+      stalledUntilNs = scheduler.getNowNs() + durationNs;
+      callSubscription(durationNs, Subscription::resume);
+    }
+
+    void disconnect() {
+      disconnected = true;
+      process.getExitListeners().remove(exitListener);
+      callSubscription(0, Subscription::cancel);
+    }
+
+    @Override
+    public boolean isReady() {
+      return !disconnected && scheduler.getNowNs() >= stalledUntilNs;
+    }
+
+    @Override
+    public void onBatch(byte[] batch) {
+      deliverBatch(ClientConnection.parseMessage(StreamBatch.parser(), batch));
+    }
+
+    @Override
+    public void onClose(@Nullable ErrorDetail error) {
+      if (error != null) {
+        deliverBatch(
+            StreamBatch.newBuilder().setType(StreamBatch.Type.ERROR).setError(error).build());
+      }
+    }
+
+    private void deliverBatch(StreamBatch batch) {
+      if (!disconnected && process.isAlive()) {
+        receiveBatch(batch);
+      }
+    }
+
+    private void callSubscription(long delayNs, Consumer<Subscription> call) {
+      // After a pause this can run before the subscription exists.
+      Runnable action = () -> Optional.ofNullable(subscription).ifPresent(call);
+      scheduler.schedule(delayNs, () -> process.runOnLoop(loop, action));
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package io.raftgraph.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tag;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.NodeConfig;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a node. Loop cycles, WAL writes, WAL syncs and background tasks are separate events
+ * with random delays, which stands for the scheduling of the real threads.
+ */
+final class SimulatedProcess implements Platform {
+  private static final long WALL_CLOCK_START_MS = 1_700_000_000_000L;
+  private static final long WAKE_DELAY_NS = 40 * Scheduler.MICROSECOND_NS;
+  private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+
+  final Machine machine;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
+  private final Set<Runnable> exitListeners = new LinkedHashSet<>();
+  private final long[] wakeTimesNs;
+  private final long[] timerTimesNs;
+  private final long monotonicOffsetNs;
+  private @Nullable Engine engine;
+  private @Nullable Throwable haltCause;
+  private boolean exited;
+  private boolean walWriterBusy;
+  private long pausedUntilNs;
+
+  SimulatedProcess(SimulatedCluster cluster, Machine machine) {
+    this.cluster = cluster;
+    this.machine = machine;
+    scheduler = cluster.scheduler;
+    monotonicOffsetNs =
+        scheduler.getRandom().nextLong(100 * Scheduler.SECOND_NS) - scheduler.getNowNs();
+    wakeTimesNs = new long[scheduler.getRandom().nextInt(1, 3)];
+    Arrays.fill(wakeTimesNs, NOT_SCHEDULED);
+    timerTimesNs = wakeTimesNs.clone();
+  }
+
+  NodeConfig createConfig() {
+    return new NodeConfig(machine.nodeId, wakeTimesNs.length, cluster.settings);
+  }
+
+  void startEngine(Supplier<Engine> factory) {
+    runOnNode(
+        () -> {
+          engine = factory.get();
+          for (EngineLoop loop : getLoops()) {
+            loop.getServices().get(Replicas.class).addListener(cluster.observer);
+            wakeLoop(loop.getIndex());
+          }
+        });
+  }
+
+  Engine getEngine() {
+    return requireNonNull(engine);
+  }
+
+  List<EngineLoop> getLoops() {
+    return getEngine().getNode().getLoops();
+  }
+
+  Topology getTopology() {
+    return getEngine().getNode().getControlLoop().getTopology();
+  }
+
+  @Nullable Replica findReplica(int shard) {
+    return getEngine().getNode().getShardLoop(shard).getServices().get(Replicas.class).get(shard);
+  }
+
+  boolean hasReplicaMatching(int shard, Predicate<Replica> condition) {
+    Replica replica = findReplica(shard);
+    return replica != null && condition.test(replica);
+  }
+
+  /** Returns false once nothing that the engine does may have an effect outside it. */
+  boolean isAlive() {
+    return !exited && haltCause == null;
+  }
+
+  /** Returns the listeners that run when the process ends, which is when its connections break. */
+  Set<Runnable> getExitListeners() {
+    return exitListeners;
+  }
+
+  void pause(long durationNs) {
+    pausedUntilNs = Math.max(pausedUntilNs, scheduler.getNowNs() + durationNs);
+  }
+
+  /** Runs engine code now, after the pause in progress, or never if the process has ended. */
+  void runOnNode(Runnable action) {
+    if (!isAlive()) {
+      return;
+    }
+    if (scheduler.getNowNs() < pausedUntilNs) {
+      scheduler.schedule(pausedUntilNs - scheduler.getNowNs(), () -> runOnNode(action));
+      return;
+    }
+    cluster.setLogContext(machine);
+    try {
+      action.run();
+    } catch (RuntimeException | Error e) {
+      halt(e);
+    }
+    if (haltCause != null && !exited) {
+      cluster.onHalted(machine, haltCause);
+    }
+  }
+
+  /** Like {@link #runOnNode}, for input that arrives on a socket of {@code loop}. */
+  void runOnLoop(EngineLoop loop, Runnable action) {
+    runOnNode(
+        () -> {
+          loop.refreshClock();
+          action.run();
+          wakeLoop(loop.getIndex());
+        });
+  }
+
+  void exit() {
+    exited = true;
+    machine.disk.scheduleCrash(0);
+    if (engine != null) {
+      engine.close();
+    }
+    meterRegistry.forEachMeter(
+        meter -> {
+          if (meter instanceof Counter counter) {
+            StringBuilder name = new StringBuilder(meter.getId().getName());
+            for (Tag tag : meter.getId().getTags()) {
+              name.append('.').append(tag.getValue());
+            }
+            cluster.coverage.add(name.toString(), (long) counter.count());
+          }
+        });
+    List.copyOf(exitListeners).forEach(Runnable::run);
+  }
+
+  @Override
+  public long getMonotonicTimeNs() {
+    return scheduler.getNowNs() + monotonicOffsetNs;
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return WALL_CLOCK_START_MS
+        + machine.wallClockOffsetMs
+        + scheduler.getNowNs() / Scheduler.MILLISECOND_NS;
+  }
+
+  @Override
+  public RandomGenerator createRandom() {
+    return scheduler.getRandom().split();
+  }
+
+  @Override
+  public SimulatedFileSystem getFileSystem() {
+    return machine.disk;
+  }
+
+  @Override
+  public SimulatedFileSystem getWitnessFileSystem() {
+    return machine.witnessDisk;
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  @Override
+  public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
+    if (isAlive()) {
+      cluster.network.sendBatch(machine.nodeId, nodeId, Arrays.copyOf(batch, length));
+    }
+  }
+
+  @Override
+  public void wakeLoop(int loopIndex) {
+    if (wakeTimesNs[loopIndex] == NOT_SCHEDULED) {
+      // Now and then one thread is descheduled while the others of its node run.
+      long meanNs = scheduler.drawChance(0.002) ? 200 * WAKE_DELAY_NS : WAKE_DELAY_NS;
+      scheduleCycle(wakeTimesNs, loopIndex, scheduler.drawDelayNs(meanNs));
+    }
+  }
+
+  @Override
+  public void wakeWalWriter() {
+    if (!walWriterBusy) {
+      walWriterBusy = true;
+      scheduler.scheduleRandomly(WAKE_DELAY_NS, () -> runOnNode(this::writeWalBatch));
+    }
+  }
+
+  @Override
+  public void runInBackground(Pool pool, Runnable task) {
+    long meanDelayNs =
+        machine.diskDelayNs + (pool == Pool.IO ? 0 : 4 * cluster.profile.diskDelayNs());
+    scheduler.scheduleRandomly(meanDelayNs, () -> runOnNode(task));
+  }
+
+  @Override
+  public void pauseBackgroundTask(long durationNs) {
+    // A task is one event; its random delay already stands for its duration.
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (haltCause == null) {
+      haltCause = cause;
+      machine.disk.scheduleCrash(0);
+    }
+  }
+
+  private void scheduleCycle(long[] scheduledTimesNs, int loopIndex, long delayNs) {
+    long timeNs = scheduler.getNowNs() + delayNs;
+    if (timeNs >= scheduledTimesNs[loopIndex]) {
+      return;
+    }
+    scheduledTimesNs[loopIndex] = timeNs;
+    scheduler.schedule(
+        delayNs,
+        () -> {
+          if (scheduledTimesNs[loopIndex] == timeNs) {
+            scheduledTimesNs[loopIndex] = NOT_SCHEDULED;
+            runOnNode(() -> runCycle(loopIndex));
+          }
+        });
+  }
+
+  private void runCycle(int loopIndex) {
+    long idleNs = getLoops().get(loopIndex).runCycle();
+    scheduleCycle(timerTimesNs, loopIndex, Math.max(idleNs, Scheduler.MICROSECOND_NS));
+  }
+
+  private void writeWalBatch() {
+    walWriterBusy = getEngine().getWal().writeBatch();
+    if (walWriterBusy) {
+      scheduler.scheduleRandomly(machine.diskDelayNs, () -> runOnNode(this::syncWalBatch));
+    }
+  }
+
+  private void syncWalBatch() {
+    getEngine().getWal().syncBatch();
+    writeWalBatch();
+  }
+}

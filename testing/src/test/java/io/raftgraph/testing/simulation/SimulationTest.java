@@ -1,0 +1,41 @@
+package io.raftgraph.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 1000;
+
+  @Test
+  void promisesHoldUnderRandomFaultsThatReachEveryPath() {
+    SeedRunner runner = new SeedRunner();
+    runner.runSeeds(1, SEED_COUNT, Runtime.getRuntime().availableProcessors(), 3);
+
+    assertThat(runner.getFailures()).as("replay with bin/simulate --seed SEED").isEmpty();
+    Map<String, Long> coverage = runner.getCoverage();
+    coverage.values().removeIf(count -> count == 0);
+    for (Fault fault : Fault.values()) {
+      assertThat(coverage).containsKey("fault." + fault);
+    }
+    assertThat(coverage)
+        .containsKeys(
+            "raft.configuration_changes",
+            "replica.state_replaced",
+            "stream.SNAPSHOT_END",
+            "stream.TOKEN_EXPIRED",
+            "write.duplicate",
+            "write.OUTCOME_UNKNOWN",
+            "write.STORAGE_FULL");
+  }
+
+  @Test
+  void seedDeterminesRun() {
+    for (long seed = 1; seed <= 10; seed++) {
+      assertThat(Simulation.runSeed(seed, new Coverage()))
+          .as("the trace hash of seed %d", seed)
+          .isEqualTo(Simulation.runSeed(seed, new Coverage()));
+    }
+  }
+}
