@@ -17,6 +17,7 @@ import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
 import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.metrics.ConsumerGroupMetrics;
 import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
@@ -70,7 +71,10 @@ public final class NodeServer {
     Settings settings = config.settings();
     directories = NodeDirectories.open(config);
     TlsContexts tls = TlsContexts.load(config);
-    LoopThreads loops = new LoopThreads(settings.get(ServerSettings.EVENT_LOOPS));
+    LoopThreads loops =
+        new LoopThreads(
+            settings.get(ServerSettings.EVENT_LOOPS),
+            new Pacer(settings.get(ServerSettings.CYCLE_INTERVAL)));
     platform = new ServerPlatform(loops, directories, registry);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> platform.halt(failure));
     starter = new EngineStarter(config, loops.size(), platform);

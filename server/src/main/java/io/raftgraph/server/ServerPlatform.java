@@ -50,7 +50,7 @@ final class ServerPlatform implements Platform {
     this.dataFiles = new LocalFileSystem(directories.getDataDirectory());
     this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());
     this.registry = registry;
-    this.walThread = new WalThread(registry);
+    this.walThread = new WalThread(registry, loops.get(0).getPacer());
     this.droppedBatches = registry.counter("raftgraph.peer.dropped.batches");
     for (Pool pool : Pool.values()) {
       // The engine bounds the number of tasks that it has in progress.

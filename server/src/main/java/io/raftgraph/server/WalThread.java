@@ -3,6 +3,7 @@ package io.raftgraph.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.storage.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -19,11 +20,15 @@ final class WalThread {
     250, 500, 1000, 2500, 5000, 10_000, 25_000, 100_000, 1_000_000
   };
 
+  private static final int CYCLES_PER_SYNC = 3;
+
+  private final Pacer pacer;
   private final Counter fsyncCounter;
   private final Timer fsyncTimer;
   private volatile @Nullable Thread thread;
 
-  WalThread(MeterRegistry registry) {
+  WalThread(MeterRegistry registry, Pacer pacer) {
+    this.pacer = pacer;
     fsyncCounter = registry.counter("raftgraph.wal.fsyncs");
     fsyncTimer =
         Timer.builder("raftgraph.wal.fsync.duration")
@@ -48,7 +53,9 @@ final class WalThread {
 
   private void commitBatches(WriteAheadLog wal) {
     while (true) {
-      while (wal.writeBatch()) {
+      for (long startNs = System.nanoTime();
+          wal.writeBatch();
+          startNs = pacer.pause(startNs, CYCLES_PER_SYNC)) {
         fsyncTimer.record(wal::syncBatch);
         fsyncCounter.increment();
       }

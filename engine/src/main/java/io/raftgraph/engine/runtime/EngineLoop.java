@@ -194,7 +194,7 @@ public final class EngineLoop implements Executor {
     } catch (RuntimeException | Error e) {
       platform.halt(e);
     }
-    if (messenger.hasLocalMessages() || !nextCycleTasks.isEmpty() || !submittedTasks.isEmpty()) {
+    if (messenger.hasLocalMessages() || !nextCycleTasks.isEmpty()) {
       return 0;
     }
     return Math.clamp(timers.getNextDeadlineNs() - nowNs, 0, MAX_IDLE_NS);
@@ -208,6 +208,7 @@ public final class EngineLoop implements Executor {
       }
       task.run();
     }
+    runNextCycle(() -> {});
   }
 
   private void finishCycle() {

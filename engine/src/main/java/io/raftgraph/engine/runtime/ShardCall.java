@@ -23,7 +23,7 @@ public abstract class ShardCall {
   Target target = Target.LEADER;
   MessageType type = MessageType.CALL;
   long deadlineNs;
-  long nextAttemptNs;
+
   int attemptCount;
   int unansweredCount;
   int nodeId;

@@ -5,11 +5,9 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +36,8 @@ public final class ShardCalls {
   private final EngineLoop loop;
   private final Topology topology;
   private final @Nullable Registration[] registrations = new Registration[256];
-  private final Long2ObjectHashMap<ShardCall> pendingCalls = new Long2ObjectHashMap<>();
+  private final PendingCalls pendingCalls;
   private final @Nullable Outage[] outages;
-
-  /** Starts at a random value, so that a reply to an earlier start of this node matches no call. */
-  private long nextCallId;
 
   private boolean isScanScheduled;
 
@@ -50,7 +45,7 @@ public final class ShardCalls {
     this.loop = loop;
     this.topology = loop.getTopology();
     this.outages = new Outage[topology.getMetadataShard() + 1];
-    this.nextCallId = loop.getRandom().nextLong();
+    this.pendingCalls = new PendingCalls(loop.getRandom().nextLong());
     loop.getMessenger().register(MessageType.CALL, this::onRequest);
     loop.getMessenger().register(MessageType.REPLY, (_, _, _, body) -> onAnswer(body));
     topology.addListener(
@@ -60,6 +55,7 @@ public final class ShardCalls {
             outages[shard] = null;
             int leader = topology.getLeader(shard);
             retryCalls(
+                Long.MAX_VALUE,
                 call ->
                     call.shard == shard
                         && call.target == ShardCall.Target.LEADER
@@ -68,7 +64,7 @@ public final class ShardCalls {
 
           @Override
           public void onPeerDisconnected(int nodeId) {
-            retryCalls(call -> call.isAwaitingReply && call.nodeId == nodeId);
+            retryCalls(Long.MAX_VALUE, call -> call.isAwaitingReply && call.nodeId == nodeId);
           }
         });
   }
@@ -104,17 +100,19 @@ public final class ShardCalls {
 
   /** Forgets {@code call} if it is pending; neither of its callbacks runs. */
   public void cancel(ShardCall call) {
-    pendingCalls.remove(call.id);
+    if (pendingCalls.find(call.id) != null) {
+      pendingCalls.remove(call);
+    }
   }
 
   private void start(
       ShardCall call, ShardCall.Target target, int shard, MessageType type, long deadlineNs) {
-    call.id = nextCallId++;
+
     call.target = target;
     call.shard = shard;
     call.type = type;
     call.deadlineNs = deadlineNs;
-    pendingCalls.put(call.id, call);
+    pendingCalls.add(call);
     sendAttempt(call);
     scheduleScan();
   }
@@ -124,13 +122,14 @@ public final class ShardCalls {
     call.attemptCount++;
     call.isAwaitingReply = topology.isConnected(call.nodeId);
     if (!call.isAwaitingReply) {
-      call.nextAttemptNs = loop.getNowNs();
+      pendingCalls.setDueTime(call, loop.getNowNs());
       return;
     }
-    call.nextAttemptNs =
+    pendingCalls.setDueTime(
+        call,
         call.target == ShardCall.Target.NODE
             ? call.deadlineNs
-            : loop.getNowNs() + (FIRST_ATTEMPT_TIMEOUT_NS << Math.min(call.unansweredCount, 3));
+            : loop.getNowNs() + (FIRST_ATTEMPT_TIMEOUT_NS << Math.min(call.unansweredCount, 3)));
     call.unansweredCount++;
     call.writeRequest(
         loop.getMessenger()
@@ -188,7 +187,7 @@ public final class ShardCalls {
   }
 
   private void onAnswer(WireReader body) {
-    ShardCall call = pendingCalls.remove(body.readLong());
+    ShardCall call = pendingCalls.find(body.readLong());
     if (call == null) {
       return;
     }
@@ -197,11 +196,10 @@ public final class ShardCalls {
     if (status == Caller.REDIRECTED) {
       if (isLatestAttempt) {
         onRedirect(call, body);
-      } else {
-        pendingCalls.put(call.id, call);
       }
       return;
     }
+    pendingCalls.remove(call);
     call.unansweredCount--;
     if (call.target == ShardCall.Target.LEADER) {
       outages[call.shard] = null;
@@ -218,8 +216,12 @@ public final class ShardCalls {
     if (!body.readBoolean()) {
       call.unansweredCount--;
     }
-    int previousLeader = topology.getLeader(call.shard);
+    int attemptCount = call.attemptCount;
     topology.readLeader(call.shard, body);
+    if (call.attemptCount != attemptCount || pendingCalls.find(call.id) == null) {
+      // The redirect named a new leader, which caused the retry or the failure of this call.
+      return;
+    }
     if (body.hasRemaining()) {
       call.lastRefusal = body.readMessage(ErrorDetail.parser());
     }
@@ -229,11 +231,10 @@ public final class ShardCalls {
       fail(call);
       return;
     }
-    pendingCalls.put(call.id, call);
-    if (!hasTriedAll || topology.getLeader(call.shard) != previousLeader) {
+    if (!hasTriedAll) {
       sendAttempt(call);
     } else {
-      call.nextAttemptNs = loop.getNowNs() + REDIRECT_BACKOFF_NS;
+      pendingCalls.setDueTime(call, loop.getNowNs() + REDIRECT_BACKOFF_NS);
     }
   }
 
@@ -264,29 +265,18 @@ public final class ShardCalls {
     loop.schedule(
         SCAN_INTERVAL_NS,
         () -> {
-          long nowNs = loop.getNowNs();
-          retryCalls(call -> nowNs >= Math.min(call.deadlineNs, call.nextAttemptNs));
-          if (pendingCalls.capacity() > 16 * Math.max(1024, pendingCalls.size())) {
-            pendingCalls.compact();
-          }
+          retryCalls(loop.getNowNs(), _ -> true);
           isScanScheduled = false;
           scheduleScan();
         });
   }
 
-  private void retryCalls(Predicate<ShardCall> filter) {
-    List<ShardCall> selectedCalls = new ArrayList<>();
-    for (ShardCall call : pendingCalls.values()) {
-      if (filter.test(call)) {
-        selectedCalls.add(call);
-      }
-    }
-    for (ShardCall call : selectedCalls) {
-      if (!pendingCalls.containsKey(call.id)) {
+  private void retryCalls(long maxDueTimeNs, Predicate<ShardCall> filter) {
+    for (ShardCall call : pendingCalls.select(maxDueTimeNs, filter)) {
+      if (pendingCalls.find(call.id) == null) {
         continue;
       }
       if (call.target == ShardCall.Target.NODE || loop.getNowNs() >= call.deadlineNs) {
-        pendingCalls.remove(call.id);
         fail(call);
       } else {
         sendAttempt(call);
@@ -295,6 +285,7 @@ public final class ShardCalls {
   }
 
   private void fail(ShardCall call) {
+    pendingCalls.remove(call);
     if (call.lastRefusal != null) {
       call.onFailure(call.lastRefusal);
     } else if (call.target == ShardCall.Target.LEADER

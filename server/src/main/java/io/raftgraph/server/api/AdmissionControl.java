@@ -5,10 +5,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * Bounds the unanswered requests of one loop. Confined to that loop.
  *
- * <p>Active requests, those of the last one to two epochs, have a low limit, which keeps queues
- * short when the CPU is saturated. An older request is most likely waiting for an unavailable
- * shard. It counts only against the high limits that bound memory, so that it does not displace the
- * requests of healthy shards.
+ * <p>Active requests, those started in the last one to two epochs, have a low limit, which keeps
+ * their state in the CPU's cache when the loop is saturated. An older request is most likely
+ * waiting for an unavailable shard. Like a queued one, it counts only against the high limits that
+ * bound memory, so that it does not displace the requests of healthy shards.
  */
 final class AdmissionControl {
   static final long EPOCH_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -29,36 +29,47 @@ final class AdmissionControl {
   }
 
   /**
-   * Admits a request unless a limit is reached. A single request of any size is always admitted.
+   * Admits a request unless a memory limit is reached. A single request of any size is always
+   * admitted.
    */
-  boolean tryAdmit(long nowNs, int byteCount) {
+  boolean tryAdmit(int byteCount) {
+    if (pendingCount >= maxPendingCount
+        || (pendingCount > 0 && pendingBytes + byteCount > maxPendingBytes)) {
+      return false;
+    }
+    pendingCount++;
+    pendingBytes += byteCount;
+    return true;
+  }
+
+  void release(int byteCount) {
+    pendingCount--;
+    pendingBytes -= byteCount;
+  }
+
+  /** Makes an admitted request active, unless too many are. */
+  boolean tryActivate(long nowNs) {
     long currentEpoch = Math.floorDiv(nowNs, EPOCH_NS);
     if (currentEpoch != epoch) {
       previousEpochCount = currentEpoch == epoch + 1 ? currentEpochCount : 0;
       currentEpochCount = 0;
       epoch = currentEpoch;
     }
-    if (currentEpochCount + previousEpochCount >= maxActiveCount
-        || pendingCount >= maxPendingCount
-        || (pendingCount > 0 && pendingBytes + byteCount > maxPendingBytes)) {
+    if (currentEpochCount + previousEpochCount >= maxActiveCount) {
       return false;
     }
     currentEpochCount++;
-    pendingCount++;
-    pendingBytes += byteCount;
     return true;
   }
 
-  /** Releases a request. The arguments equal those of its {@link #tryAdmit}. */
-  void release(long admissionTimeNs, int byteCount) {
-    long admissionEpoch = Math.floorDiv(admissionTimeNs, EPOCH_NS);
-    if (admissionEpoch == epoch) {
+  /** Ends an active request. The argument equals that of its {@link #tryActivate}. */
+  void deactivate(long activationTimeNs) {
+    long activationEpoch = Math.floorDiv(activationTimeNs, EPOCH_NS);
+    if (activationEpoch == epoch) {
       currentEpochCount--;
-    } else if (admissionEpoch == epoch - 1) {
+    } else if (activationEpoch == epoch - 1) {
       previousEpochCount--;
     }
-    pendingCount--;
-    pendingBytes -= byteCount;
   }
 
   int getPendingCount() {

@@ -15,6 +15,8 @@ public abstract class ApiCall implements RequestContext {
   /** The size that admission control holds for this call, or -1 if it was not admitted. */
   int admittedBytes = -1;
 
+  boolean isActive;
+  long activationNs;
   private boolean isCompleted;
 
   protected ApiCall(RequestDispatcher dispatcher, ApiMethod method, Principal principal) {

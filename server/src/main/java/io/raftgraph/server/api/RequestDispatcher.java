@@ -15,6 +15,9 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.Pacer;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,11 +42,17 @@ public final class RequestDispatcher {
       Errors.createDetail(
           ErrorCode.OVERLOADED, "the node has too many requests in progress; retry with backoff");
 
+  private record QueuedCall(ApiCall call, byte[] request) {}
+
   private final LoopThread thread;
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
   private final RequestMetrics.Recorder recorder;
+  private final Pacer pacer;
+  private final RequestQueue<QueuedCall> queue = new RequestQueue<>();
   private final WireReader reader = new WireReader();
+  private boolean isDrainRequested;
+  private boolean isDrainTimerScheduled;
   private volatile boolean isStopping;
   private long nowNs;
   private boolean isEngineClockCurrent;
@@ -56,6 +65,7 @@ public final class RequestDispatcher {
   public RequestDispatcher(
       LoopThread thread, Settings settings, Endpoints nodeEndpoints, RequestMetrics metrics) {
     this.thread = thread;
+    this.pacer = thread.getPacer();
     this.nodeEndpoints = nodeEndpoints;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
@@ -78,6 +88,7 @@ public final class RequestDispatcher {
   public void beginRequests() {
     nowNs = System.nanoTime();
     isEngineClockCurrent = false;
+    pacer.reportConcurrency(nowNs, admission.getPendingCount());
   }
 
   /** Starts a {@code call} that arrived alone. */
@@ -99,11 +110,69 @@ public final class RequestDispatcher {
       call.fail(ErrorCode.UNAVAILABLE, "this node is stopping; retry on another node");
     } else if (length > MAX_ENCODED_BYTES) {
       call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
-    } else if (!admission.tryAdmit(nowNs, length)) {
+    } else if (!admitRequest(length)) {
       call.fail(OVERLOADED);
     } else {
       call.admittedBytes = length;
-      handleRequest(call, bytes, offset, length);
+      if (call.method.role() != AccessRole.ROLE_READ
+          && call.method.role() != AccessRole.ROLE_WRITE) {
+        // Routing, status and group heartbeats must work during an overload.
+        handleRequest(call, bytes, offset, length);
+      } else if (queue.isEmpty() && admission.tryActivate(nowNs)) {
+        activateRequest(call, bytes, offset, length);
+      } else {
+        queue.add(nowNs, new QueuedCall(call, Arrays.copyOfRange(bytes, offset, offset + length)));
+        requestDrain();
+      }
+    }
+  }
+
+  /** Admits a request, at the cost of the oldest queued ones if a limit is reached. */
+  private boolean admitRequest(int length) {
+    while (!admission.tryAdmit(length)) {
+      if (queue.isEmpty()) {
+        return false;
+      }
+      queue.removeOldest().call().fail(OVERLOADED);
+    }
+    return true;
+  }
+
+  private void activateRequest(ApiCall call, byte[] bytes, int offset, int length) {
+    call.isActive = true;
+    call.activationNs = nowNs;
+    handleRequest(call, bytes, offset, length);
+  }
+
+  private void requestDrain() {
+    if (!isDrainRequested && !queue.isEmpty()) {
+      isDrainRequested = true;
+      thread.getIoLoop().execute(this::drainQueue);
+    }
+  }
+
+  private void drainQueue() {
+    beginRequests();
+    while (queue.hasExpiredRequest(nowNs)) {
+      queue.removeOldest().call().fail(OVERLOADED);
+    }
+    while (!queue.isEmpty() && admission.tryActivate(nowNs)) {
+      QueuedCall next = queue.removeNext(nowNs);
+      activateRequest(next.call(), next.request(), 0, next.request().length);
+    }
+    isDrainRequested = false;
+    // Stalled requests leave the active limit without completing.
+    if (!queue.isEmpty() && !isDrainTimerScheduled) {
+      isDrainTimerScheduled = true;
+      thread
+          .getIoLoop()
+          .schedule(
+              () -> {
+                isDrainTimerScheduled = false;
+                requestDrain();
+              },
+              AdmissionControl.EPOCH_NS / 4,
+              TimeUnit.NANOSECONDS);
     }
   }
 
@@ -150,8 +219,12 @@ public final class RequestDispatcher {
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {
+    if (call.isActive) {
+      admission.deactivate(call.activationNs);
+      requestDrain();
+    }
     if (call.admittedBytes >= 0) {
-      admission.release(call.startNs, call.admittedBytes);
+      admission.release(call.admittedBytes);
       recorder.recordLatency(call.method, System.nanoTime() - call.startNs);
     }
     if (error != null) {

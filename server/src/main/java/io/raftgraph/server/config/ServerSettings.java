@@ -81,8 +81,13 @@ public final class ServerSettings {
   public static final Setting<Integer> MAX_ACTIVE_REQUESTS =
       Setting.ofCount(
           "admission.max_active_requests",
-          2048,
-          "Per event loop: unanswered requests that arrived in the last 200 ms.");
+          512,
+          "Per event loop: unanswered requests that started in the last 200 ms. Further ones wait for up to 1 s.");
+  public static final Setting<Duration> CYCLE_INTERVAL =
+      Setting.ofDuration(
+          "node.cycle_interval",
+          "400us",
+          "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every third interval.");
   public static final Setting<Integer> MAX_PENDING_REQUESTS =
       Setting.ofCount(
           "admission.max_pending_requests", 16384, "Per event loop: all unanswered requests.");

@@ -19,13 +19,15 @@ public final class LoopThread extends FastThreadLocalThread {
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final int index;
+  private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
-  LoopThread(int index) {
+  LoopThread(int index, Pacer pacer) {
     super("loop-" + index);
+    this.pacer = pacer;
     this.index = index;
     this.ioLoop =
         new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
@@ -41,6 +43,10 @@ public final class LoopThread extends FastThreadLocalThread {
   /** Returns the calling thread, which must be a loop thread. */
   public static LoopThread getCurrent() {
     return (LoopThread) Thread.currentThread();
+  }
+
+  public Pacer getPacer() {
+    return pacer;
   }
 
   public int getIndex() {
@@ -73,7 +79,7 @@ public final class LoopThread extends FastThreadLocalThread {
 
   /** Causes another engine cycle. Thread-safe; makes a system call only if the loop is blocked. */
   public void wake() {
-    if (!wakeRequested && !ioLoop.inEventLoop()) {
+    if (!wakeRequested) {
       wakeRequested = true;
       ioLoop.wakeup();
     }
@@ -87,12 +93,14 @@ public final class LoopThread extends FastThreadLocalThread {
   @Override
   public void run() {
     long delayNs = 0;
+    long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {
+      startNs = pacer.pause(startNs, delayNs == 0 ? 0 : 1);
       ioLoop.run(delayNs == 0 ? NON_BLOCKING : delayNs);
       delayNs = runCycle();
       // gRPC queues its writes as tasks, whose callbacks may give the engine more input.
-      if (ioLoop.runNonBlockingTasks(0) > 0 && delayNs > 0) {
-        delayNs = runCycle();
+      if (ioLoop.runNonBlockingTasks(0) > 0) {
+        wakeRequested = true;
       }
     }
   }

@@ -17,8 +17,8 @@ public final class LoopThreads implements AutoCloseable {
   private final List<LoopThread> threads;
 
   /** Starts {@code count} threads. */
-  public LoopThreads(int count) {
-    threads = IntStream.range(0, count).mapToObj(LoopThread::new).toList();
+  public LoopThreads(int count, Pacer pacer) {
+    threads = IntStream.range(0, count).mapToObj(index -> new LoopThread(index, pacer)).toList();
     threads.forEach(Thread::start);
   }
 

@@ -10,35 +10,30 @@ class AdmissionControlTest {
   private final AdmissionControl admission = new AdmissionControl(2, 3, 100);
 
   @Test
-  void activeLimitRefusesUntilARequestIsAnswered() {
-    assertThat(admission.tryAdmit(0, 1)).isTrue();
-    assertThat(admission.tryAdmit(EPOCH_NS, 1)).isTrue();
-    assertThat(admission.tryAdmit(EPOCH_NS, 1)).isFalse();
-
-    admission.release(0, 1);
-
-    assertThat(admission.tryAdmit(EPOCH_NS, 1)).isTrue();
+  void activeLimitHoldsUntilARequestIsAnswered() {
+    assertThat(admission.tryActivate(0)).isTrue();
+    assertThat(admission.tryActivate(EPOCH_NS)).isTrue();
+    assertThat(admission.tryActivate(EPOCH_NS)).isFalse();
+    admission.deactivate(0);
+    assertThat(admission.tryActivate(EPOCH_NS)).isTrue();
   }
 
   @Test
   void stalledRequestsCountOnlyAgainstThePendingLimit() {
-    admission.tryAdmit(0, 1);
-    admission.tryAdmit(0, 1);
-
-    assertThat(admission.tryAdmit(2 * EPOCH_NS, 1)).isTrue();
-    assertThat(admission.tryAdmit(9 * EPOCH_NS, 1)).isFalse();
-    admission.release(0, 1);
-    assertThat(admission.tryAdmit(9 * EPOCH_NS, 1)).isTrue();
+    assertThat(admission.tryAdmit(1) && admission.tryActivate(0)).isTrue();
+    assertThat(admission.tryAdmit(1) && admission.tryActivate(0)).isTrue();
+    assertThat(admission.tryAdmit(1) && admission.tryActivate(2 * EPOCH_NS)).isTrue();
+    assertThat(admission.tryAdmit(1)).isFalse();
+    admission.release(1);
+    assertThat(admission.tryAdmit(1)).isTrue();
   }
 
   @Test
   void requestAboveTheByteLimitIsAdmittedOnlyAlone() {
-    assertThat(admission.tryAdmit(0, 500)).isTrue();
-    assertThat(admission.tryAdmit(0, 1)).isFalse();
-
-    admission.release(0, 500);
-
-    assertThat(admission.tryAdmit(0, 1)).isTrue();
-    assertThat(admission.tryAdmit(0, 500)).isFalse();
+    assertThat(admission.tryAdmit(500)).isTrue();
+    assertThat(admission.tryAdmit(1)).isFalse();
+    admission.release(500);
+    assertThat(admission.tryAdmit(1)).isTrue();
+    assertThat(admission.tryAdmit(500)).isFalse();
   }
 }

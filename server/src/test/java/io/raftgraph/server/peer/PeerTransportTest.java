@@ -9,11 +9,13 @@ import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.Pacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +60,7 @@ class PeerTransportTest {
       ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID);
       addresses.forEach(
           (id, address) -> map.addNodes(NodeInfo.newBuilder().setId(id).setPeerAddress(address)));
-      loops = new LoopThreads(loopCount);
+      loops = new LoopThreads(loopCount, new Pacer(Duration.ZERO));
       sockets = new PeerSockets(config, null);
       transport = new PeerTransport(loops, sockets, map.build(), this);
       nodes.add(this);

@@ -64,7 +64,7 @@ class ApiIT {
     cluster =
         TestCluster.start(
             directory,
-            options -> options.setNodeCount(1).putSetting("admission.max_active_requests", "100"));
+            options -> options.setNodeCount(1).putSetting("admission.max_pending_requests", "100"));
     grpc =
         new RawGrpcClient(
             cluster.getLauncher().getNode(1).grpcAddress(),

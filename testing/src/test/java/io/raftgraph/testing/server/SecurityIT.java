@@ -29,6 +29,7 @@ import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.TlsContexts;
@@ -44,6 +45,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -315,7 +317,7 @@ class SecurityIT {
 
   @Test
   void peerWithACertificateOfAnotherAuthorityIsRefused() {
-    try (LoopThreads loops = new LoopThreads(1)) {
+    try (LoopThreads loops = new LoopThreads(1, new Pacer(Duration.ZERO))) {
       CompletableFuture<ClusterMap> foreignResult =
           fetchClusterMap(loops, createSecrets("foreign"));
       CompletableFuture<ClusterMap> trustedResult = fetchClusterMap(loops, secrets);
