@@ -55,8 +55,11 @@ final class GraphCsvLayout {
             fields -> fields.stream().anyMatch(SYSTEM_HEADER.asMatchPredicate()),
             "Neptune (~id, ~from) or Neo4j (:ID, :START_ID) columns; other files need --edges or --vertices");
     GraphCsvLayout layout = new GraphCsvLayout(file, options, labelIndex);
+    // Neptune's own columns are lower case, so capitals in them mean that a tool changed the case.
+    boolean lowerCasesNames = table.headers().stream().anyMatch(header -> header.matches("~.*[A-Z].*"));
     for (int index = 0; index < table.headers().size(); index++) {
-      layout.addColumn(index, table.headers().get(index));
+      String header = table.headers().get(index);
+      layout.addColumn(index, lowerCasesNames ? header.toLowerCase(Locale.ROOT) : header);
     }
     boolean hasEdges =
         layout.systemColumns.containsKey(Role.SOURCE)

@@ -50,7 +50,7 @@ final class ImportAnalysis {
     if (options.edgesFile != null || options.verticesFile != null) {
       return Optional.of(MappedLayout.readLayout(file, options));
     }
-    return file.readFirstCharacter() == '{'
+    return JsonLinesTable.isJsonLines(file)
         ? Optional.empty()
         : Optional.of(GraphCsvLayout.readLayout(file, options, labelIndex));
   }

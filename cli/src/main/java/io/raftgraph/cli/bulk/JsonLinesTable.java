@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -22,6 +24,17 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .build();
   private static final int MAX_COLUMN_COUNT = 4096;
+  private static final Pattern JSON_FILE_NAME = Pattern.compile("(?i)\\.(jsonl?|ndjson)(\\.gz)?$");
+
+  /** Decides by the first character or the file name, and refuses a JSON array. */
+  static boolean isJsonLines(InputFile file) {
+    int firstCharacter = file.readFirstCharacter();
+    boolean hasJsonName = JSON_FILE_NAME.matcher(file.path().toString()).find();
+    if (hasJsonName && firstCharacter == '[') {
+      throw file.createError("is a JSON array; expected one object per line, as jq -c '.[]' writes");
+    }
+    return hasJsonName || firstCharacter == '{';
+  }
 
   static JsonLinesTable findColumns(InputFile file) {
     return file.runPass(
@@ -66,7 +79,7 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
           line.line(), line.values(), List.of(), "the line is not one valid JSON object");
     }
     List<String> values = new ArrayList<>(headers.size());
-    List<FieldType> types = new ArrayList<>(headers.size());
+    List<@Nullable FieldType> types = new ArrayList<>(headers.size());
     for (String header : headers) {
       JsonNode value = object.path(header);
       String text = value.isContainerNode() ? value.toString() : value.asText("");
@@ -81,7 +94,8 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
             case NUMBER -> value.isIntegralNumber() ? FieldType.INTEGER : FieldType.DOUBLE;
             case BOOLEAN -> FieldType.BOOLEAN;
             case ARRAY -> FieldType.LIST;
-            default -> FieldType.STRING;
+            case NULL, MISSING -> null;
+default -> FieldType.STRING;
           });
     }
     return new Row(line.line(), values, types, null);

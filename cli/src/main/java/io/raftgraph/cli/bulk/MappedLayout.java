@@ -47,7 +47,7 @@ final class MappedLayout {
   }
 
   private static Table openTable(InputFile file, List<String> mappedColumns) {
-    if (file.readFirstCharacter() == '{') {
+    if (JsonLinesTable.isJsonLines(file)) {
       return JsonLinesTable.findColumns(file);
     }
     return CsvTable.findHeader(

@@ -109,7 +109,7 @@ final class TableSource implements ImportSource {
     List<Property> properties = new ArrayList<>(layout.properties().size());
     for (Column column : layout.properties()) {
       String text = column.readText(row);
-      if (text.isEmpty()) {
+if (!row.hasValue(column.index()) || (text.isEmpty() && !ColumnType.STRING.equals(column.type()))) {
         continue;
       }
       try {
@@ -117,8 +117,8 @@ final class TableSource implements ImportSource {
             Elements.createProperty(
                 column.name(), parser.parseValue(text, requireNonNull(column.type()))));
       } catch (InvalidRowException e) {
-        throw column.createRejection(
-            row, e.getReason() + "; correct it or change the column's --type");
+        String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--type";
+        throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
       }
     }
     return properties;

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.regex.Pattern;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import com.google.common.primitives.Longs;
@@ -10,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses one type for a column from all its values. */
 final class TypeInference {
+  /** Matches a number with an optional currency or unit, such as {@code $5} or {@code 5 kg}. */
+  private static final Pattern QUANTITY =
+      Pattern.compile("-?\\p{Sc}?\\h?-?\\d[\\d.,]*(\\h?[%\\p{Sc}]|\\h\\p{L}{1,3})?");
+
   private final ValueParser parser;
   private final int columnIndex;
   private final long[] counts = new long[FieldType.values().length];
   private long valueCount;
   private long ambiguousCount;
   private boolean hasIdentifier;
+  private boolean hasOnlyQuantities = true;
   private @Nullable Row firstAmbiguousRow;
   private @Nullable Row firstTextRow;
 
@@ -35,6 +41,7 @@ final class TypeInference {
     counts[type.ordinal()]++;
     hasIdentifier |= type == FieldType.INTEGER && isIdentifier(number);
     if (type == FieldType.STRING) {
+ hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
       firstTextRow = Objects.requireNonNullElse(firstTextRow, row);
       if (row.types().isEmpty() && parser.isAmbiguousNumber(number)) {
         ambiguousCount++;
@@ -68,16 +75,10 @@ final class TypeInference {
         return new ColumnType(type, false);
       }
     }
-    if (numberCount > 0 && firstTextRow != null) {
+    if ((numberCount > 0 || hasOnlyQuantities) && firstTextRow != null) {
       warnings.accept(
-          "%s:%d: column %s is imported as strings because of values such as %s, although %d of %d values are numbers; --type overrides this"
-              .formatted(
-                  file.path(),
-                  firstTextRow.line(),
-                  quoteText(name),
-                  quoteText(firstTextRow.values().get(columnIndex)),
-                  numberCount,
-                  valueCount));
+          "%s:%d: column %s looks numeric, but is imported as strings because of text such as %s"
+              .formatted(file.path(), firstTextRow.line(), quoteText(name), quoteText(firstTextRow.values().get(columnIndex))));
     }
     return ColumnType.STRING;
   }

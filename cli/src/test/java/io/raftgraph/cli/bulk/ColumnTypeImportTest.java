@@ -28,7 +28,7 @@ class ColumnTypeImportTest {
             Map.of(
                 "count", 1L, "amount", 1.0, "zip", "10115", "card", "1", "isFraud", true, "note",
                 "x"));
-    assertThat(result.errorOutput()).contains("column \"note\" is imported as strings");
+    assertThat(result.errorOutput()).contains("column \"note\" looks numeric");
     assertThat(result.exitCode()).isZero();
   }
 
@@ -86,6 +86,18 @@ class ColumnTypeImportTest {
             Map.of("x", 2.5, "big", 9007199254740993L));
     assertThat(result.errorOutput())
         .contains(":2: the line is not one valid JSON object", ":4: a string has an unpaired");
+  }
+
+  @Test
+  void emptyJsonStringIsKept() throws IOException {
+    assertThat(importText("{\"id\": 1, \"note\": \"\"}", "").getVertexProperties()).containsExactly(Map.of("note", ""));
+  }
+
+  @Test
+  void numbersWithUnitsStayStringsWithAWarning() throws IOException {
+    DryRun result = importText("id,x\na,$5\nb,7 EUR\n", "");
+    assertThat(result.getVertexProperties()).containsExactly(Map.of("x", "$5"), Map.of("x", "7 EUR"));
+    assertThat(result.errorOutput()).contains("column \"x\" looks numeric");
   }
 
   private DryRun importText(String content, String extraOptions) throws IOException {

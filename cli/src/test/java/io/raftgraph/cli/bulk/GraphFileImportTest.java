@@ -100,6 +100,17 @@ class GraphFileImportTest {
     assertThat(result.errorOutput()).contains(":3: expected put_vertex or put_edge");
   }
 
+  @Test
+  void capitalizedNeptuneHeaderGivesLowerCaseNames() throws IOException {
+    assertThat(DryRun.runImport("", writeFile("v.csv", "~ID,RUNWAYS:INT\n1,5\n")).getVertexProperties())
+        .containsExactly(Map.of("runways", 5L));
+  }
+
+  @Test
+  void jsonArrayIsRefused() throws IOException {
+    DryRun.runImport("", writeFile("rows.json", "[{}]")).assertRefusal("JSON array");
+  }
+
   private Path writeFile(String name, String content) throws IOException {
     return Files.writeString(directory.resolve(name), content);
   }
