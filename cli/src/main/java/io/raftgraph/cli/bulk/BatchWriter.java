@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.raftgraph.cli.bulk.ConvertedRow.Accepted;
 import io.raftgraph.client.CallType;
@@ -15,6 +16,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.json.ProtoJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -38,7 +40,7 @@ final class BatchWriter {
   private final int shardCount;
   private final int partitionsPerShard;
   private final List<Partition> partitions;
-  private final WireWriter request = new WireWriter();
+
   private long inFlightBytes;
 
   private static final class Partition {
@@ -50,6 +52,14 @@ final class BatchWriter {
   private record SentBatch(
       List<Accepted> rows, int sizeBytes, CompletableFuture<WriteResponse> response)
       implements ResponseHandler {
+    WireWriter encodeRequest() {
+      WireWriter request = new WireWriter(sizeBytes + Integer.BYTES * rows.size());
+      for (Accepted row : rows) {
+        request.writeDelimitedTag(WriteRequest.MUTATIONS_FIELD_NUMBER).writeBytes(row.mutation());
+      }
+      return request;
+    }
+
     @Override
     public void onResponse(byte[] bytes, int offset, int length) {
       try {
@@ -103,19 +113,22 @@ final class BatchWriter {
     if (inFlightBytes > 2 * MAX_BUFFERED_BYTES) {
       partitions.forEach(this::awaitPartition);
     }
-    partition.inFlight = sendRequest(partition.batch);
+    partition.inFlight = sendRequest(partition.batch, partition.batchBytes);
     partition.batch = new ArrayList<>();
     partition.batchBytes = 0;
   }
 
-  private SentBatch sendRequest(List<Accepted> rows) {
-    request.clear();
-    for (Accepted row : rows) {
-      request.writeDelimitedTag(WriteRequest.MUTATIONS_FIELD_NUMBER).writeBytes(row.mutation());
-    }
-    SentBatch sent = new SentBatch(rows, request.size(), new CompletableFuture<>());
-    inFlightBytes += sent.sizeBytes;
-    client.sendEncoded(CallType.WRITE, rows.getFirst().vertexHash(), request, sent);
+  /** Copies the rows on another thread, because the calling one also parses the file. */
+  private SentBatch sendRequest(List<Accepted> rows, int sizeBytes) {
+    SentBatch sent = new SentBatch(rows, sizeBytes, new CompletableFuture<>());
+    inFlightBytes += sizeBytes;
+    CompletableFuture.runAsync(
+            () ->
+                client.sendEncoded(
+                    CallType.WRITE, rows.getFirst().vertexHash(), sent.encodeRequest(), sent))
+        .whenComplete(
+            (_, failure) ->
+                Optional.ofNullable(failure).ifPresent(sent.response::completeExceptionally));
     return sent;
   }
 
@@ -150,8 +163,10 @@ final class BatchWriter {
    */
   private void bisectRefusedRows(List<Accepted> rows, ErrorDetail error) {
     if (rows.size() > 1) {
-      awaitResponse(sendRequest(rows.subList(0, rows.size() / 2)));
-      awaitResponse(sendRequest(rows.subList(rows.size() / 2, rows.size())));
+      for (List<Accepted> half : Lists.partition(rows, Math.ceilDiv(rows.size(), 2))) {
+        awaitResponse(
+            sendRequest(half, half.stream().mapToInt(row -> row.mutation().length).sum()));
+      }
       return;
     }
     Accepted row = rows.getFirst();

@@ -43,16 +43,24 @@ final class ClusterDestination implements ImportDestination {
     writer.addRow(row);
     if (System.nanoTime() - lastSaveNs
         >= (rateLimiter == null ? SAVE_INTERVAL_NS : PACED_SAVE_INTERVAL_NS)) {
-      writer.flushRows();
-      progress.saveProgress(totals, rejects.syncContent());
-      lastSaveNs = System.nanoTime();
+      saveProgress();
     }
+  }
+
+  /** Keeps an edge from creating an endpoint whose own row is still in a batch. */
+  @Override
+  public void finishFile() {
+    saveProgress();
   }
 
   @Override
   public void finishImport() throws IOException {
-    writer.flushRows();
-    rejects.syncContent();
     progress.deleteFile();
+  }
+
+  private void saveProgress() {
+    writer.flushRows();
+    progress.saveProgress(totals, rejects.syncContent());
+    lastSaveNs = System.nanoTime();
   }
 }

@@ -56,7 +56,8 @@ final class GraphCsvLayout {
             "Neptune (~id, ~from) or Neo4j (:ID, :START_ID) columns; other files need --edges or --vertices");
     GraphCsvLayout layout = new GraphCsvLayout(file, options, labelIndex);
     // Neptune's own columns are lower case, so capitals in them mean that a tool changed the case.
-    boolean lowerCasesNames = table.headers().stream().anyMatch(header -> header.matches("~.*[A-Z].*"));
+    boolean lowerCasesNames =
+        table.headers().stream().anyMatch(header -> header.matches("~.*[A-Z].*"));
     for (int index = 0; index < table.headers().size(); index++) {
       String header = table.headers().get(index);
       layout.addColumn(index, lowerCasesNames ? header.toLowerCase(Locale.ROOT) : header);

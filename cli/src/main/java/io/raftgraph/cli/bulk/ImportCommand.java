@@ -154,6 +154,7 @@ public final class ImportCommand implements Callable<Integer> {
                 }
                 bar.step();
               });
+          destination.finishFile();
         }
         skippedRowCount = Math.max(0, skippedRowCount - source.getRowCount());
       }

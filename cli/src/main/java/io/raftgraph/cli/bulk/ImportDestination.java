@@ -7,6 +7,9 @@ import java.io.IOException;
 interface ImportDestination {
   void addRow(ConvertedRow.Accepted row);
 
-  /** Runs after the last row, and returns once every row is counted in the totals. */
+  /** Runs after each file, and returns once its rows are counted in the totals. */
+  default void finishFile() {}
+
+  /** Runs after the last file. */
   default void finishImport() throws IOException {}
 }

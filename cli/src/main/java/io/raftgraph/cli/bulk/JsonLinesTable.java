@@ -1,7 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A file with one flat JSON object per line. Its columns are the field names of all objects. */
 record JsonLinesTable(InputFile file, List<String> headers) implements Table {
@@ -31,7 +31,8 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     int firstCharacter = file.readFirstCharacter();
     boolean hasJsonName = JSON_FILE_NAME.matcher(file.path().toString()).find();
     if (hasJsonName && firstCharacter == '[') {
-      throw file.createError("is a JSON array; expected one object per line, as jq -c '.[]' writes");
+      throw file.createError(
+          "is a JSON array; expected one object per line, as jq -c '.[]' writes");
     }
     return hasJsonName || firstCharacter == '{';
   }
@@ -95,7 +96,7 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
             case BOOLEAN -> FieldType.BOOLEAN;
             case ARRAY -> FieldType.LIST;
             case NULL, MISSING -> null;
-default -> FieldType.STRING;
+            default -> FieldType.STRING;
           });
     }
     return new Row(line.line(), values, types, null);

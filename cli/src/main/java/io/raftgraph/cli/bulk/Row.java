@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param types the type of each field, null for an absent one; empty if the format has no types
  * @param syntaxError why the record could not be split into fields
  */
-record Row(long line, List<String> values, List<@Nullable FieldType> types, @Nullable String syntaxError) {
+record Row(
+    long line, List<String> values, List<@Nullable FieldType> types, @Nullable String syntaxError) {
   Row(long line, List<String> values) {
     this(line, values, List.of(), null);
   }

@@ -109,7 +109,8 @@ final class TableSource implements ImportSource {
     List<Property> properties = new ArrayList<>(layout.properties().size());
     for (Column column : layout.properties()) {
       String text = column.readText(row);
-if (!row.hasValue(column.index()) || (text.isEmpty() && !ColumnType.STRING.equals(column.type()))) {
+      if (!row.hasValue(column.index())
+          || (text.isEmpty() && !ColumnType.STRING.equals(column.type()))) {
         continue;
       }
       try {

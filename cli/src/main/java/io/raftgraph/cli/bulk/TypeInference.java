@@ -1,12 +1,12 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.regex.Pattern;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses one type for a column from all its values. */
@@ -41,7 +41,7 @@ final class TypeInference {
     counts[type.ordinal()]++;
     hasIdentifier |= type == FieldType.INTEGER && isIdentifier(number);
     if (type == FieldType.STRING) {
- hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
+      hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
       firstTextRow = Objects.requireNonNullElse(firstTextRow, row);
       if (row.types().isEmpty() && parser.isAmbiguousNumber(number)) {
         ambiguousCount++;
@@ -78,7 +78,11 @@ final class TypeInference {
     if ((numberCount > 0 || hasOnlyQuantities) && firstTextRow != null) {
       warnings.accept(
           "%s:%d: column %s looks numeric, but is imported as strings because of text such as %s"
-              .formatted(file.path(), firstTextRow.line(), quoteText(name), quoteText(firstTextRow.values().get(columnIndex))));
+              .formatted(
+                  file.path(),
+                  firstTextRow.line(),
+                  quoteText(name),
+                  quoteText(firstTextRow.values().get(columnIndex))));
     }
     return ColumnType.STRING;
   }

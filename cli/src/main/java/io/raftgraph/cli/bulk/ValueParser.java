@@ -41,7 +41,9 @@ final class ValueParser {
 
   /** Returns whether {@code text} is a number that needs {@code --decimal-separator} to be read. */
   boolean isAmbiguousNumber(String text) {
-    return decimalSeparator == null && NumberSyntax.classifyText(text) == NumberSyntax.INVALID && (matchesNumber(POINT_NUMBER, text) || matchesNumber(COMMA_NUMBER, text));
+    return decimalSeparator == null
+        && NumberSyntax.classifyText(text) == NumberSyntax.INVALID
+        && (matchesNumber(POINT_NUMBER, text) || matchesNumber(COMMA_NUMBER, text));
   }
 
   /**

@@ -90,13 +90,15 @@ class ColumnTypeImportTest {
 
   @Test
   void emptyJsonStringIsKept() throws IOException {
-    assertThat(importText("{\"id\": 1, \"note\": \"\"}", "").getVertexProperties()).containsExactly(Map.of("note", ""));
+    assertThat(importText("{\"id\": 1, \"note\": \"\"}", "").getVertexProperties())
+        .containsExactly(Map.of("note", ""));
   }
 
   @Test
   void numbersWithUnitsStayStringsWithAWarning() throws IOException {
     DryRun result = importText("id,x\na,$5\nb,7 EUR\n", "");
-    assertThat(result.getVertexProperties()).containsExactly(Map.of("x", "$5"), Map.of("x", "7 EUR"));
+    assertThat(result.getVertexProperties())
+        .containsExactly(Map.of("x", "$5"), Map.of("x", "7 EUR"));
     assertThat(result.errorOutput()).contains("column \"x\" looks numeric");
   }
 

@@ -102,7 +102,9 @@ class GraphFileImportTest {
 
   @Test
   void capitalizedNeptuneHeaderGivesLowerCaseNames() throws IOException {
-    assertThat(DryRun.runImport("", writeFile("v.csv", "~ID,RUNWAYS:INT\n1,5\n")).getVertexProperties())
+    assertThat(
+            DryRun.runImport("", writeFile("v.csv", "~ID,RUNWAYS:INT\n1,5\n"))
+                .getVertexProperties())
         .containsExactly(Map.of("runways", 5L));
   }
 
