@@ -1,5 +1,6 @@
 package io.raftgraph.client.stream;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.ArrayList;
@@ -10,10 +11,16 @@ import java.util.stream.IntStream;
 
 /** The subscriptions of a consumer without a group. */
 final class FixedShardSet implements ShardSet {
+  /** Opening a call costs a node far more than a batch does, so a consumer spreads its calls. */
+  private static final int MAX_CONNECT_INTERVAL_MS = 12;
+
+  private static final int MAX_CONNECT_PERIOD_MS = 800;
+
+  private final ConsumerContext context;
   private final List<ShardSubscription> subscriptions = new ArrayList<>();
 
   FixedShardSet(ConsumerContext context, int shardCount) {
-    ConsumerOptions options = context.options();
+    this.context = context; ConsumerOptions options = context.options();
     Set<Integer> shards = options.shards();
     if (shards == null) {
       shards = new TreeSet<>(options.tokens().keySet());
@@ -37,7 +44,8 @@ final class FixedShardSet implements ShardSet {
 
   @Override
   public void start(Runnable onStarted, Runnable onEnded) {
-    subscriptions.forEach(ShardSubscription::connect);
+    int periodMs = context.options().isFollowing() ? Math.min(MAX_CONNECT_PERIOD_MS, MAX_CONNECT_INTERVAL_MS * (subscriptions.size() - 1)) : 0;
+    subscriptions.forEach(subscription -> context.schedule(ThreadLocalRandom.current().nextInt(periodMs + 1), subscription::connect));
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getStarted, onStarted);
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getEnded, onEnded);
   }
