@@ -15,6 +15,7 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.List;
@@ -92,6 +93,11 @@ final class ServerPlatform implements Platform {
   @Override
   public long getMonotonicTimeNs() {
     return System.nanoTime() - originNs;
+  }
+
+  @Override
+  public long getThreadCpuTimeNs() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override

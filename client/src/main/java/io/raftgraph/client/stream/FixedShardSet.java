@@ -1,12 +1,12 @@
 package io.raftgraph.client.stream;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** The subscriptions of a consumer without a group. */
@@ -20,7 +20,8 @@ final class FixedShardSet implements ShardSet {
   private final List<ShardSubscription> subscriptions = new ArrayList<>();
 
   FixedShardSet(ConsumerContext context, int shardCount) {
-    this.context = context; ConsumerOptions options = context.options();
+    this.context = context;
+    ConsumerOptions options = context.options();
     Set<Integer> shards = options.shards();
     if (shards == null) {
       shards = new TreeSet<>(options.tokens().keySet());
@@ -44,8 +45,14 @@ final class FixedShardSet implements ShardSet {
 
   @Override
   public void start(Runnable onStarted, Runnable onEnded) {
-    int periodMs = context.options().isFollowing() ? Math.min(MAX_CONNECT_PERIOD_MS, MAX_CONNECT_INTERVAL_MS * (subscriptions.size() - 1)) : 0;
-    subscriptions.forEach(subscription -> context.schedule(ThreadLocalRandom.current().nextInt(periodMs + 1), subscription::connect));
+    int periodMs =
+        context.options().isFollowing()
+            ? Math.min(MAX_CONNECT_PERIOD_MS, MAX_CONNECT_INTERVAL_MS * (subscriptions.size() - 1))
+            : 0;
+    subscriptions.forEach(
+        subscription ->
+            context.schedule(
+                ThreadLocalRandom.current().nextInt(periodMs + 1), subscription::connect));
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getStarted, onStarted);
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getEnded, onEnded);
   }

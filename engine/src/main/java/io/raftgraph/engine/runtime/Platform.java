@@ -23,6 +23,11 @@ public interface Platform {
   /** Returns the time since the Unix epoch, which may jump in either direction. */
   long getWallTimeMs();
 
+  /** Returns the CPU time of the calling thread, or 0 if it is not measured. */
+  default long getThreadCpuTimeNs() {
+    return 0;
+  }
+
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 

@@ -18,13 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class StreamService {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /** With this many subscriptions per linger interval, sending takes about a tenth of a loop. */
-  private static final int SUBSCRIPTIONS_PER_LINGER = 50;
-
-  private static final int MAX_LINGER_FACTOR = 15;
-
   private final EngineLoop loop;
-  private final long lingerNs;
+  private final LingerTimer lingerTimer;
   private final int batchBytes;
   private final int maxSubscriptionCount;
   private final AtomicInteger nodeSubscriptionCount;
@@ -36,7 +31,7 @@ public final class StreamService {
   private StreamService(EngineLoop loop, AtomicInteger nodeSubscriptionCount) {
     this.loop = loop;
     this.nodeSubscriptionCount = nodeSubscriptionCount;
-    this.lingerNs = Math.max(1, loop.getSettings().get(StreamSettings.LINGER).toNanos());
+    this.lingerTimer = new LingerTimer(loop);
     this.batchBytes =
         Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
     this.maxSubscriptionCount = loop.getSettings().get(StreamSettings.MAX_SUBSCRIPTIONS);
@@ -111,13 +106,8 @@ public final class StreamService {
     }
   }
 
-  /**
-   * Runs {@code task} at a multiple of the linger interval, so that the loop's subscriptions share
-   * wake-ups. With many subscriptions it skips intervals, which bounds the loop's message rate.
-   */
   void runAfterLinger(Runnable task) {
-    int factor = Math.clamp(subscriptionCount / SUBSCRIPTIONS_PER_LINGER, 1, MAX_LINGER_FACTOR);
-    loop.schedule(factor * lingerNs - loop.getNowNs() % lingerNs, task);
+    lingerTimer.scheduleTask(subscriptionCount, task);
   }
 
   byte[] encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {

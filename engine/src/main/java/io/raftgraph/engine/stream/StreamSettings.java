@@ -11,6 +11,11 @@ public final class StreamSettings {
           "stream.linger",
           "10ms",
           "The interval between the batches of a busy stream. An idle stream sends at once.");
+  static final Setting<Boolean> ADAPTIVE_LINGER =
+      Setting.ofBoolean(
+          "stream.linger.adaptive",
+          true,
+          "Whether a busy event loop lingers up to 8 times as long, which saves CPU.");
   static final Setting<Long> BATCH_SIZE =
       Setting.ofSize(
           "stream.batch.size",
@@ -53,6 +58,7 @@ public final class StreamSettings {
   public static final List<Setting<?>> SETTINGS =
       List.of(
           LINGER,
+          ADAPTIVE_LINGER,
           BATCH_SIZE,
           CACHE_SIZE,
           HISTORY_RATE,

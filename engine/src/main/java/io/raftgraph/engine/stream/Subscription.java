@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   /** With the replica's timer granularity, below the time after which a silent call is retried. */
-  private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(750);
+  static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private static final Slice NO_ITEMS = new Slice();
 
