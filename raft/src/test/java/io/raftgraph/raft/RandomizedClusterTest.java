@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RandomizedClusterTest {
   private static final int SEED_COUNT = Integer.getInteger("raft.seeds", 400);
   private static final int STEP_COUNT = 20_000;
-  private static final int NODE_COUNT = 5;
+  private static final int MAX_NODES = 5;
 
   @Test
   void committedEntriesSurviveRandomFaults() {
@@ -110,7 +110,7 @@ class RandomizedClusterTest {
     }
 
     private void changeMembership(RaftNode node) {
-      int nodeId = 1 + random.nextInt(Math.min(NODE_COUNT, cluster.disks.size() + 1));
+      int nodeId = 1 + random.nextInt(Math.min(MAX_NODES, cluster.disks.size() + 1));
       Configuration configuration = node.configuration();
       if (!cluster.disks.containsKey(nodeId)) {
         cluster.startWithEmptyDisk(nodeId);

@@ -31,9 +31,7 @@ final class PositionFinder {
         StreamCalls.FIND_LATEST,
         (replica, caller, _) ->
             replica.awaitLeaderRead(
-                Waiter.of(
-                    () -> getLatest(replica, replica.getTerm()).writeTo(caller.reply()),
-                    caller::redirect)));
+                Waiter.of(() -> getLatest(replica).writeTo(caller.reply()), caller::redirect)));
     replicas.registerCallHandler(
         StreamCalls.FIND_EARLIEST,
         (replica, caller, _) -> {
@@ -63,12 +61,12 @@ final class PositionFinder {
         replica.getHistoryId(), replica.getShard(), floor.index() - 1, 0, floor.sequence() - 1);
   }
 
-  private static ResumeToken getLatest(Replica replica, long term) {
+  private static ResumeToken getLatest(Replica replica) {
     return new ResumeToken(
         replica.getHistoryId(),
         replica.getShard(),
         replica.getAppliedIndex(),
-        term,
+        replica.getAppliedState().getTerm(),
         replica.getState().getNextSequence() - 1);
   }
 
@@ -92,7 +90,7 @@ final class PositionFinder {
       caller.redirect(unavailable);
       return;
     }
-    ResumeToken latest = getLatest(replica, 0);
+    ResumeToken latest = getLatest(replica);
     loop.runInBackground(
         Platform.Pool.IO,
         () -> findTime(segments, timeMs, latest),
