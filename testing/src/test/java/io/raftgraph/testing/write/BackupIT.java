@@ -1,0 +1,90 @@
+package io.raftgraph.testing.write;
+
+import java.util.stream.Collectors;
+import io.raftgraph.testing.process.CommandResult;
+import java.util.concurrent.CompletableFuture;
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.client.Elements;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.raftgraph.client.Mutations;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.raftgraph.testing.process.TestCluster;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.raftgraph.testing.write.GraphFixture.createAccount;
+
+class BackupIT {
+  private static final VertexId HUB = createAccount("hub");
+  private static final Map<String, Object> PROPERTIES = Map.of("risk", 0.5, "tags", List.of("a", 1L));
+
+  @TempDir Path directory;
+
+  @Test
+  void backupUnderLoadRestoresIntoAnotherShardCount() throws Exception {
+    String backupOption = "--dir=" + directory.resolve("backup");
+    String token;
+    Set<Edge> edges;
+    try (TestCluster source = TestCluster.start(directory.resolve("source"))) {
+      new GraphFixture(source).putStar(HUB, "paid", 5000);
+      source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
+      source.runCommand("admin", "ttl", "set", "live", "30d").requireSuccess();
+      edges = readPaidEdges(source);
+      token = source.sendGet(1, "/v1/shards/0/changes?from=latest&follow=false").parseJson().get("token").asText();
+
+      var backup = CompletableFuture.supplyAsync(() -> source.runCommand("backup", backupOption));
+      for (int number = 0; !backup.isDone(); number++) {
+        source.getClient().write(Mutations.putEdge(createAccount("s" + number), "live", createAccount("t" + number), "", Map.of()));
+      }
+      backup.get().requireSuccess();
+      assertFails(source.runCommand("backup", backupOption), "not empty");
+      assertFails(source.runCommand("restore", backupOption, "--resume"), "new cluster");
+    }
+    CommandResult.run("backup", "verify", backupOption).requireSuccess();
+
+    try (TestCluster target = TestCluster.start(directory.resolve("target"), options -> options.setShardCount(3))) {
+      assertDamageIsDetected(target, backupOption);
+      long edgeCount = target.runCommand("restore", backupOption, "--format=json").requireSuccess().parseJson().get("edge_count").asLong();
+      assertFails(target.runCommand("restore", backupOption), "already has data");
+      target.runCommand("restore", backupOption, "--resume").requireSuccess();
+
+      assertThat(new GraphFixture(target).verifyCluster()).isEqualTo(edgeCount);
+      assertThat(readPaidEdges(target)).hasSize(5000).isEqualTo(edges);
+      assertThat(Elements.toMap(target.getClient().get(HUB).getPropertiesList())).isEqualTo(PROPERTIES);
+      assertThat(target.runCommand("admin", "ttl", "list").output()).contains("live: 720h");
+      assertThat(target.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body()).contains("TOKEN_HISTORY_MISMATCH");
+    }
+  }
+
+  private void assertDamageIsDetected(TestCluster target, String backupOption) throws IOException {
+    for (String name : List.of("shard-2.zst", "manifest.json", "manifest.sha256")) {
+      Path file = directory.resolve("backup").resolve(name);
+      byte[] content = Files.readAllBytes(file);
+      byte[] damaged = content.clone();
+      damaged[damaged.length / 2] ^= 1;
+      Files.write(file, damaged);
+      assertFails(target.runCommand("restore", backupOption), "checksum");
+      Files.delete(file);
+      assertFails(CommandResult.run("backup", "verify", backupOption), name);
+      Files.write(file, content);
+    }
+  }
+
+  private static void assertFails(CommandResult result, String expectedMessage) {
+    assertThat(result.errorOutput()).contains(expectedMessage);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private static Set<Edge> readPaidEdges(TestCluster cluster) {
+    TraverseRequest.Builder request = TraverseRequest.newBuilder().addStart(HUB).setResult(TraverseRequest.Result.EDGES);
+    request.addStepsBuilder().setDirection(Direction.BOTH).addLabels("paid");
+    return cluster.getClient().traverse(request.build()).getEdgesList().stream().map(edge -> edge.toBuilder().clearVersion().build()).collect(Collectors.toSet());
+  }
+}
