@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Cluster time: the lower median of this node's wall clock and those of a few peers. Logged time
@@ -26,7 +27,8 @@ public final class ClusterClock {
   private static final int PEER_COUNT = 4;
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final Platform platform;
+  private final LongSupplier wallClockMs;
+  private final LongSupplier monotonicClockNs;
 
   /** Wall time minus local monotonic time of the latest peers to reply. Owned by loop 0. */
   private final LinkedHashMap<Integer, Long> offsetMsByNode = new LinkedHashMap<>();
@@ -37,15 +39,17 @@ public final class ClusterClock {
   /** The median is the local clock's offset, clamped to the peers' offsets next to the middle. */
   private record OffsetRange(long minMs, long maxMs) {}
 
-  ClusterClock(Platform platform) {
-    this.platform = platform;
+  ClusterClock(LongSupplier wallClockMs, LongSupplier monotonicClockNs) {
+    this.wallClockMs = wallClockMs;
+    this.monotonicClockNs = monotonicClockNs;
   }
 
   /** Adds the node's clock to the services of {@code loop}. Loop 0 must be installed first. */
   public static void install(EngineLoop loop) {
     Services nodeServices = loop.getNode().getServices();
     if (loop.getIndex() == 0) {
-      ClusterClock clock = new ClusterClock(loop.getNode().getPlatform());
+      Platform platform = loop.getNode().getPlatform();
+      ClusterClock clock = new ClusterClock(platform::getWallTimeMs, platform::getMonotonicTimeNs);
       nodeServices.add(ClusterClock.class, clock);
       clock.startSampling(loop);
     }
@@ -56,7 +60,7 @@ public final class ClusterClock {
     OffsetRange current = range;
     long monotonicMs = getMonotonicTimeMs();
     return monotonicMs
-        + Math.clamp(platform.getWallTimeMs() - monotonicMs, current.minMs, current.maxMs);
+        + Math.clamp(wallClockMs.getAsLong() - monotonicMs, current.minMs, current.maxMs);
   }
 
   /** Returns whether a peer's clock bounds {@link #getTimeMs}. Nothing may expire before that. */
@@ -111,6 +115,6 @@ public final class ClusterClock {
   }
 
   private long getMonotonicTimeMs() {
-    return TimeUnit.NANOSECONDS.toMillis(platform.getMonotonicTimeNs());
+    return TimeUnit.NANOSECONDS.toMillis(monotonicClockNs.getAsLong());
   }
 }

@@ -1,29 +1,31 @@
 package io.raftgraph.testing.write;
 
-import java.util.stream.Collectors;
-import io.raftgraph.testing.process.CommandResult;
-import java.util.concurrent.CompletableFuture;
+import static io.raftgraph.testing.write.GraphFixture.createAccount;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
-import io.raftgraph.client.Elements;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.testing.process.TestCluster;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.raftgraph.testing.write.GraphFixture.createAccount;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BackupIT {
   private static final VertexId HUB = createAccount("hub");
-  private static final Map<String, Object> PROPERTIES = Map.of("risk", 0.5, "tags", List.of("a", 1L));
+  private static final Map<String, Object> PROPERTIES =
+      Map.of("risk", 0.5, "tags", List.of("a", 1L));
 
   @TempDir Path directory;
 
@@ -37,11 +39,24 @@ class BackupIT {
       source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
       source.runCommand("admin", "ttl", "set", "live", "30d").requireSuccess();
       edges = readPaidEdges(source);
-      token = source.sendGet(1, "/v1/shards/0/changes?from=latest&follow=false").parseJson().get("token").asText();
+      token =
+          source
+              .sendGet(1, "/v1/shards/0/changes?from=latest&follow=false")
+              .parseJson()
+              .get("token")
+              .asText();
 
       var backup = CompletableFuture.supplyAsync(() -> source.runCommand("backup", backupOption));
       for (int number = 0; !backup.isDone(); number++) {
-        source.getClient().write(Mutations.putEdge(createAccount("s" + number), "live", createAccount("t" + number), "", Map.of()));
+        source
+            .getClient()
+            .write(
+                Mutations.putEdge(
+                    createAccount("s" + number),
+                    "live",
+                    createAccount("t" + number),
+                    "",
+                    Map.of()));
       }
       backup.get().requireSuccess();
       assertFails(source.runCommand("backup", backupOption), "not empty");
@@ -49,17 +64,26 @@ class BackupIT {
     }
     CommandResult.run("backup", "verify", backupOption).requireSuccess();
 
-    try (TestCluster target = TestCluster.start(directory.resolve("target"), options -> options.setShardCount(3))) {
+    try (TestCluster target =
+        TestCluster.start(directory.resolve("target"), options -> options.setShardCount(3))) {
       assertDamageIsDetected(target, backupOption);
-      long edgeCount = target.runCommand("restore", backupOption, "--format=json").requireSuccess().parseJson().get("edge_count").asLong();
+      long edgeCount =
+          target
+              .runCommand("restore", backupOption, "--format=json")
+              .requireSuccess()
+              .parseJson()
+              .get("edge_count")
+              .asLong();
       assertFails(target.runCommand("restore", backupOption), "already has data");
       target.runCommand("restore", backupOption, "--resume").requireSuccess();
 
       assertThat(new GraphFixture(target).verifyCluster()).isEqualTo(edgeCount);
       assertThat(readPaidEdges(target)).hasSize(5000).isEqualTo(edges);
-      assertThat(Elements.toMap(target.getClient().get(HUB).getPropertiesList())).isEqualTo(PROPERTIES);
+      assertThat(Elements.toMap(target.getClient().get(HUB).getPropertiesList()))
+          .isEqualTo(PROPERTIES);
       assertThat(target.runCommand("admin", "ttl", "list").output()).contains("live: 720h");
-      assertThat(target.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body()).contains("TOKEN_HISTORY_MISMATCH");
+      assertThat(target.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body())
+          .contains("TOKEN_HISTORY_MISMATCH");
     }
   }
 
@@ -83,8 +107,11 @@ class BackupIT {
   }
 
   private static Set<Edge> readPaidEdges(TestCluster cluster) {
-    TraverseRequest.Builder request = TraverseRequest.newBuilder().addStart(HUB).setResult(TraverseRequest.Result.EDGES);
+    TraverseRequest.Builder request =
+        TraverseRequest.newBuilder().addStart(HUB).setResult(TraverseRequest.Result.EDGES);
     request.addStepsBuilder().setDirection(Direction.BOTH).addLabels("paid");
-    return cluster.getClient().traverse(request.build()).getEdgesList().stream().map(edge -> edge.toBuilder().clearVersion().build()).collect(Collectors.toSet());
+    return cluster.getClient().traverse(request.build()).getEdgesList().stream()
+        .map(edge -> edge.toBuilder().clearVersion().build())
+        .collect(Collectors.toSet());
   }
 }

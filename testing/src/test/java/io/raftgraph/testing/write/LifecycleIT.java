@@ -1,38 +1,38 @@
 package io.raftgraph.testing.write;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeAll;
-import io.raftgraph.protocol.v1.Change;
-import java.util.concurrent.CompletableFuture;
-import io.raftgraph.protocol.v1.DeleteEdges;
-import java.time.Duration;
-import io.raftgraph.client.Elements;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.protocol.v1.Mutation;
-import io.raftgraph.protocol.v1.MutationResult;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import io.raftgraph.protocol.v1.PutVertex;
-import io.raftgraph.client.RaftGraphClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.testing.process.TestCluster;
-import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.raftgraph.testing.write.GraphFixture.createAccount;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.process.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Deletion and expiry, and the agreement of edge halves while nodes fail. */
 class LifecycleIT {
@@ -67,7 +67,9 @@ class LifecycleIT {
 
     cluster.runCommand("admin", "ttl", "set", "session", "1h").requireSuccess();
 
-    await().atMost(TestCluster.TIMEOUT).until(() -> graph.readChanges(change -> change.getCause() == Cause.EXPIRY).size() == 4000);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> graph.readChanges(change -> change.getCause() == Cause.EXPIRY).size() == 4000);
     assertThat(graph.countEdges(hub)).isEqualTo(11);
     assertThat(cluster.runCommand("admin", "ttl", "list").output()).contains("session: 1h");
     cluster.runCommand("admin", "ttl", "remove", "session").requireSuccess();
@@ -79,7 +81,14 @@ class LifecycleIT {
     VertexId hub = createAccount("erased");
     graph.putStar(hub, "paid", 100);
     graph.putStar(hub, "used", 100);
-    var delete = DeleteEdges.newBuilder().setVertex(hub).addLabels("paid").setDirection(DeleteEdges.Direction.IN).setFromMs(11).setToMs(15).setErase(true);
+    var delete =
+        DeleteEdges.newBuilder()
+            .setVertex(hub)
+            .addLabels("paid")
+            .setDirection(DeleteEdges.Direction.IN)
+            .setFromMs(11)
+            .setToMs(15)
+            .setErase(true);
 
     client.write(Mutation.newBuilder().setDeleteEdges(delete).build());
 
@@ -97,26 +106,45 @@ class LifecycleIT {
     VertexId hub = graph.findAccount("hub", 0);
     VertexId counter = graph.findAccount("counter", 0);
     graph.putStar(hub, "transfer", edgeCount);
-    var increment = PutVertex.newBuilder().setVertex(counter).addIncrements(Elements.createProperty("count", 1));
+    var increment =
+        PutVertex.newBuilder()
+            .setVertex(counter)
+            .addIncrements(Elements.createProperty("count", 1));
     int leader = cluster.getLeader(0);
 
-    var response = client.writeAsync(Mutation.newBuilder().setPutVertex(increment).build(), Mutations.deleteVertex(hub));
-    await().atMost(TestCluster.TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> graph.countEdges(hub) < edgeCount);
+    var response =
+        client.writeAsync(
+            Mutation.newBuilder().setPutVertex(increment).build(), Mutations.deleteVertex(hub));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> graph.countEdges(hub) < edgeCount);
     cluster.killNodes(leader);
 
     assertThat(response.get().getResults(1).getOutcome()).isEqualTo(MutationResult.Outcome.DELETED);
     assertThat(client.get(hub).getFound()).isFalse();
     List<Change> changes = graph.readChanges(change -> !change.hasAfter() || change.hasVertex());
     assertThat(changes).filteredOn(change -> change.getVertex().equals(counter)).hasSize(1);
-    assertThat(changes.stream().filter(change -> change.getCause() == Cause.CASCADE && change.getEdge().getLabel().equals("transfer")).count()).isEqualTo(2L * edgeCount);
-    assertThat(changes).filteredOn(change -> change.getVertex().equals(hub)).map(Change::getOperation).containsExactly(Operation.PUT_VERTEX, Operation.DELETE_VERTEX);
+    assertThat(
+            changes.stream()
+                .filter(
+                    change ->
+                        change.getCause() == Cause.CASCADE
+                            && change.getEdge().getLabel().equals("transfer"))
+                .count())
+        .isEqualTo(2L * edgeCount);
+    assertThat(changes)
+        .filteredOn(change -> change.getVertex().equals(hub))
+        .map(Change::getOperation)
+        .containsExactly(Operation.PUT_VERTEX, Operation.DELETE_VERTEX);
     cluster.startNodes(leader);
   }
 
   /** vesoft-inc/nebula#2893 and JanusGraph/janusgraph#993. */
   @Test
   void halvesAgreeWhileInsertsRaceVertexDeletesAndANodePauses() throws Exception {
-    List<VertexId> accounts = IntStream.range(0, 12).mapToObj(number -> createAccount("racing" + number)).toList();
+    List<VertexId> accounts =
+        IntStream.range(0, 12).mapToObj(number -> createAccount("racing" + number)).toList();
     AtomicBoolean isStopped = new AtomicBoolean();
     AtomicInteger writeCount = new AtomicInteger();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -148,7 +176,8 @@ class LifecycleIT {
       writers.forEach(CompletableFuture::join);
     }
 
-    assertThat(accounts).allMatch(account -> client.get(account).getFound() || graph.countEdges(account) == 0);
+    assertThat(accounts)
+        .allMatch(account -> client.get(account).getFound() || graph.countEdges(account) == 0);
   }
 
   private static Mutation createRacingMutation(List<VertexId> accounts, Random random) {

@@ -1,28 +1,28 @@
 package io.raftgraph.testing.write;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.raftgraph.protocol.Bookmark;
-import java.util.Collections;
-import io.raftgraph.protocol.v1.Consistency;
-import io.raftgraph.client.Elements;
-import io.raftgraph.protocol.v1.GetRequest;
-import io.raftgraph.testing.process.HttpResult;
-import io.raftgraph.protocol.Limits;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import io.raftgraph.server.json.ProtoJson;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.testing.process.TestCluster;
-import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.raftgraph.testing.write.GraphFixture.createAccount;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.Limits;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.json.ProtoJson;
+import io.raftgraph.testing.process.HttpResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The documented behaviour of write requests in a healthy cluster. */
 class WriteIT {
@@ -51,8 +51,10 @@ class WriteIT {
     assertThat(first.path("duplicate").asBoolean()).isFalse();
     assertThat(second.path("duplicate").asBoolean()).isTrue();
     assertThat(second.get("results")).isEqualTo(first.get("results"));
-    assertThat(sendWrite("'request_id': 'r1',", put.replace("1", "2")).getErrorCode()).isEqualTo("REQUEST_ID_REUSED");
-    assertThat(Elements.toMap(cluster.getClient().get(account).getPropertiesList())).isEqualTo(Map.of("count", 1L));
+    assertThat(sendWrite("'request_id': 'r1',", put.replace("1", "2")).getErrorCode())
+        .isEqualTo("REQUEST_ID_REUSED");
+    assertThat(Elements.toMap(cluster.getClient().get(account).getPropertiesList()))
+        .isEqualTo(Map.of("count", 1L));
   }
 
   @Test
@@ -61,11 +63,14 @@ class WriteIT {
     String create = formatPut(account, "'expected_version': 0");
     cluster.getClient().write(Mutations.putVertex(account, Map.of()));
 
-    assertThat(sendWrite("'request_id': 'r2',", create).getErrorCode()).isEqualTo("CONDITION_FAILED");
+    assertThat(sendWrite("'request_id': 'r2',", create).getErrorCode())
+        .isEqualTo("CONDITION_FAILED");
     cluster.getClient().write(Mutations.deleteVertex(account));
 
-    assertThat(sendWrite("'request_id': 'r2',", create).getErrorCode()).isEqualTo("CONDITION_FAILED");
-    assertThat(sendWrite("", create).parseJson().at("/results/0/outcome").asText()).isEqualTo("CREATED");
+    assertThat(sendWrite("'request_id': 'r2',", create).getErrorCode())
+        .isEqualTo("CONDITION_FAILED");
+    assertThat(sendWrite("", create).parseJson().at("/results/0/outcome").asText())
+        .isEqualTo("CREATED");
   }
 
   @Test
@@ -95,9 +100,13 @@ class WriteIT {
 
     assertThat(sendWrite("").getErrorCode()).isEqualTo("INVALID_ARGUMENT");
     assertThat(sendWrite("", delete, put).getErrorCode()).isEqualTo("INVALID_ARGUMENT");
-    assertThat(sendWrite("", put, put.replace("unwritten", "k".repeat(1025))).getErrorCode()).isEqualTo("LIMIT_EXCEEDED");
-    assertThat(sendWrite("", Collections.nCopies(10_001, put).toArray(String[]::new)).getErrorCode()).isEqualTo("LIMIT_EXCEEDED");
-    assertThat(sendWrite("'first_attempt_time_ms': 1000,", put).getErrorCode()).isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(sendWrite("", put, put.replace("unwritten", "k".repeat(1025))).getErrorCode())
+        .isEqualTo("LIMIT_EXCEEDED");
+    assertThat(
+            sendWrite("", Collections.nCopies(10_001, put).toArray(String[]::new)).getErrorCode())
+        .isEqualTo("LIMIT_EXCEEDED");
+    assertThat(sendWrite("'first_attempt_time_ms': 1000,", put).getErrorCode())
+        .isEqualTo("OUTCOME_UNKNOWN");
     assertThat(cluster.getClient().get(account).getFound()).isFalse();
   }
 
@@ -106,10 +115,21 @@ class WriteIT {
     VertexId source = graph.findAccount("bookmark", 0);
     VertexId target = graph.findAccount("bookmark", 1);
     for (int edgeCount = 1; edgeCount <= 30; edgeCount++) {
-      String bookmark = cluster.getClient().write(Mutations.putEdge(source, "paid", target, "k" + edgeCount, Map.of())).getBookmark();
-      GetRequest read = GetRequest.newBuilder().setVertex(target).setIncludeDegrees(true).setConsistency(Consistency.FOLLOWER).setBookmark(bookmark).build();
+      String bookmark =
+          cluster
+              .getClient()
+              .write(Mutations.putEdge(source, "paid", target, "k" + edgeCount, Map.of()))
+              .getBookmark();
+      GetRequest read =
+          GetRequest.newBuilder()
+              .setVertex(target)
+              .setIncludeDegrees(true)
+              .setConsistency(Consistency.FOLLOWER)
+              .setBookmark(bookmark)
+              .build();
 
-      JsonNode response = cluster.sendPost(1 + edgeCount % 3, "/v1/get", ProtoJson.toText(read)).parseJson();
+      JsonNode response =
+          cluster.sendPost(1 + edgeCount % 3, "/v1/get", ProtoJson.toText(read)).parseJson();
 
       assertThat(Bookmark.decode(bookmark).indexByShard()).containsOnlyKeys(0, 1);
       assertThat(response.at("/degrees/0/count").asInt()).isEqualTo(edgeCount);
@@ -123,22 +143,44 @@ class WriteIT {
     String prefix = "v".repeat(Limits.MAX_KEY_BYTES - 2);
     for (String filler : List.of("a", "b")) {
       Map<String, String> properties = Map.of("p", filler.repeat(Limits.MAX_PROPERTIES_BYTES - 11));
-      cluster.getClient().write(Mutations.putEdge(graph.findAccount(prefix, 0), label, graph.findAccount(prefix, 1), "k".repeat(Limits.MAX_KEY_BYTES), properties));
+      cluster
+          .getClient()
+          .write(
+              Mutations.putEdge(
+                  graph.findAccount(prefix, 0),
+                  label,
+                  graph.findAccount(prefix, 1),
+                  "k".repeat(Limits.MAX_KEY_BYTES),
+                  properties));
     }
 
-    assertThat(graph.readChanges(change -> change.getEdge().getLabel().equals(label) && change.hasBefore()))
-        .map(change -> change.getBefore().getSerializedSize() + change.getAfter().getSerializedSize())
+    assertThat(
+            graph.readChanges(
+                change -> change.getEdge().getLabel().equals(label) && change.hasBefore()))
+        .map(
+            change ->
+                change.getBefore().getSerializedSize() + change.getAfter().getSerializedSize())
         .containsExactly(2 * Limits.MAX_PROPERTIES_BYTES, 2 * Limits.MAX_PROPERTIES_BYTES);
   }
 
   @Test
   void nodeAtItsMemoryLimitRefusesPutsAndServesDeletes(@TempDir Path directory) {
-    try (TestCluster small = TestCluster.start(directory, options -> options.setNodeCount(1).setRackCount(1).setReplicaCount(1).putSetting("memory.limit", "256KiB"))) {
+    try (TestCluster small =
+        TestCluster.start(
+            directory,
+            options ->
+                options
+                    .setNodeCount(1)
+                    .setRackCount(1)
+                    .setReplicaCount(1)
+                    .putSetting("memory.limit", "256KiB"))) {
       VertexId account = createAccount("large");
       small.getClient().write(Mutations.putVertex(account, Map.of("p", "x".repeat(512 << 10))));
       String request = formatRequest("", formatPut(createAccount("other"), "'replace': true"));
 
-      await().atMost(TestCluster.TIMEOUT).until(() -> small.sendPost(1, "/v1/write", request).body().contains("STORAGE_FULL"));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> small.sendPost(1, "/v1/write", request).body().contains("STORAGE_FULL"));
       small.getClient().write(Mutations.deleteVertex(account));
 
       assertThat(small.getClient().get(account).getFound()).isFalse();
@@ -150,7 +192,9 @@ class WriteIT {
   }
 
   private static String formatRequest(String options, String... mutations) {
-    return "{%s 'mutations': [%s]}".formatted(options, String.join(",", mutations)).replace('\'', '"');
+    return "{%s 'mutations': [%s]}"
+        .formatted(options, String.join(",", mutations))
+        .replace('\'', '"');
   }
 
   private static HttpResult sendWrite(String options, String... mutations) {

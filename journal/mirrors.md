@@ -1,0 +1,29 @@
+# Mirroring edge halves
+
+## Problem
+
+64 shards have 4,032 ordered pairs. At 100,000 payments/s an average pair carries 25 mirrors/s, so most batches hold
+one mirror, and any cost per batch or per pair is a cost per payment. The options were compared by estimate.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Numbering | The out half's sequence, with each batch naming its predecessor | A dense counter per pair: one more log record per batch. The in half already stores the sequence as its version |
+| Trims | All together, twice a second | One per acknowledgement: a third log record, and often a third commit, per payment |
+| Flow | 16 pipelined batches per pair | Stop-and-wait: simpler, but a busy pair waits for three commits instead of two |
+| Outbox memory | A copy of each change | A reference to the entry: one unavailable target would retain whole import batches |
+
+Numbering by sequence had two unplanned uses. The last received version per source says exactly which in halves a
+vertex had when its deletion began. And an online check of halves can tell a concurrent write from a mismatch by
+reading the half again once the mirrors between the two shards are saved. Comparing sums of hashes, the first idea,
+works only when no mirror is in flight.
+
+## What the first version missed
+
+It assumed that a shard never loses a saved write, but the operator's override does. Found by reading the code:
+
+- A source whose sequence moved back reuses numbers. The target would skip the new mirrors and acknowledge them.
+- A target that lost trimmed mirrors would report a gap forever.
+- A mirror without a before-image is inserted without a look-up, which would duplicate a surviving in half.
+
+Batches now carry the history epoch and whether their predecessor was acknowledged, and the target logs a reset.
+`MirrorFailureIT` covers both directions.

@@ -1,0 +1,52 @@
+# Write path: log format, pending state and outcomes
+
+## Problem
+
+A payment is evaluated once, applied six times and written to six logs, within a budget of about 150 µs that its risk
+check and deliveries also use. At 100,000 requests/s a 5-minute window holds 30M outcomes, three times.
+
+## Decisions
+
+The rejected options were compared by estimate, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Label in the record header | A 3-byte pointer into the `Change` | A second copy: 5 to 9 bytes per change for the benchmark's labels |
+| Pending state | A ring by sequence whose hash chains end at the first applied sequence, over the entries' own bytes | A `HashMap` of copied keys: allocations and a removal per change, and an undo log for atomicity |
+| Outcome key | 128-bit hash | The id itself: 22 to 1,024 bytes in the log, the table and the snapshot |
+| Outcome index | 256 partitions, rebuilt one at a time; expiry leaves stale slots | One table: a rehash of 470,000 slots on the loop. A table per minute: 5 cache misses per look-up |
+| Index on followers | Maintained | Built at election: saves one cache miss per apply, and adds tens of ms per shard to a failover |
+| Outcome expiry | A logged cutoff | Each replica's own setting: snapshots would differ if settings do |
+| Request parsing | Generated protobuf | A validating byte-level decoder: saves at most the first two rows below |
+
+## Measurement
+
+One thread ran all steps for 2M new `paid` edges between two shards (16-character keys, three properties, 300,000
+sources, skewed targets, all in the delta), timing the second million. Three runs, ZGC, on a 32-vCPU VM with a load
+average of 45, so the times are high.
+
+| ns per edge | 1 per request | 10,000 per request |
+|---|--:|--:|
+| Parse the request | 908-1,052 | 616-833 |
+| Validate and encode | 665-797 | 1,057-1,369 |
+| Deduplicate and evaluate | 3,120-3,558 | 2,216-2,714 |
+| Apply the out half (3 replicas) | 1,105-1,136 | 1,398-1,661 |
+| Encode and evaluate the mirror | 873-982 | 542-682 |
+| Apply the in half (3 replicas) | 1,577-1,766 | 1,204-1,392 |
+| Payload bytes, source + target | 216 + 183 | 163 + 162 |
+| Outcome bytes in memory | 44 | 1 |
+
+That is 14-15 µs per payment without Raft, disk and network. Evaluation is the largest single step, and has not been
+profiled further. Batching saves little here: its gain is in messages and entries.
+
+## Wrong first guesses
+
+- `duplicate` cannot be "an outcome was found". The coordinator retries after a failover, and would report a request
+  that the client sent once as a duplicate. The outcome therefore stores a random id of the submission.
+- A limit on the request does not bound the entry: twenty increments of a 1 MiB element log 40 MiB of images. Hence
+  the limit of 16 MiB per shard and request.
+
+## Known gap
+
+Outcomes are per shard, so a reused id is not detected in a shard that the first request did not reach. Detection
+would need a third commit, in a shard chosen by the id, whose failure would then block writes to healthy shards.
