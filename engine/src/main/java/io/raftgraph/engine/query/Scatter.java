@@ -67,7 +67,7 @@ final class Scatter {
     protected void writeRequest(WireWriter output) {
       ShardReadHandler.writeRequestHeader(execution, shard, output);
       LocalRead.writeLimits(maxEdgeCount, maxBytes, output);
-      output.writeRaw(parameters.array(), 0, parameters.size());
+      output.writeVarint(parameters.size()).writeRaw(parameters.array(), 0, parameters.size());
       int endOffset = output.size() + maxBytes;
       for (int item = firstItem;
           item != NO_ITEM && output.size() <= endOffset;

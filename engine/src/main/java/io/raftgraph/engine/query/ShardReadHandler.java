@@ -1,5 +1,9 @@
 package io.raftgraph.engine.query;
 
+import java.util.ArrayList;
+import io.raftgraph.graph.store.EdgePrefetcher;
+import java.util.List;
+import io.raftgraph.graph.traversal.ReadPrefetcher;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -67,7 +71,7 @@ final class ShardReadHandler {
 
     void readWithClaim() {
       claimsLeadership = true;
-      beginRead();
+ queueRead();
     }
 
     @Override
@@ -77,7 +81,7 @@ final class ShardReadHandler {
       if (!replica.isCurrent()) {
         caller.redirect();
       } else if (Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
-        beginRead();
+ queueRead();
       } else if (replica.isLeader()) {
         awaitLeaderRead();
       } else {
@@ -105,9 +109,29 @@ final class ShardReadHandler {
                   + "; retry later"));
     }
 
-    private void beginRead() {
-      appliedIndex = replica.getAppliedIndex();
+    private void queueRead() {
       term = replica.getTerm();
+      if (readyTasks.isEmpty()) {
+        loop.runAtCycleEnd(ShardReadHandler.this::runReadyTasks);
+      }
+      readyTasks.add(this);
+      if (readyTasks.size() == EdgePrefetcher.MAX_LIST_COUNT) {
+        runReadyTasks();
+      }
+    }
+
+    /** Returns whether the replica may still answer. Its applied state can only have advanced. */
+    private boolean canAnswer() {
+      return replica.isCurrent()
+          && (!claimsLeadership || (replica.getTerm() == term && TermCollector.canClaimLeadership(replica)));
+    }
+
+    private void beginRead() {
+      if (!canAnswer()) {
+        caller.redirect();
+        return;
+      }
+      appliedIndex = replica.getAppliedIndex();
       LocalRead read = idleRead == null ? new LocalRead() : idleRead;
       try {
         read.begin(request);
@@ -137,11 +161,7 @@ final class ShardReadHandler {
     }
 
     private void resumeRead(LocalRead read, GraphStore store) {
-      if (replicas.get(replica.getShard()) == replica
-          && replica.isCurrent()
-          && replica.getState().getGraph() == store
-          && !(claimsLeadership
-              && (replica.getTerm() != term || !TermCollector.canClaimLeadership(replica)))) {
+      if (canAnswer() && replica.getState().getGraph() == store) {
         runSlice(read, store);
       } else {
         caller.redirect();
@@ -174,6 +194,11 @@ final class ShardReadHandler {
   private final EngineLoop loop;
   private final Replicas replicas;
 
+  /** The reads that may start. They run in batches, so that their cache misses overlap. */
+  private final List<Task> readyTasks = new ArrayList<>();
+
+  private final ReadPrefetcher prefetcher = new ReadPrefetcher();
+
   /** Reused by all reads that finish in one slice. */
   private @Nullable LocalRead idleRead;
 
@@ -199,6 +224,17 @@ final class ShardReadHandler {
   void register() {
     replicas.registerCallHandler(READ, this::onCall);
     replicas.registerCallHandler(BULK_READ, this::onCall);
+  }
+
+  private void runReadyTasks() {
+    for (Task task : readyTasks) {
+      if (task.replica.isCurrent()) {
+        prefetcher.addRequest(task.replica.getState().getGraph(), task.request);
+      }
+    }
+    prefetcher.loadLists();
+    readyTasks.forEach(Task::beginRead);
+    readyTasks.clear();
   }
 
   private void onCall(Replica replica, Caller caller, WireReader request) {

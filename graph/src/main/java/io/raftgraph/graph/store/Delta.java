@@ -25,7 +25,7 @@ final class Delta {
   // A list node starts with its set of added records.
   private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
   private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
-  private static final int LIST_ID = LIST_NEXT + 8;
+  static final int LIST_ID = LIST_NEXT + 8;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -38,7 +38,7 @@ final class Delta {
 
   private final OffHeapArena arena = new OffHeapArena();
   private final OffHeapHashTable vertices = new OffHeapHashTable();
-  private final OffHeapHashTable lists = new OffHeapHashTable();
+  final OffHeapHashTable lists = new OffHeapHashTable();
   private final OffHeapHashTable identities = new OffHeapHashTable();
 
   Delta(SymbolTable labels) {

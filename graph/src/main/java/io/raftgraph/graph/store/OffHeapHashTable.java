@@ -42,6 +42,11 @@ final class OffHeapHashTable {
     return getKey(slot + SLOT_BYTES) == getKey(slot) ? slot + SLOT_BYTES : NULL;
   }
 
+  /** Returns the slot at which the search for {@code key} begins, or {@code NULL}. Reads no slot. */
+  long findHomeSlot(long key) {
+    return addresses[getPartition(key)] == NULL ? NULL : getHomeSlot(key);
+  }
+
   /** Returns the first slot with {@code key}, or {@code NULL}. */
   long findFirst(long key) {
     if (addresses[getPartition(key)] == NULL) {

@@ -60,7 +60,9 @@ public final class ExpandParameters {
             | (step.hasToMs() ? HAS_TO : 0)
             | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
             | (after != null ? HAS_AFTER : 0);
-    output.writeByte(LocalOperator.EXPAND).writeVarint(flags).writeVarint(limit);
+    output.writeByte(LocalOperator.EXPAND).writeVarint(flags);
+ SliceList.write(step.getLabelsList(), output);
+ output.writeVarint(limit);
     if (step.hasFromMs()) {
       output.writeLong(step.getFromMs());
     }
@@ -73,7 +75,7 @@ public final class ExpandParameters {
     if (after != null) {
       after.writeTo(output);
     }
-    SliceList.write(step.getLabelsList(), output);
+    
     SliceList.write(step.getVertexLabelsList(), output);
     PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
     Slice onlyNeighbor = null;
@@ -86,10 +88,17 @@ public final class ExpandParameters {
     (onlyNeighbor == null ? new Slice() : onlyNeighbor).writeDelimited(output);
   }
 
-  void read(WireReader input) {
+  /** Reads only the directions and labels, with which the parameters begin, and returns the flags. */
+  int readListSelection(WireReader input) {
     int flags = input.readVarint32();
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
+    labels.read(input);
+    return flags;
+  }
+
+  void read(WireReader input) {
+    int flags = readListSelection(input);
     returnsEdges = (flags & RETURNS_EDGES) != 0;
     aggregatesEdges = (flags & AGGREGATES_EDGES) != 0;
     limit = input.readVarint();
@@ -97,7 +106,6 @@ public final class ExpandParameters {
     toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
     maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;
     after = (flags & HAS_AFTER) != 0 ? EdgePosition.readFrom(input) : null;
-    labels.read(input);
     neighborLabels.read(input);
     edgeFilter = PropertyFilter.read(input);
     edgeCost = 1 + (edgeFilter == null ? 0 : edgeFilter.getCost());

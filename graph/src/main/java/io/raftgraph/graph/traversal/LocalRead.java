@@ -30,7 +30,8 @@ public final class LocalRead {
   private final GetEdgeOperator getEdge = new GetEdgeOperator();
   private final ScanVerticesOperator scanVertices = new ScanVerticesOperator();
   private final WireReader request = new WireReader();
-  private final Slice item = new Slice();
+  private final WireReader parameters = new WireReader();
+ private final Slice item = new Slice();
   private WireWriter output = new WireWriter();
   private LocalOperator operator = expand;
   private long maxEdgeCount;
@@ -42,7 +43,7 @@ public final class LocalRead {
   private int completedBytes;
   private boolean exceededEdgeLimit;
 
-  /** Starts a request. The operator's parameters follow, and then {@link #writeItem} per item. */
+  /** Starts a request. The operator's delimited parameters follow, and then {@link #writeItem} per item. */
   public static void writeLimits(long maxEdgeCount, int maxOutputBytes, WireWriter output) {
     output.writeVarint(maxEdgeCount).writeVarint(maxOutputBytes);
   }
@@ -55,12 +56,18 @@ public final class LocalRead {
     }
   }
 
+  static long readArgument(WireReader request) {
+    return request.readBoolean() ? request.readLong() : Long.MIN_VALUE;
+  }
+
   /** Starts a read. {@code requestBytes} must stay unchanged until {@link #close}. */
   public void begin(byte[] requestBytes) {
     request.wrap(requestBytes, 0, requestBytes.length);
     maxEdgeCount = request.readVarint();
     maxOutputBytes = request.readVarint32();
-    int operatorId = request.readByte();
+    int parametersLength = request.readVarint32();
+    parameters.wrap(requestBytes, request.skip(parametersLength), parametersLength);
+    int operatorId = parameters.readByte();
     operator =
         switch (operatorId) {
           case LocalOperator.EXPAND -> expand;
@@ -74,7 +81,7 @@ public final class LocalRead {
                       + operatorId
                       + "; complete the upgrade");
         };
-    operator.configure(request);
+    operator.configure(parameters);
     isRecordOpen = false;
     edgeCount = 0;
 
@@ -104,7 +111,7 @@ public final class LocalRead {
         item.readDelimited(request);
         output.reserve(Integer.BYTES);
         operator.beginRecord(
-            store, item, request.readBoolean() ? request.readLong() : Long.MIN_VALUE, output);
+            store, item, readArgument(request), output);
       }
       int edgeCost = operator.examineEdge(output);
       cost += edgeCost;

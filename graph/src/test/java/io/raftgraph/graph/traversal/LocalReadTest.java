@@ -99,7 +99,9 @@ final class LocalReadTest {
   private void beginExpansion(Step step, long limit, @Nullable EdgePosition after, int maxBytes) {
     WireWriter request = new WireWriter();
     LocalRead.writeLimits(Long.MAX_VALUE, maxBytes, request);
-    ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
+    int start = request.beginDelimited();
+ ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
+ request.endDelimited(start);
     LocalRead.writeItem(HUB, Long.MIN_VALUE, request);
     read.close();
     read.begin(request.toByteArray());
