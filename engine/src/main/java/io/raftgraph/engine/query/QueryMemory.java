@@ -8,7 +8,8 @@ import io.raftgraph.protocol.v1.ErrorCode;
  * reserved for small reads, so that large ones cannot cause their refusal.
  */
 final class QueryMemory {
-  private static final long SMALL_READ_BYTES = 64 << 10;
+  /** A read is small if it needs at most this fraction of the memory. */
+  private static final int SMALL_READ_DIVISOR = 512;
 
   private final long maxBytes;
   private long usedBytes;
@@ -25,7 +26,8 @@ final class QueryMemory {
    */
   long resizeReservation(long oldBytes, long newBytes) {
     long newUsedBytes = usedBytes - oldBytes + newBytes;
-    long allowedBytes = newBytes <= SMALL_READ_BYTES ? maxBytes : maxBytes - maxBytes / 4;
+    long allowedBytes =
+        newBytes <= maxBytes / SMALL_READ_DIVISOR ? maxBytes : maxBytes - maxBytes / 4;
     if (newBytes > oldBytes && newUsedBytes > allowedBytes) {
       throw new RaftGraphException(
           ErrorCode.OVERLOADED,

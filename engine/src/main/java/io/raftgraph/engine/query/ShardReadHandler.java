@@ -1,23 +1,23 @@
 package io.raftgraph.engine.query;
 
-import java.util.ArrayList;
-import io.raftgraph.graph.store.EdgePrefetcher;
-import java.util.List;
-import io.raftgraph.graph.traversal.ReadPrefetcher;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.graph.traversal.ReadPrefetcher;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,7 @@ final class ShardReadHandler {
 
     void readWithClaim() {
       claimsLeadership = true;
- queueRead();
+      queueRead();
     }
 
     @Override
@@ -81,7 +81,7 @@ final class ShardReadHandler {
       if (!replica.isCurrent()) {
         caller.redirect();
       } else if (Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
- queueRead();
+        queueRead();
       } else if (replica.isLeader()) {
         awaitLeaderRead();
       } else {
@@ -123,7 +123,8 @@ final class ShardReadHandler {
     /** Returns whether the replica may still answer. Its applied state can only have advanced. */
     private boolean canAnswer() {
       return replica.isCurrent()
-          && (!claimsLeadership || (replica.getTerm() == term && TermCollector.canClaimLeadership(replica)));
+          && (!claimsLeadership
+              || (replica.getTerm() == term && TermCollector.canClaimLeadership(replica)));
     }
 
     private void beginRead() {

@@ -1,18 +1,18 @@
 package io.raftgraph.graph.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.UnsafeApi;
 
 /**
  * Loads the beginning of several edge lists into the processor's cache.
  *
- * <p>Opening a list is a chain of three dependent cache misses per layer: hash slot, header, records.
- * Java has no prefetch instruction, so this class follows the chains of all lists together, one link
- * at a time, and reads each link's addresses in a tight loop whose misses overlap. Reusable; not
- * thread-safe.
+ * <p>Opening a list is a chain of three dependent cache misses per layer: hash slot, header,
+ * records. Java has no prefetch instruction, so this class follows the chains of all lists
+ * together, one link at a time, and reads each link's addresses in a tight loop whose misses
+ * overlap. Reusable; not thread-safe.
  */
 public final class EdgePrefetcher {
   /** The records of this many lists fit the first-level cache. */
@@ -20,14 +20,13 @@ public final class EdgePrefetcher {
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int HEADER_BYTES = 128;
-  
+
   /** About as much as a cursor copies first. */
   private static final int MAX_RECORD_BYTES = 1408;
 
   private static final class Entry {
     final ListId list = new ListId();
     GraphView view = Snapshot.EMPTY;
-    
   }
 
   private final List<Entry> entries = new ArrayList<>();
@@ -36,7 +35,9 @@ public final class EdgePrefetcher {
   private int entryCount;
   private int addressCount;
 
-  /** Adds a list, unless the batch is full. {@code view} must not change until {@link #loadLists}. */
+  /**
+   * Adds a list, unless the batch is full. {@code view} must not change until {@link #loadLists}.
+   */
   public void addList(GraphView view, Slice vertex, EdgeDirection direction, Slice label) {
     view.checkOpen();
     if (isFull()) {
@@ -48,7 +49,6 @@ public final class EdgePrefetcher {
     Entry entry = entries.get(entryCount++);
     entry.view = view;
     entry.list.set(vertex, direction, view.labels.findId(label), label);
-    
   }
 
   public boolean isFull() {
@@ -79,7 +79,10 @@ public final class EdgePrefetcher {
     }
     Snapshot snapshot = entry.view.getSnapshot();
     long slot = VertexTable.getHomeSlot(entry.list.vertexHash, snapshot.footer.homeSlotCount());
-    addSnapshotRange(snapshot, snapshot.footer.tableOffset() + slot * VertexTable.SLOT_BYTES, 2 * VertexTable.SLOT_BYTES);
+    addSnapshotRange(
+        snapshot,
+        snapshot.footer.tableOffset() + slot * VertexTable.SLOT_BYTES,
+        2 * VertexTable.SLOT_BYTES);
   }
 
   private void addHeaders(Entry entry) {
@@ -98,12 +101,15 @@ public final class EdgePrefetcher {
     for (Delta delta : entry.view.deltas) {
       long node = findListNode(delta, entry.list);
       if (RecordSets.getRecordCount(node) > 0) {
-        addRange(RecordBlocks.getContent(node), Math.min(RecordBlocks.getSize(node), MAX_RECORD_BYTES));
+        addRange(
+            RecordBlocks.getContent(node), Math.min(RecordBlocks.getSize(node), MAX_RECORD_BYTES));
       }
     }
     Snapshot snapshot = entry.view.getSnapshot();
-    if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash) && header.findList(entry.list.listKey)) {
-      addSnapshotRange(snapshot, header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES));
+    if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash)
+        && header.findList(entry.list.listKey)) {
+      addSnapshotRange(
+          snapshot, header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES));
     }
   }
 
@@ -121,7 +127,9 @@ public final class EdgePrefetcher {
 
   /** Adds one address inside the range for each cache line that it covers. */
   private void addRange(long start, int length) {
-    for (long address = start; address < start + length; address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
+    for (long address = start;
+        address < start + length;
+        address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
       if (addressCount == addresses.length) {
         loadAddresses();
       }
@@ -137,4 +145,3 @@ public final class EdgePrefetcher {
     addressCount = 0;
   }
 }
-

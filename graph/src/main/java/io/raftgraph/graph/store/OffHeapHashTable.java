@@ -42,7 +42,9 @@ final class OffHeapHashTable {
     return getKey(slot + SLOT_BYTES) == getKey(slot) ? slot + SLOT_BYTES : NULL;
   }
 
-  /** Returns the slot at which the search for {@code key} begins, or {@code NULL}. Reads no slot. */
+  /**
+   * Returns the slot at which the search for {@code key} begins, or {@code NULL}. Reads no slot.
+   */
   long findHomeSlot(long key) {
     return addresses[getPartition(key)] == NULL ? NULL : getHomeSlot(key);
   }

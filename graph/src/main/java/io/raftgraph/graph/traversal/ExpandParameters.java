@@ -61,8 +61,8 @@ public final class ExpandParameters {
             | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
             | (after != null ? HAS_AFTER : 0);
     output.writeByte(LocalOperator.EXPAND).writeVarint(flags);
- SliceList.write(step.getLabelsList(), output);
- output.writeVarint(limit);
+    SliceList.write(step.getLabelsList(), output);
+    output.writeVarint(limit);
     if (step.hasFromMs()) {
       output.writeLong(step.getFromMs());
     }
@@ -75,7 +75,7 @@ public final class ExpandParameters {
     if (after != null) {
       after.writeTo(output);
     }
-    
+
     SliceList.write(step.getVertexLabelsList(), output);
     PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
     Slice onlyNeighbor = null;
@@ -88,7 +88,9 @@ public final class ExpandParameters {
     (onlyNeighbor == null ? new Slice() : onlyNeighbor).writeDelimited(output);
   }
 
-  /** Reads only the directions and labels, with which the parameters begin, and returns the flags. */
+  /**
+   * Reads only the directions and labels, with which the parameters begin, and returns the flags.
+   */
   int readListSelection(WireReader input) {
     int flags = input.readVarint32();
     followsOut = (flags & FOLLOWS_OUT) != 0;

@@ -31,7 +31,7 @@ public final class LocalRead {
   private final ScanVerticesOperator scanVertices = new ScanVerticesOperator();
   private final WireReader request = new WireReader();
   private final WireReader parameters = new WireReader();
- private final Slice item = new Slice();
+  private final Slice item = new Slice();
   private WireWriter output = new WireWriter();
   private LocalOperator operator = expand;
   private long maxEdgeCount;
@@ -43,7 +43,10 @@ public final class LocalRead {
   private int completedBytes;
   private boolean exceededEdgeLimit;
 
-  /** Starts a request. The operator's delimited parameters follow, and then {@link #writeItem} per item. */
+  /**
+   * Starts a request. The operator's delimited parameters follow, and then {@link #writeItem} per
+   * item.
+   */
   public static void writeLimits(long maxEdgeCount, int maxOutputBytes, WireWriter output) {
     output.writeVarint(maxEdgeCount).writeVarint(maxOutputBytes);
   }
@@ -110,8 +113,7 @@ public final class LocalRead {
         cost += ITEM_COST;
         item.readDelimited(request);
         output.reserve(Integer.BYTES);
-        operator.beginRecord(
-            store, item, readArgument(request), output);
+        operator.beginRecord(store, item, readArgument(request), output);
       }
       int edgeCost = operator.examineEdge(output);
       cost += edgeCost;

@@ -5,7 +5,10 @@ import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
-/** Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable. */
+
+/**
+ * Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable.
+ */
 public final class ReadPrefetcher {
   private final EdgePrefetcher lists = new EdgePrefetcher();
   private final ExpandParameters selection = new ExpandParameters();
@@ -13,7 +16,9 @@ public final class ReadPrefetcher {
   private final WireReader parameters = new WireReader();
   private final Slice vertex = new Slice();
 
-  /** Adds the lists that a request names. {@code store} must not change until {@link #loadLists}. */
+  /**
+   * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
+   */
   public void addRequest(GraphStore store, byte[] requestBytes) {
     // The two limits precede the parameters.
     request.wrap(requestBytes, 0, requestBytes.length).readVarint();
@@ -46,4 +51,3 @@ public final class ReadPrefetcher {
     }
   }
 }
-

@@ -100,8 +100,8 @@ final class LocalReadTest {
     WireWriter request = new WireWriter();
     LocalRead.writeLimits(Long.MAX_VALUE, maxBytes, request);
     int start = request.beginDelimited();
- ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
- request.endDelimited(start);
+    ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
+    request.endDelimited(start);
     LocalRead.writeItem(HUB, Long.MIN_VALUE, request);
     read.close();
     read.begin(request.toByteArray());

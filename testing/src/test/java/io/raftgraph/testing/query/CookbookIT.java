@@ -1,0 +1,69 @@
+package io.raftgraph.testing.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs each request of docs/cookbook.md over HTTP, and with the command that sends it through the
+ * Java client.
+ */
+final class CookbookIT {
+  private static final Pattern RECIPE =
+      Pattern.compile("`POST /v1/(\\w+)`\\s+```json(.*?)```\\s+```json(.*?)```", Pattern.DOTALL);
+
+  @Test
+  void everyRequestReturnsTheDocumentedResponse(@TempDir Path directory) throws IOException {
+    String cookbook = Files.readString(Path.of("../docs/cookbook.md"));
+    List<MatchResult> recipes = RECIPE.matcher(cookbook).results().toList();
+    assertThat(recipes)
+        .hasSameSizeAs(cookbook.lines().filter(line -> line.startsWith("## ")).toList());
+
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      for (MatchResult recipe : recipes) {
+        String method = recipe.group(1);
+        String request = recipe.group(2);
+        JsonNode expected = new ObjectMapper().readTree(recipe.group(3));
+
+        JsonNode response = cluster.sendPost(1, "/v1/" + method, request).parseJson();
+        assertContains(response, expected, request + response);
+
+        boolean isScan = method.equals("scan_vertices");
+        String command = isScan ? "scan" : method.replace('_', '-');
+        JsonNode output =
+            cluster
+                .runCommand(command, "--json", request, "--format", "json")
+                .requireSuccess()
+                .parseJson();
+        assertContains(output, isScan ? expected.at("/vertices/0") : expected, request + output);
+      }
+    }
+  }
+
+  /** Asserts equality, except that an object of {@code actual} may have further fields. */
+  private static void assertContains(JsonNode actual, JsonNode expected, String description) {
+    if (expected.isObject()) {
+      expected
+          .properties()
+          .forEach(
+              field -> assertContains(actual.path(field.getKey()), field.getValue(), description));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as(description).isEqualTo(expected.size());
+      IntStream.range(0, expected.size())
+          .forEach(index -> assertContains(actual.path(index), expected.get(index), description));
+    } else {
+      assertThat(actual).as(description).isEqualTo(expected);
+    }
+  }
+}

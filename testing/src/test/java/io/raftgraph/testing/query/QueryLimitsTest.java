@@ -1,0 +1,222 @@
+package io.raftgraph.testing.query;
+
+import static io.raftgraph.testing.query.TestRequests.assertFails;
+import static io.raftgraph.testing.query.TestRequests.createAccount;
+import static io.raftgraph.testing.query.TestRequests.parseJson;
+import static io.raftgraph.testing.query.TestRequests.parseTraversal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs invalid and expensive requests on a complete graph. */
+final class QueryLimitsTest {
+  private static final int VERTEX_COUNT = 50;
+  private static final TraverseRequest SMALL_READ = parseTraversal("'steps': [{'limit': 3}]");
+  private static final TraverseRequest ALL_EDGES =
+      parseTraversal("'steps': [{}, {}], 'result': 'EDGES'");
+
+  @AutoClose
+  private static final BlockingCluster CLUSTER =
+      new BlockingCluster(
+          1,
+          Map.of(
+              "query.max_edges_examined",
+              "20000",
+              "query.max_memory",
+              "256KiB",
+              "query.loop_memory",
+              "512KiB"));
+
+  @BeforeAll
+  static void writeCompleteGraph() {
+    for (int source = 0; source < VERTEX_COUNT; source++) {
+      VertexId sourceId = createAccount(source);
+      CLUSTER.write(
+          IntStream.range(0, VERTEX_COUNT)
+              .mapToObj(
+                  target ->
+                      Mutations.putEdge(
+                          sourceId, "transfer", createAccount(target), "", target, Map.of()))
+              .toList());
+    }
+  }
+
+  @Test
+  void runawayTraversalEndsAtTheEdgeBudget() {
+    TraverseRequest request = parseTraversal("'steps': [{}" + ", {}".repeat(20) + "]");
+
+    assertFails(
+        () -> CLUSTER.traverse(request),
+        ErrorCode.LIMIT_EXCEEDED,
+        "20000 edges (query.max_edges_examined)");
+  }
+
+  @Test
+  void requestBudgetIsExact() {
+    int edgeCount = VERTEX_COUNT + VERTEX_COUNT * VERTEX_COUNT;
+
+    TraverseResponse response =
+        CLUSTER.traverse(ALL_EDGES.toBuilder().setMaxEdgesExamined(edgeCount).build());
+
+    assertThat(response.getEdgesExamined()).isEqualTo(edgeCount);
+    assertFails(
+        () -> CLUSTER.traverse(ALL_EDGES.toBuilder().setMaxEdgesExamined(edgeCount - 1L).build()),
+        ErrorCode.LIMIT_EXCEEDED,
+        "(max_edges_examined)");
+  }
+
+  @Test
+  void exponentialPathCountEndsAtABudget() {
+    TraverseRequest allPaths = parseTraversal("'steps': [{}, {}, {}], 'result': 'PATHS'");
+    TraverseRequest deadEnds =
+        parseTraversal(
+            "'steps': ["
+                + "{'limit': 5}, ".repeat(30)
+                + "{'labels': ['none']}], 'result': 'PATHS'");
+    FindPathsRequest longCycles =
+        parseJson(
+                "{'start': @, 'cycle': true, 'min_hops': 30, 'max_hops': 30}",
+                FindPathsRequest.newBuilder())
+            .build();
+
+    assertFails(() -> CLUSTER.traverse(allPaths), ErrorCode.LIMIT_EXCEEDED, "query.max_memory");
+    assertFails(
+        () -> CLUSTER.traverse(deadEnds), ErrorCode.LIMIT_EXCEEDED, "query.max_edges_examined");
+    assertFails(
+        () -> CLUSTER.call(longCycles, FindPathsResponse.parser()),
+        ErrorCode.LIMIT_EXCEEDED,
+        "query.max_memory");
+  }
+
+  @Test
+  void concurrentLargeReadsAreRefusedWhileSmallOnesSucceed() {
+    List<CompletableFuture<byte[]>> largeReads =
+        Stream.generate(() -> CLUSTER.send(1, ALL_EDGES)).limit(30).toList();
+
+    while (!largeReads.stream().allMatch(CompletableFuture::isDone)) {
+      assertThat(CLUSTER.call(1, SMALL_READ, TraverseResponse.parser()).getVerticesCount())
+          .isEqualTo(3);
+    }
+
+    assertThat(largeReads).anyMatch(read -> !read.isCompletedExceptionally());
+    assertThat(largeReads)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allSatisfy(read -> assertThat(read.exceptionNow()).hasMessageStartingWith("OVERLOADED"));
+    assertThat(CLUSTER.call(1, ALL_EDGES, TraverseResponse.parser()).getEdgesCount())
+        .isEqualTo(VERTEX_COUNT * VERTEX_COUNT);
+  }
+
+  @Test
+  void timedOutAndCancelledReadsStopAndReleaseTheirMemory() {
+    TraverseRequest slowRead =
+        parseTraversal("'steps': [{}, {}, {}, {}, {}, {}, {}], 'result': 'EDGES'");
+    for (int count = 0; count < 50; count++) {
+      CompletableFuture<byte[]> cancelledRead = CLUSTER.send(1, slowRead);
+      assertFails(
+          () ->
+              CLUSTER.call(
+                  1, slowRead.toBuilder().setTimeoutMs(2).build(), TraverseResponse.parser()),
+          ErrorCode.UNAVAILABLE,
+          "");
+      assertThat(cancelledRead.cancel(false)).isTrue();
+    }
+    CLUSTER.runFor(Duration.ofSeconds(2));
+
+    assertThat(CLUSTER.call(1, ALL_EDGES, TraverseResponse.parser()).getEdgesCount())
+        .isEqualTo(VERTEX_COUNT * VERTEX_COUNT);
+  }
+
+  @Test
+  void pageTokenOfAnotherQueryIsRefused() {
+    TraverseRequest.Builder request =
+        parseTraversal("'steps': [{}], 'result': 'EDGES', 'page_size': 2").toBuilder();
+    request
+        .setPageToken(CLUSTER.traverse(request.build()).getNextPageToken())
+        .setStart(0, createAccount(1));
+
+    assertFails(() -> CLUSTER.traverse(request.build()), ErrorCode.INVALID_ARGUMENT, "page_token");
+  }
+
+  @Test
+  void oversizedRequestIsRefused() {
+    String deepFilter = "{'not': ".repeat(16) + "{'property': 'a', 'eq': 1}" + "}".repeat(16);
+    GetRequest longKey = GetRequest.newBuilder().setVertex(createAccount("é".repeat(513))).build();
+
+    assertFails(() -> CLUSTER.get(longKey), ErrorCode.LIMIT_EXCEEDED, "vertex.key");
+    assertFails(
+        () -> CLUSTER.traverse(parseTraversal("'steps': [{}" + ", {}".repeat(64) + "]")),
+        ErrorCode.LIMIT_EXCEEDED,
+        "steps");
+    assertFails(
+        () -> CLUSTER.traverse(parseTraversal("'steps': [{'edge_filter': " + deepFilter + "}]")),
+        ErrorCode.LIMIT_EXCEEDED,
+        "edge_filter");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          get      | vertex and edge | {}
+          get      | vertex.label    | {'vertex': {'key': 'a'}}
+          get      | edge.target     | {'edge': {'source': @, 'label': 'a'}}
+          get      | bookmark        | {'vertex': @, 'bookmark': '?'}
+          get      | another cluster | {'vertex': @, 'bookmark': 'AQEBAQEBAQEB'}
+          traverse | start           | {'steps': [{}]}
+          traverse | steps           | {'start': [@]}
+          traverse | limit           | {'start': [@], 'steps': [{'limit': 0}]}
+          traverse | from_ms         | {'start': [@], 'steps': [{'from_ms': 2, 'to_ms': 1}]}
+          traverse | labels          | {'start': [@], 'steps': [{'labels': ['']}]}
+          traverse | edge_filter     | {'start': [@], 'steps': [{'edge_filter': {}}]}
+          traverse | aggregates      | {'start': [@], 'steps': [{}], 'aggregates': {}}
+          traverse | edge_properties | {'start': [@], 'steps': [{}], 'edge_properties': ['a']}
+          traverse | page_size       | {'start': [@], 'steps': [{}], 'page_size': 1}
+          paths    | max_hops        | {'start': @, 'cycle': true}
+          paths    | exactly one     | {'start': @, 'max_hops': 2}
+          paths    | min_hops        | {'start': @, 'cycle': true, 'max_hops': 2, 'min_hops': 3}
+          paths    | max_duration_ms | {'start': @, 'cycle': true, 'max_hops': 2, 'max_duration_ms': 1}
+          scan     | label           | {}
+          scan     | non-empty in    | {'label': 'a', 'filter': {'property': 'a', 'in': []}}
+          scan     | filter.property | {'label': 'a', 'filter': {'eq': 1}}
+          scan     | needs a number  | {'label': 'a', 'filter': {'property': 'a', 'lt': true}}
+          scan     | page_token      | {'label': 'a', 'page_token': 'AQ'}
+          """)
+  void invalidRequestNamesItsField(String kind, String expectedText, String json) {
+    Message.Builder builder =
+        switch (kind) {
+          case "get" -> GetRequest.newBuilder();
+          case "traverse" -> TraverseRequest.newBuilder();
+          case "paths" -> FindPathsRequest.newBuilder();
+          default -> ScanVerticesRequest.newBuilder();
+        };
+    Message request = parseJson(json, builder).build();
+
+    assertFails(
+        () -> CLUSTER.call(request, Empty.parser()), ErrorCode.INVALID_ARGUMENT, expectedText);
+  }
+}

@@ -1,0 +1,234 @@
+package io.raftgraph.testing.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.GraphPath;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.PutEdge;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.SubgraphResponse;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares every kind of read on a random graph over several nodes and shards with a brute-force
+ * model.
+ */
+final class QueryModelTest {
+  private static final int ROUND_COUNT = 4;
+  private static final int READS_PER_ROUND = 60;
+
+  private final GraphModel graph = new GraphModel();
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void readsEqualTheModel(long seed) {
+    RandomRequests random = new RandomRequests(seed);
+    // Small slices and a small memory limit make most reads suspend and continue in further calls.
+    Map<String, String> settings =
+        seed % 3 == 0 ? Map.of() : Map.of("query.slice_edges", "18", "query.max_memory", "512KiB");
+    try (BlockingCluster cluster = new BlockingCluster(seed, settings)) {
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        writeVertices(cluster, random);
+        IntStream.range(0, 30).forEach(_ -> writeEdge(cluster, random));
+        for (int read = 0; read < READS_PER_ROUND; read++) {
+          checkTraversal(cluster, random.createTraversal());
+          checkPathSearch(cluster, random.createPathSearch());
+        }
+        for (int read = 0; read < READS_PER_ROUND / 6; read++) {
+          checkSubgraph(cluster, random.createSubgraphRequest());
+          checkEdgePages(cluster, random.chooseVertex(), random.createStep().clearLimit().build());
+          checkVertexScan(cluster, random.createFilter(), random.choosePropertyNames());
+          checkVertex(cluster, random.chooseVertex(), random.choosePropertyNames());
+          checkEdge(cluster, random.createEdgeId(), random.choosePropertyNames());
+        }
+      }
+    }
+  }
+
+  private void writeVertices(BlockingCluster cluster, RandomRequests random) {
+    for (VertexId id : RandomRequests.VERTICES) {
+      List<Property> properties = random.createProperties();
+      PutVertex.Builder put =
+          PutVertex.newBuilder().setVertex(id).addAllProperties(properties).setReplace(true);
+      WriteResponse response =
+          cluster.write(List.of(Mutation.newBuilder().setPutVertex(put).build()));
+      graph.vertices.put(
+          id,
+          Vertex.newBuilder()
+              .setLabel(id.getLabel())
+              .setKey(id.getKey())
+              .setProperties(PropertyMap.newBuilder().addAllProperties(properties))
+              .setVersion(response.getResults(0).getVersion())
+              .build());
+    }
+  }
+
+  private void writeEdge(BlockingCluster cluster, RandomRequests random) {
+    GetRequest.EdgeId id = random.createEdgeId();
+    PutEdge put =
+        PutEdge.newBuilder()
+            .setSource(id.getSource())
+            .setLabel(id.getLabel())
+            .setTarget(id.getTarget())
+            .setKey(id.getKey())
+            .setTimestampMs(random.chooseTimestampMs())
+            .addAllProperties(random.createProperties())
+            .setReplace(true)
+            .build();
+    WriteResponse response = cluster.write(List.of(Mutation.newBuilder().setPutEdge(put).build()));
+    graph.edges.put(
+        id,
+        Edge.newBuilder()
+            .setSource(id.getSource())
+            .setLabel(id.getLabel())
+            .setTarget(id.getTarget())
+            .setKey(id.getKey())
+            .setTimestampMs(put.getTimestampMs())
+            .addAllProperties(put.getPropertiesList())
+            .setVersion(response.getResults(0).getVersion())
+            .build());
+  }
+
+  private void checkTraversal(BlockingCluster cluster, TraverseRequest request) {
+    assertThat(cluster.traverse(request).toBuilder().clearShards().clearEdgesExamined().build())
+        .as("%s", request)
+        .isEqualTo(new TraversalModel(graph).traverse(request));
+  }
+
+  private void checkSubgraph(BlockingCluster cluster, SubgraphRequest request) {
+    assertThat(
+            cluster.call(request, SubgraphResponse.parser()).toBuilder()
+                .clearShards()
+                .clearEdgesExamined()
+                .build())
+        .as("%s", request)
+        .isEqualTo(new TraversalModel(graph).getSubgraph(request));
+  }
+
+  private void checkPathSearch(BlockingCluster cluster, FindPathsRequest request) {
+    FindPathsResponse response = cluster.call(request, FindPathsResponse.parser());
+    List<GraphPath> allPaths = PathSearchModel.findPaths(graph, request);
+    boolean isTruncated = graph.takeTruncated();
+    assertThat(response.getTruncated()).as("%s", request).isEqualTo(isTruncated);
+    assertThat(response.getPathsList())
+        .as("%s", request)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(allPaths)
+        .map(GraphPath::getEdgesCount)
+        .isEqualTo(
+            allPaths.stream()
+                .limit(Math.max(1, request.getMaxPaths()))
+                .map(GraphPath::getEdgesCount)
+                .toList());
+    String outcomeWithoutPath = isTruncated ? "UNKNOWN" : "NOT_FOUND";
+    assertThat(response.getOutcome().name())
+        .isEqualTo(allPaths.isEmpty() ? outcomeWithoutPath : "FOUND");
+  }
+
+  private void checkEdgePages(BlockingCluster cluster, VertexId vertex, Step step) {
+    TraverseRequest.Builder request =
+        TraverseRequest.newBuilder()
+            .addStart(vertex)
+            .addSteps(step)
+            .setResult(TraverseRequest.Result.EDGES);
+    TraverseResponse expected = new TraversalModel(graph).traverse(request.build());
+    TraverseResponse page = cluster.traverse(request.setPageSize(2).build());
+    List<Edge> edges = new ArrayList<>(page.getEdgesList());
+    while (page.hasNextPageToken()) {
+      assertThat(page.getEdgesList()).hasSize(2);
+      page = cluster.traverse(request.setPageToken(page.getNextPageToken()).build());
+      assertThat(page.getEdgesList()).isNotEmpty().doesNotContainAnyElementsOf(edges);
+      edges.addAll(page.getEdgesList());
+    }
+    assertThat(edges).as("%s", request).isEqualTo(expected.getEdgesList());
+    assertThat(page.getTruncated()).isEqualTo(expected.getTruncated());
+  }
+
+  private void checkVertexScan(BlockingCluster cluster, Filter filter, List<String> names) {
+    ScanVerticesRequest.Builder request =
+        ScanVerticesRequest.newBuilder()
+            .setLabel("account")
+            .setFilter(filter)
+            .addAllProperties(names)
+            .setPageSize(3);
+    List<Vertex> vertices = new ArrayList<>();
+    do {
+      ScanVerticesResponse page = cluster.call(request.build(), ScanVerticesResponse.parser());
+      assertThat(page.getVerticesCount()).isLessThanOrEqualTo(3);
+      vertices.addAll(page.getVerticesList());
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    assertThat(vertices)
+        .containsExactlyInAnyOrderElementsOf(
+            graph.vertices.keySet().stream()
+                .filter(
+                    id ->
+                        id.getLabel().equals("account")
+                            && GraphModel.matchesFilter(filter, graph.getProperties(id)))
+                .map(id -> graph.projectVertex(id, true, names))
+                .toList());
+  }
+
+  private void checkVertex(BlockingCluster cluster, VertexId id, List<String> names) {
+    GetResponse.Builder expected =
+        GetResponse.newBuilder()
+            .setFound(graph.vertices.containsKey(id))
+            .setVersion(graph.projectVertex(id, true, names).getVersion())
+            .addAllProperties(GraphModel.projectProperties(graph.getProperties(id), names));
+    for (Direction direction : List.of(Direction.OUT, Direction.IN)) {
+      Map<String, Long> counts = new TreeMap<>();
+      graph
+          .selectEdges(id, Step.newBuilder().setDirection(direction).build())
+          .forEach(half -> counts.merge(half.edge().getLabel(), 1L, Long::sum));
+      counts.forEach(
+          (label, count) ->
+              expected.addDegreesBuilder().setDirection(direction).setLabel(label).setCount(count));
+    }
+    GetRequest request =
+        GetRequest.newBuilder()
+            .setVertex(id)
+            .addAllProperties(names)
+            .setIncludeDegrees(true)
+            .build();
+    assertThat(cluster.get(request).toBuilder().clearShards().build()).isEqualTo(expected.build());
+  }
+
+  private void checkEdge(BlockingCluster cluster, GetRequest.EdgeId id, List<String> names) {
+    GetResponse.Builder expected = GetResponse.newBuilder();
+    Edge edge = graph.edges.get(id);
+    if (edge != null) {
+      expected
+          .setFound(true)
+          .setVersion(edge.getVersion())
+          .setTimestampMs(edge.getTimestampMs())
+          .addAllProperties(GraphModel.projectProperties(edge.getPropertiesList(), names));
+    }
+    GetRequest request = GetRequest.newBuilder().setEdge(id).addAllProperties(names).build();
+    assertThat(cluster.get(request).toBuilder().clearShards().build()).isEqualTo(expected.build());
+  }
+}

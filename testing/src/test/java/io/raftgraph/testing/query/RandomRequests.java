@@ -1,0 +1,211 @@
+package io.raftgraph.testing.query;
+
+import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.Value;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Generates writes and reads over a small domain, so that ties, parallel edges and self-loops are
+ * common.
+ */
+final class RandomRequests {
+  static final List<VertexId> VERTICES =
+      IntStream.range(0, 14)
+          .mapToObj(
+              index ->
+                  VertexId.newBuilder()
+                      .setLabel(index % 4 == 0 ? "ip" : "account")
+                      .setKey("k" + index)
+                      .build())
+          .toList();
+
+  private static final List<String> EDGE_LABELS = List.of("transfer", "used", "paid");
+  private static final List<String> NUMERIC_NAMES = List.of("amount", "score");
+  private static final List<String> PROPERTY_NAMES = List.of("amount", "channel", "flag", "score");
+  private static final VertexId MISSING_VERTEX =
+      VertexId.newBuilder().setLabel("account").setKey("missing").build();
+
+  private final Random random;
+
+  RandomRequests(long seed) {
+    this.random = new Random(seed);
+  }
+
+  <T> T chooseOne(List<T> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+
+  boolean chooseOneIn(int count) {
+    return random.nextInt(count) == 0;
+  }
+
+  VertexId chooseVertex() {
+    return chooseOneIn(30) ? MISSING_VERTEX : chooseOne(VERTICES);
+  }
+
+  long chooseTimestampMs() {
+    return random.nextInt(-2, 10);
+  }
+
+  List<String> choosePropertyNames() {
+    return chooseSeveral(PROPERTY_NAMES);
+  }
+
+  GetRequest.EdgeId createEdgeId() {
+    return GetRequest.EdgeId.newBuilder()
+        .setSource(chooseOneIn(5) ? VERTICES.get(1) : chooseOne(VERTICES))
+        .setLabel(chooseOne(EDGE_LABELS))
+        .setTarget(chooseOne(VERTICES))
+        .setKey(chooseOne(List.of("", "b", "ab")))
+        .build();
+  }
+
+  List<Property> createProperties() {
+    Property.Builder score = Property.newBuilder().setName("score");
+    return Stream.of(
+            Property.newBuilder().setName("amount").setIntegerValue(random.nextInt(-3, 7)),
+            Property.newBuilder().setName("channel").setStringValue(chooseText()),
+            Property.newBuilder().setName("flag").setBooleanValue(random.nextBoolean()),
+            chooseOneIn(2)
+                ? score.setIntegerValue(random.nextInt(5))
+                : score.setDoubleValue(chooseDouble()))
+        .filter(_ -> !chooseOneIn(5))
+        .map(Property.Builder::build)
+        .toList();
+  }
+
+  Filter createFilter() {
+    Filter.Builder filter = Filter.newBuilder().setProperty(chooseOne(PROPERTY_NAMES));
+    return (switch (random.nextInt(13)) {
+          case 0 -> filter.setEq(createValue());
+          case 1 -> filter.setNe(createValue());
+          case 2 -> filter.setLt(createValue());
+          case 3 -> filter.setLte(createValue());
+          case 4 -> filter.setGt(createValue());
+          case 5 -> filter.setGte(createValue());
+          case 6 -> filter.setGte(createValue()).setLt(createValue());
+          case 7 ->
+              filter
+                  .addIn(createValue())
+                  .addIn(createValue())
+                  .addIn(Value.newBuilder().setBooleanValue(true));
+          case 8 -> filter.setExists(random.nextBoolean());
+          case 9 -> filter.clearProperty().addAnd(createFilter()).addAnd(createFilter());
+          case 10 -> filter.clearProperty().addOr(createFilter()).addOr(createFilter());
+          default -> filter.clearProperty().setNot(createFilter());
+        })
+        .build();
+  }
+
+  Step.Builder createStep() {
+    Step.Builder step =
+        Step.newBuilder()
+            .setDirectionValue(random.nextInt(3))
+            .addAllLabels(chooseSeveral(EDGE_LABELS));
+    runOneIn(4, () -> step.setFromMs(random.nextInt(-3, 4)));
+    runOneIn(4, () -> step.setToMs(random.nextInt(3, 11)));
+    runOneIn(2, () -> step.setLimit(random.nextInt(1, 7)));
+    runOneIn(5, () -> step.setEdgeFilter(createFilter()));
+    runOneIn(4, () -> step.setVertexFilter(createFilter()));
+    runOneIn(6, () -> step.addAllVertexLabels(chooseSeveral(List.of("account", "ip"))));
+    runOneIn(6, () -> step.setMaxDegree(random.nextInt(12)));
+    return step;
+  }
+
+  TraverseRequest createTraversal() {
+    TraverseRequest.Builder request =
+        TraverseRequest.newBuilder()
+            .setResultValue(random.nextInt(5))
+            .setExcludeStart(chooseOneIn(3));
+    IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> request.addStart(chooseVertex()));
+    IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> request.addSteps(createStep()));
+    switch (request.getResult()) {
+      case EDGES -> request.addAllEdgeProperties(choosePropertyNames());
+      case PATHS ->
+          request.getStepsBuilderList().stream().skip(1).forEach(step -> step.setLimit(2));
+      case AGGREGATES ->
+          request
+              .getAggregatesBuilder()
+              .setCountVertices(chooseOneIn(4))
+              .setGroupByNeighbor(chooseOneIn(4))
+              .addAllSum(chooseSeveral(NUMERIC_NAMES))
+              .addAllMin(chooseSeveral(NUMERIC_NAMES))
+              .addAllMax(chooseSeveral(NUMERIC_NAMES));
+      default ->
+          request
+              .setIncludeVertexProperties(chooseOneIn(3))
+              .addAllVertexProperties(choosePropertyNames());
+    }
+    return request.build();
+  }
+
+  FindPathsRequest createPathSearch() {
+    FindPathsRequest.Builder request =
+        FindPathsRequest.newBuilder()
+            .setStart(chooseVertex())
+            .setStep(createStep())
+            .setRisingTimestamps(random.nextBoolean());
+    request.setMaxHops(random.nextInt(1, request.getStep().getLabelsCount() == 1 ? 6 : 4));
+    switch (random.nextInt(3)) {
+      case 0 -> request.setCycle(true);
+      case 1 -> request.setTarget(chooseVertex());
+      default -> request.setUntil(createFilter());
+    }
+    runOneIn(4, () -> request.setMinHops(random.nextInt(request.getMaxHops() + 1)));
+    runOneIn(4, () -> request.setMaxPaths(random.nextInt(1, 20)));
+    if (request.getRisingTimestamps()) {
+      runOneIn(4, () -> request.setMaxDurationMs(random.nextInt(8)));
+    }
+    return request.build();
+  }
+
+  SubgraphRequest createSubgraphRequest() {
+    SubgraphRequest.Builder request =
+        SubgraphRequest.newBuilder()
+            .setStart(chooseVertex())
+            .setStep(createStep())
+            .setMaxHops(random.nextInt(1, 5))
+            .setIncludeVertexProperties(random.nextBoolean())
+            .addAllEdgeProperties(choosePropertyNames());
+    runOneIn(2, () -> request.setMaxVertices(random.nextInt(1, 12)));
+    return request.build();
+  }
+
+  private Value createValue() {
+    return switch (random.nextInt(3)) {
+      case 0 -> Value.newBuilder().setIntegerValue(random.nextInt(5)).build();
+      case 1 -> Value.newBuilder().setDoubleValue(chooseDouble()).build();
+      default -> Value.newBuilder().setStringValue(chooseText()).build();
+    };
+  }
+
+  /** Returns a multiple of 0.5, so that sums are exact in any order. */
+  private double chooseDouble() {
+    return random.nextInt(10) / 2.0;
+  }
+
+  private String chooseText() {
+    return chooseOne(List.of("", "atm", "web", "x".repeat(150)));
+  }
+
+  /** Returns up to two values, which may be equal. */
+  private List<String> chooseSeveral(List<String> values) {
+    return IntStream.range(0, random.nextInt(3)).mapToObj(_ -> chooseOne(values)).toList();
+  }
+
+  private void runOneIn(int count, Runnable action) {
+    if (chooseOneIn(count)) {
+      action.run();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.raftgraph.testing.query;
+
+import static io.raftgraph.testing.query.TestRequests.assertFails;
+import static io.raftgraph.testing.query.TestRequests.createAccount;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ReadConsistencyTest {
+  private static final VertexId VERTEX = createAccount(0);
+  private static final int SHARD = ShardRouting.getShard(VERTEX, BlockingCluster.SHARD_COUNT);
+  private static final GetRequest LEADER_READ = GetRequest.newBuilder().setVertex(VERTEX).build();
+  private static final GetRequest FOLLOWER_READ =
+      LEADER_READ.toBuilder().setConsistency(Consistency.FOLLOWER).build();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator", "read_index"})
+  void deposedLeaderDoesNotAnswerALeaderRead(String confirmation) {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("query.leader_confirmation", confirmation))) {
+      writeRisk(cluster, 1, 1);
+      int oldLeader = cluster.findLeader(SHARD).orElseThrow();
+      assertThat(readRisk(cluster, oldLeader, LEADER_READ)).isEqualTo(1);
+      cluster.isolateNode(oldLeader);
+      cluster.resetConnections(oldLeader);
+      cluster.runUntil(() -> cluster.findLeader(SHARD).orElseThrow() != oldLeader);
+      int newLeader = cluster.findLeader(SHARD).orElseThrow();
+      writeRisk(cluster, newLeader, 2);
+      assertThat(cluster.countLeaders(SHARD)).isEqualTo(2);
+
+      assertThatThrownBy(() -> readRisk(cluster, oldLeader, LEADER_READ))
+          .isInstanceOfSatisfying(
+              RaftGraphException.class, e -> assertThat(Errors.isTransient(e.getCode())).isTrue());
+      assertThat(readRisk(cluster, newLeader, LEADER_READ)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void isolatedFollowerReportsItsLagAndRefusesStricterReads() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      String firstBookmark = writeRisk(cluster, 1, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      int leader = cluster.findLeader(SHARD).orElseThrow();
+      int follower = leader % BlockingCluster.NODE_COUNT + 1;
+      cluster.isolateNode(follower);
+      String secondBookmark = writeRisk(cluster, leader, 2);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(
+              readRisk(
+                  cluster, follower, FOLLOWER_READ.toBuilder().setBookmark(firstBookmark).build()))
+          .isEqualTo(1);
+      assertThat(
+              cluster.call(follower, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs())
+          .isBetween(5000L, 7000L);
+      assertFails(
+          () ->
+              readRisk(
+                  cluster, follower, FOLLOWER_READ.toBuilder().setBookmark(secondBookmark).build()),
+          ErrorCode.REPLICA_TOO_STALE,
+          "bookmark");
+      assertFails(
+          () -> readRisk(cluster, follower, FOLLOWER_READ.toBuilder().setMaxLagMs(1000).build()),
+          ErrorCode.REPLICA_TOO_STALE,
+          "max_lag_ms");
+    }
+  }
+
+  @Test
+  void followerReadWithABookmarkOrWithoutLagSeesTheLastWrite() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      for (int risk = 0; risk < 120; risk++) {
+        String bookmark = writeRisk(cluster, cluster.findLeader(SHARD).orElse(1), risk);
+        GetRequest.Builder request = FOLLOWER_READ.toBuilder();
+        GetRequest read =
+            (risk % 2 == 0 ? request.setBookmark(bookmark) : request.setMaxLagMs(0)).build();
+
+        assertThat(readRisk(cluster, risk % BlockingCluster.NODE_COUNT + 1, read)).isEqualTo(risk);
+      }
+    }
+  }
+
+  /** Returns the write's bookmark. */
+  private static String writeRisk(BlockingCluster cluster, int nodeId, long risk) {
+    WriteRequest request =
+        Mutations.createRequest(Mutations.putVertex(VERTEX, Map.of("risk", risk)));
+    return cluster.call(nodeId, request, WriteResponse.parser()).getBookmark();
+  }
+
+  private static long readRisk(BlockingCluster cluster, int nodeId, GetRequest request) {
+    return cluster.call(nodeId, request, GetResponse.parser()).getProperties(0).getIntegerValue();
+  }
+}

@@ -1,0 +1,165 @@
+package io.raftgraph.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A simulated cluster of three nodes without random faults, whose calls advance time until they
+ * return.
+ */
+public final class BlockingCluster implements AutoCloseable {
+  public static final int NODE_COUNT = 3;
+  public static final int SHARD_COUNT = 5;
+
+  private static final long STEP_NS = 100 * Scheduler.MICROSECOND_NS;
+  private static final long TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
+
+  private record FutureContext(CompletableFuture<byte[]> future) implements RequestContext {
+    @Override
+    public String getPrincipal() {
+      return "";
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return future.isCancelled();
+    }
+
+    @Override
+    public void respond(byte[] encodedResponse, int offset, int length) {
+      byte[] response = Arrays.copyOfRange(encodedResponse, offset, offset + length);
+      assertThat(future.complete(response)).as("the request is pending and not cancelled").isTrue();
+    }
+
+    @Override
+    public void fail(ErrorDetail error) {
+      assertThat(future.completeExceptionally(new RaftGraphException(error)) || isCancelled())
+          .as("the request is completed once")
+          .isTrue();
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+
+  public BlockingCluster(long seed, Map<String, String> settings) {
+    scheduler = new Scheduler(new SplittableRandom(seed));
+    Profile profile =
+        new Profile(
+            NODE_COUNT, SHARD_COUNT, NODE_COUNT, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
+    cluster = new SimulatedCluster(scheduler, profile, new Coverage());
+    runUntil(
+        () -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> findLeader(shard).isPresent()));
+  }
+
+  /** Returns the node that leads {@code shard} in the highest term. */
+  public Optional<Integer> findLeader(int shard) {
+    return getLeaders(shard)
+        .max(Comparator.comparingLong(Replica::getTerm))
+        .map(replica -> replica.getLoop().getNodeId());
+  }
+
+  /** Returns the number of replicas that consider themselves the leader of {@code shard}. */
+  public long countLeaders(int shard) {
+    return getLeaders(shard).count();
+  }
+
+  /** Drops all messages between {@code nodeId} and the other nodes. */
+  public void isolateNode(int nodeId) {
+    for (Machine other : cluster.getOtherMachines(cluster.getMachine(nodeId))) {
+      cluster.network.cutLink(nodeId, other.nodeId);
+      cluster.network.cutLink(other.nodeId, nodeId);
+    }
+  }
+
+  /** Makes the other nodes replace {@code nodeId} as a leader at once, without its knowledge. */
+  public void resetConnections(int nodeId) {
+    cluster.network.resetConnections(cluster.getMachine(nodeId));
+  }
+
+  public void runFor(Duration duration) {
+    scheduler.runFor(duration.toNanos());
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    for (long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
+        !condition.getAsBoolean();
+        scheduler.runFor(STEP_NS)) {
+      assertThat(scheduler.getNowNs()).as("simulated time").isLessThan(deadlineNs);
+    }
+  }
+
+  /** Starts {@code request} on {@code nodeId}. Cancelling the future cancels the request. */
+  public CompletableFuture<byte[]> send(int nodeId, MessageLite request) {
+    FutureContext context = new FutureContext(new CompletableFuture<>());
+    SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
+    EngineLoop loop = process.getLoops().getLast();
+    process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
+    return context.future();
+  }
+
+  /** Returns the response of {@code nodeId}, or throws its {@link RaftGraphException}. */
+  public <T> T call(int nodeId, MessageLite request, Parser<T> parser) {
+    CompletableFuture<byte[]> response = send(nodeId, request);
+    runUntil(response::isDone);
+    if (response.isCompletedExceptionally()) {
+      throw (RaftGraphException) response.exceptionNow();
+    }
+    return ClientConnection.parseMessage(parser, response.resultNow());
+  }
+
+  /** Calls a random node. */
+  public <T> T call(MessageLite request, Parser<T> parser) {
+    return call(1 + scheduler.getRandom().nextInt(NODE_COUNT), request, parser);
+  }
+
+  public WriteResponse write(List<Mutation> mutations) {
+    return call(
+        WriteRequest.newBuilder().addAllMutations(mutations).build(), WriteResponse.parser());
+  }
+
+  public GetResponse get(GetRequest request) {
+    return call(request, GetResponse.parser());
+  }
+
+  public TraverseResponse traverse(TraverseRequest request) {
+    return call(request, TraverseResponse.parser());
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private Stream<Replica> getLeaders(int shard) {
+    return cluster.getProcesses().stream()
+        .flatMap(process -> Stream.ofNullable(process.findReplica(shard)))
+        .filter(Replica::isLeader);
+  }
+}
