@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- A stand-alone project that uses the client. Copy the release's maven directory into your
      repository (or run `mvn install -pl client -am` in the checkout), then:
-     mvn compile exec:java -Dexec.args=127.0.0.1:7400 -->
+     mvn compile exec:exec -Daddress=127.0.0.1:7400 -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>example</groupId>
@@ -36,8 +36,8 @@
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.5.0</version>
         <configuration>
-          <mainClass>example.WriteAndRead</mainClass>
-          <cleanupDaemonThreads>false</cleanupDaemonThreads>
+          <executable>${java.home}/bin/java</executable>
+          <commandlineArgs>-classpath %classpath example.WriteAndRead ${address}</commandlineArgs>
         </configuration>
       </plugin>
     </plugins>
