@@ -1,12 +1,12 @@
 package io.raftgraph.cli.cluster;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import io.raftgraph.cli.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -20,8 +20,9 @@ public final class PortRange implements AutoCloseable {
   public static final int PORT_COUNT = 127;
 
   private static final int DEFAULT_FIRST_PORT = 20_000;
-private static final int FIRST_UNPRIVILEGED_PORT = 1024;
-private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final int FIRST_UNPRIVILEGED_PORT = 1024;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int RANGE_COUNT = 96;
 
   private final ServerSocket reservation;
@@ -33,7 +34,7 @@ private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_
   public static PortRange reserve() {
     int firstRange = ThreadLocalRandom.current().nextInt(RANGE_COUNT);
     int firstPort = findFirstPort();
-IOException lastFailure = null;
+    IOException lastFailure = null;
     for (int attempt = 0; attempt < RANGE_COUNT; attempt++) {
       try {
         return reserveFrom(firstPort + ((firstRange + attempt) % RANGE_COUNT) * (PORT_COUNT + 1));
@@ -59,15 +60,23 @@ IOException lastFailure = null;
   }
 
   /** Moves the ranges down if the kernel's ephemeral ports start lower than by default. */
-private static int findFirstPort() {
-  if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) { return DEFAULT_FIRST_PORT; }
-  try {
-    int firstEphemeralPort = Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+")[0]);
-    return Math.clamp(firstEphemeralPort - RANGE_COUNT * (PORT_COUNT + 1L), FIRST_UNPRIVILEGED_PORT, DEFAULT_FIRST_PORT);
-  } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  private static int findFirstPort() {
+    if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
+      return DEFAULT_FIRST_PORT;
+    }
+    try {
+      int firstEphemeralPort =
+          Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+")[0]);
+      return Math.clamp(
+          firstEphemeralPort - RANGE_COUNT * (PORT_COUNT + 1L),
+          FIRST_UNPRIVILEGED_PORT,
+          DEFAULT_FIRST_PORT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-private static PortRange reserveFrom(int basePort) throws IOException {
+  private static PortRange reserveFrom(int basePort) throws IOException {
     ServerSocket reservation = bindPort(basePort + PORT_COUNT);
     try {
       for (int offset = 0; offset < PORT_COUNT; offset++) {

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 /** Injects the faults of a {@link Profile} at random times, and ends all of them on request. */
 final class FaultInjector {
   private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
-  private static final int MAX_ADDED_NODES = 2;
+  static final int MAX_ADDED_NODES = 2;
 
   /** Below the deduplication window, which is defined by cluster time. */
   private static final long MAX_CLOCK_OFFSET_MS = 60_000;

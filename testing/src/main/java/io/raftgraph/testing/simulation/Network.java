@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The links between nodes. Without a fault, a link delivers in order and loses nothing. */
 final class Network {
-  static final int MAX_NODE_ID = 9;
 
   /** How long a node takes to notice that a connection has gone silent. */
   private static final long SILENCE_DETECTION_NS = 2 * Scheduler.SECOND_NS;
@@ -30,17 +29,23 @@ final class Network {
     @Nullable SimulatedProcess informedProcess;
   }
 
+  /** The messages that each node has sent, by node id. */
+  final long[] sentMessageCounts;
+
   double lossProbability;
   double delayProbability;
   double duplicationProbability;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final Link[][] links = new Link[MAX_NODE_ID + 1][MAX_NODE_ID + 1];
+  private final Link[][] links;
 
   Network(SimulatedCluster cluster, Scheduler scheduler) {
     this.cluster = cluster;
     this.scheduler = scheduler;
+    int nodeIdLimit = cluster.profile.nodeCount() + FaultInjector.MAX_ADDED_NODES + 1;
+    links = new Link[nodeIdLimit][nodeIdLimit];
+    sentMessageCounts = new long[nodeIdLimit];
     for (Link[] outgoing : links) {
       Arrays.setAll(outgoing, _ -> new Link());
     }
@@ -77,6 +82,9 @@ final class Network {
   }
 
   void sendBatch(int senderId, int receiverId, byte[] batch) {
+    for (WireReader reader = new WireReader(batch); reader.hasRemaining(); skipMessage(reader)) {
+      sentMessageCounts[senderId]++;
+    }
     Link link = links[senderId][receiverId];
     if (link.cutCount > 0 || scheduler.drawChance(lossProbability)) {
       return;
@@ -109,14 +117,19 @@ final class Network {
     WireReader reader = new WireReader(batch);
     while (reader.hasRemaining()) {
       int start = reader.position();
-      int bodyLength = reader.readInt();
-      int typeId = reader.readInt() & 0xFF;
-      reader.skip(bodyLength);
-      if (typeId != MessageType.CALL.id()) {
+      if (skipMessage(reader) != MessageType.CALL.id()) {
         copy.writeRaw(batch, start, reader.position() - start);
       }
     }
     return copy.toByteArray();
+  }
+
+  /** Advances past one message of a batch, and returns its type id. */
+  private static int skipMessage(WireReader reader) {
+    int bodyLength = reader.readInt();
+    int typeId = reader.readInt() & 0xFF;
+    reader.skip(bodyLength);
+    return typeId;
   }
 
   private void updateConnection(int nodeId, int peerId) {

@@ -27,11 +27,17 @@ final class Scheduler {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
+  private final long maxEventCount;
   private long nowNs;
   private long eventCount;
   private long traceHash;
 
   Scheduler(SplittableRandom random) {
+    this(random, MAX_EVENT_COUNT);
+  }
+
+  Scheduler(SplittableRandom random, long maxEventCount) {
+    this.maxEventCount = maxEventCount;
     this.random = random;
   }
 
@@ -67,8 +73,8 @@ final class Scheduler {
 
   /** Schedules {@code action}. Events with equal times run in the order of these calls. */
   void schedule(long delayNs, Runnable action) {
-    if (++eventCount > MAX_EVENT_COUNT) {
-      throw new AssertionError("busy loop: more than " + MAX_EVENT_COUNT + " events");
+    if (++eventCount > maxEventCount) {
+      throw new AssertionError("busy loop: more than " + maxEventCount + " events");
     }
     events.add(new Event(nowNs + delayNs, eventCount, action));
   }

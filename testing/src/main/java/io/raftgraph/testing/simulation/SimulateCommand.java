@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 /** The command behind {@code bin/simulate}. */
 @Command(
     name = "simulate",
+    subcommands = ScaleCommand.class,
     description = "Runs clusters under simulated faults. The same seed always gives the same run.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
