@@ -35,8 +35,8 @@ final class Aggregation {
     this.request = request;
     this.hop = hop;
     this.deduplicator = deduplicator;
-    this.neighbors = execution.getBudget().acquireTable();
-    this.aggregator = createAggregator(execution, request);
+    this.neighbors = execution.getBudget().acquireResultTable();
+    this.aggregator = createAggregator(request);
   }
 
   static boolean canRunOnShards(TraverseRequest request, Step lastStep) {
@@ -88,7 +88,7 @@ final class Aggregation {
   }
 
   private static void mergePartials(QueryExecution execution, AggregateRequest request, Hop hop) {
-    Aggregator aggregator = createAggregator(execution, request);
+    Aggregator aggregator = createAggregator(request);
     execution.forEachIndex(
         hop.vertices().size(),
         index ->
@@ -113,8 +113,8 @@ final class Aggregation {
     return request.getCountVertices() || request.getGroupByNeighbor();
   }
 
-  private static Aggregator createAggregator(QueryExecution execution, AggregateRequest request) {
-    WireWriter parameters = execution.getBudget().acquireWriter();
+  private static Aggregator createAggregator( AggregateRequest request) {
+    WireWriter parameters = new WireWriter(request.getSerializedSize() + 2 * Long.BYTES);
     Aggregator.writeParameters(request, parameters);
     Aggregator aggregator = new Aggregator();
     aggregator.configure(new WireReader(parameters.array(), 0, parameters.size()));

@@ -11,8 +11,8 @@ interface EdgeDeduplicator {
     if (!mayRepeat) {
       return (_, _) -> true;
     }
-    SliceTable identities = budget.acquireTable();
-    WireWriter identity = budget.acquireWriter();
+    SliceTable identities = budget.createTable(0);
+    WireWriter identity = new WireWriter();
     Slice view = new Slice();
     return (vertex, edge) -> {
       edge.writeIdentity(vertex, identity.clear());

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
@@ -53,13 +54,7 @@ record Expansion(
   /** Fetches up to {@code fetchLimit} edges per vertex, regardless of the step's vertex filter. */
   void fetchEdges(
       QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
-    Scatter scatter =
-        new Scatter(
-            execution,
-            vertices,
-            hasLowerBounds,
-            records -> onComplete.accept(new Hop(vertices, records)));
-    ExpandParameters.write(step, fetchLimit, after, output, scatter.getParameters());
-    scatter.start(Scatter.SHARD_OF_ITEM);
+    Consumer<WireWriter> operator = parameters -> ExpandParameters.write(step, fetchLimit, after, output, parameters);
+    new Scatter(execution, vertices, hasLowerBounds, operator, records -> onComplete.accept(new Hop(vertices, records))).start(Scatter.SHARD_OF_ITEM);
   }
 }

@@ -24,11 +24,11 @@ final class FilteredExpansion {
     private final Hop candidates;
     private final SliceTable neighbors;
     private final Records filterResults;
-    private final SliceTable unfinishedVertices = budget.acquireTable();
-    private final WireWriter output = result.edgeLists().getBuffer();
+    private final SliceTable unfinishedVertices = budget.createTable(0);
+    private final WireWriter output = new WireWriter();
     private final EdgeListReader edge = new EdgeListReader();
     private int vertexIndex = -1;
-    private int recordOffset;
+    
     private long matchCount;
 
     Round(Hop candidates, SliceTable neighbors, Records filterResults) {
@@ -43,7 +43,7 @@ final class FilteredExpansion {
           () -> {
             candidates.releaseBuffers(budget);
             budget.releaseTable(neighbors);
-            budget.releaseWriter(filterResults.getBuffer());
+            filterResults.release(budget);
             startRound(unfinishedVertices, candidateLimit);
           });
     }
@@ -63,7 +63,7 @@ final class FilteredExpansion {
         return false;
       }
       matchCount = 0;
-      recordOffset = output.reserve(1);
+      output.clear().reserve(1);
       edge.open(candidates.edgeLists().get(vertexIndex));
       return true;
     }
@@ -72,13 +72,13 @@ final class FilteredExpansion {
       byte status = EdgeListReader.getStatus(candidates.edgeLists().get(vertexIndex));
       boolean isLimited = matchCount > expansion.limit();
       if (status == EdgeListReader.LIMITED && !isLimited) {
-        output.truncate(recordOffset);
+        
         copyEntry(candidates.vertices(), vertexIndex, unfinishedVertices);
         return;
       }
-      output.array()[recordOffset] = isLimited ? EdgeListReader.LIMITED : status;
+      output.array()[0] = isLimited ? EdgeListReader.LIMITED : status;
       int resultIndex = result.vertices().indexOf(candidates.vertices().get(vertexIndex));
-      result.edgeLists().setRange(resultIndex, recordOffset, output.size() - recordOffset);
+      result.edgeLists().set(resultIndex, output.toByteArray(), 0, output.size(), budget);
     }
   }
 
@@ -90,12 +90,12 @@ final class FilteredExpansion {
     this.execution = execution;
     this.budget = execution.getBudget();
     this.expansion = expansion;
-    this.result = new Hop(vertices, new Records(budget, vertices.size()));
+    this.result = new Hop(vertices, new Records( vertices.size()));
     this.onComplete = onComplete;
   }
 
   void start() {
-    SliceTable vertices = budget.acquireTable();
+    SliceTable vertices = budget.createTable(result.vertices().size());
     execution.forEachIndex(
         result.vertices().size(),
         index -> copyEntry(result.vertices(), index, vertices),
@@ -119,7 +119,7 @@ final class FilteredExpansion {
   }
 
   private void filterNeighbors(Hop candidates, long candidateLimit) {
-    SliceTable neighbors = budget.acquireTable();
+    SliceTable neighbors = candidates.createNeighborTable(budget);
     candidates.forEachEdge(
         execution,
         (_, edge) -> neighbors.add(edge.getNeighbor()),

@@ -42,8 +42,13 @@ record Hop(SliceTable vertices, Records edgeLists) {
         next);
   }
 
+  /** Returns a new table with room for the neighbors. */
+  SliceTable createNeighborTable(QueryBudget budget) {
+    return budget.createTable(edgeLists.getByteCount() / SliceTable.TYPICAL_KEY_BYTES + 1);
+  }
+
   void releaseBuffers(QueryBudget budget) {
     budget.releaseTable(vertices);
-    budget.releaseWriter(edgeLists.getBuffer());
+    edgeLists.release(budget);
   }
 }

@@ -86,7 +86,7 @@ final class PathSearch {
    * others. An end's value is the lowest timestamp that continues a rising path.
    */
   private void collectEnds(Consumer<SliceTable> next) {
-    SliceTable ends = execution.getBudget().acquireTable();
+    SliceTable ends = execution.getBudget().createTable(paths.size());
     List<PathTree.Node> candidates = takePaths();
     execution.forEachIndex(
         candidates.size(),
@@ -191,7 +191,7 @@ final class PathSearch {
         },
         () -> {
           execution.getBudget().releaseTable(ends);
-          execution.getBudget().releaseWriter(filterResults.getBuffer());
+          filterResults.release(execution.getBudget());
           startHop();
         });
   }

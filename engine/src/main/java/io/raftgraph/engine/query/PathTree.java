@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.protocol.v1.GraphPath;
@@ -30,7 +31,9 @@ final class PathTree {
   /** The empty path at the start vertex. */
   static final Node ROOT = new Node(null, 0, 0, 0, 0);
 
-  private static final int NODE_BYTES = 56;
+  private static final long NODE_BYTES = 56;
+ private static final int INITIAL_VERTEX_COUNT = 16;
+ private static final int INITIAL_EDGE_BYTES = 2048;
 
   private final QueryBudget budget;
   private final SliceTable vertices;
@@ -39,8 +42,9 @@ final class PathTree {
 
   PathTree(QueryExecution execution, VertexId start) {
     this.budget = execution.getBudget();
-    this.vertices = VertexLookup.createTable(execution, start);
-    this.edges = budget.acquireWriter();
+    this.vertices = budget.createTable(INITIAL_VERTEX_COUNT);
+ vertices.add(Slice.of(start.toByteArray()));
+    this.edges = new WireWriter(INITIAL_EDGE_BYTES);
   }
 
   /** Returns all vertices that were reached; the start has index 0. */
@@ -51,7 +55,7 @@ final class PathTree {
   Node extendPath(Node parent, EdgeListReader edge, int neighborIndex) {
     int edgeOffset = edges.size();
     edge.copyTo(edges);
-    budget.addMemory(NODE_BYTES);
+    budget.addMemory(NODE_BYTES + edges.size() - edgeOffset);
     long timestampMs = edge.getTimestampMs();
     long firstTimestampMs = parent.parent() == null ? timestampMs : parent.firstTimestampMs();
     return new Node(parent, neighborIndex, edgeOffset, firstTimestampMs, timestampMs);

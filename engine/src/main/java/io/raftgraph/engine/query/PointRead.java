@@ -1,5 +1,7 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.graph.traversal.GetEdgeOperator;
 import io.raftgraph.graph.traversal.GetVertexOperator;
 import io.raftgraph.graph.traversal.Projection;
@@ -14,26 +16,26 @@ final class PointRead {
   static void start(QueryExecution execution, GetRequest request) {
     QueryValidator.validate(request);
     VertexId vertex = request.hasEdge() ? request.getEdge().getSource() : request.getVertex();
-    Scatter scatter =
-        new Scatter(
-            execution,
-            VertexLookup.createTable(execution, vertex),
-            false,
-            records -> {
-              if (request.hasEdge()) {
-                records.get(0).writeTo(execution.getResponse());
-              } else {
-                GetVertexOperator.writeGetResponse(records.get(0), execution.getResponse());
-              }
-              execution.respond();
-            });
+    SliceTable item = VertexLookup.createTable(execution, vertex);
+    new Scatter(execution, item, false, output -> writeOperator(request, output), records -> respond(execution, request, records.get(0)))
+        .start(Scatter.SHARD_OF_ITEM);
+  }
+
+  private static void writeOperator(GetRequest request, WireWriter output) {
     List<String> propertyNames = Projection.selectNamedOrAll(request.getPropertiesList());
     if (request.hasEdge()) {
-      GetEdgeOperator.writeParameters(request.getEdge(), propertyNames, scatter.getParameters());
+      GetEdgeOperator.writeParameters(request.getEdge(), propertyNames, output);
     } else {
-      GetVertexOperator.writeParameters(
-          null, propertyNames, request.getIncludeDegrees(), scatter.getParameters());
+      GetVertexOperator.writeParameters(null, propertyNames, request.getIncludeDegrees(), output);
     }
-    scatter.start(Scatter.SHARD_OF_ITEM);
+  }
+
+  private static void respond(QueryExecution execution, GetRequest request, Slice record) {
+    if (request.hasEdge()) {
+      record.writeTo(execution.getResponse());
+    } else {
+      GetVertexOperator.writeGetResponse(record, execution.getResponse());
+    }
+    execution.respond();
   }
 }

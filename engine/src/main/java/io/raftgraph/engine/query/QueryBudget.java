@@ -1,19 +1,22 @@
 package io.raftgraph.engine.query;
 
+import org.jspecify.annotations.Nullable;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The work and memory of one request: it lends the request's buffers and enforces its limits. */
+/** The work and memory of one request: it tracks the request's buffers and enforces its limits. */
 final class QueryBudget {
   private static final String ADVICE = "; add a limit, a window or max_degree, or page the edges";
 
   private final QueryResources resources;
   private final long maxEdgeCount;
-  private final List<WireWriter> writers = new ArrayList<>();
-  private final List<SliceTable> tables = new ArrayList<>();
+  
+  private final List<SliceTable> tables = new ArrayList<>(2);
+ private @Nullable SliceTable resultTable;
+ private @Nullable WireWriter response;
   private long edgeCount;
   private long otherBytes;
   private long reservedBytes;
@@ -27,33 +30,46 @@ final class QueryBudget {
             : resources.maxEdgeCount;
   }
 
-  WireWriter acquireWriter() {
-    writers.add(resources.buffers.acquireWriter());
-    return writers.getLast();
-  }
-
-  SliceTable acquireTable() {
-    tables.add(resources.buffers.acquireTable());
+  SliceTable createTable(long expectedSize) {
+    tables.add(new SliceTable(expectedSize));
     return tables.getLast();
   }
 
-  void releaseWriter(WireWriter writer) {
-    writers.remove(writer);
-    resources.buffers.releaseWriter(writer);
+  /** Returns the table for the request's final vertices, which usually waits for no message. */
+  SliceTable acquireResultTable() {
+    resultTable = resources.scratch.acquireTable();
+    return resultTable;
+  }
+
+  WireWriter getResponse() {
+    if (response == null) {
+      response = resources.scratch.acquireWriter();
+    }
+    return response;
+  }
+
+  int getResponseSize() {
+    return response == null ? 0 : response.size();
   }
 
   void releaseTable(SliceTable table) {
     tables.remove(table);
-    resources.buffers.releaseTable(table);
+  }
+
+  /** Returns the response and the result table to the loop. Their memory stays reserved. */
+  void releaseScratchBuffers() {
+    if (response != null) {
+      resources.scratch.releaseWriter(response);
+      response = null;
+    }
+    if (resultTable != null) {
+      resources.scratch.releaseTable(resultTable);
+      resultTable = null;
+    }
   }
 
   void releaseAll() {
-    while (!writers.isEmpty()) {
-      resources.buffers.releaseWriter(writers.removeLast());
-    }
-    while (!tables.isEmpty()) {
-      resources.buffers.releaseTable(tables.removeLast());
-    }
+    releaseScratchBuffers();
     reservedBytes = resources.memory.resizeReservation(reservedBytes, 0);
   }
 
@@ -72,7 +88,7 @@ final class QueryBudget {
     }
   }
 
-  /** Accounts for memory outside the lent buffers, from the next {@link #checkMemory} on. */
+  /** Accounts for memory outside the tables and the response, from the next {@link #checkMemory} on. */
   void addMemory(long byteCount) {
     otherBytes += byteCount;
   }
@@ -81,10 +97,7 @@ final class QueryBudget {
    * Updates the reservation to the current size of the buffers, and returns the remaining bytes.
    */
   int checkMemory() {
-    long usedBytes = otherBytes;
-    for (int index = 0; index < writers.size(); index++) {
-      usedBytes += writers.get(index).size();
-    }
+    long usedBytes = otherBytes + getResponseSize() + (resultTable == null ? 0 : resultTable.getMemoryBytes());
     for (int index = 0; index < tables.size(); index++) {
       usedBytes += tables.get(index).getMemoryBytes();
     }

@@ -1,5 +1,10 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Bookmark;
@@ -22,20 +27,28 @@ import org.jspecify.annotations.Nullable;
  * RaftGraphException}.
  */
 final class QueryExecution {
-  /** The delimited claims that {@code collector} must confirm in or after {@code round}. */
-  record LeaderClaims(TermCollector collector, long round, WireWriter encoded) {}
+  
 
   private final QueryResources resources;
   private final Consumer<QueryExecution> plan;
-  private final @Nullable LeaderClaims claims;
+  
   private final RequestContext context;
   private final ReadOptions options;
   private final @Nullable Bookmark bookmark;
   private final long deadlineNs;
   private final QueryBudget budget;
-  private final WireWriter response;
+  
   private final ShardReadReport shardReads = new ShardReadReport();
   private final @Nullable QueryProfiler profiler;
+  
+  /** Null unless leaders may answer with claims, which need reports of {@link #round} or later. */
+  private final @Nullable TermCollector termCollector;
+
+  private final long round;
+
+  /** The delimited claims that could not be confirmed when they arrived. */
+  private @Nullable WireWriter openClaims;
+
   private long messageCount;
   private boolean isTruncated;
   private boolean isFinished;
@@ -54,11 +67,9 @@ final class QueryExecution {
     this.bookmark = options.decodeBookmark(resources.loop.getTopology());
     this.deadlineNs = deadlineNs;
     this.budget = new QueryBudget(resources, options.maxEdgesExamined());
-    this.response = budget.acquireWriter();
-    this.claims =
-        termCollector == null
-            ? null
-            : new LeaderClaims(termCollector, termCollector.getNextRound(), budget.acquireWriter());
+    this.termCollector = termCollector;
+    this.round = termCollector == null ? 0 : termCollector.getNextRound();
+    
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }
 
@@ -79,10 +90,7 @@ final class QueryExecution {
         .runPlan();
   }
 
-  /** Returns the leaders' claims, or null if the request does not accept claims. */
-  @Nullable LeaderClaims getClaims() {
-    return claims;
-  }
+  boolean acceptsClaims() { return termCollector != null; }
 
   QueryResources getResources() {
     return resources;
@@ -105,16 +113,14 @@ final class QueryExecution {
     return budget;
   }
 
-  ShardReadReport getShardReads() {
-    return shardReads;
-  }
+  
 
   /** Returns the writer of the encoded response's fields. */
   WireWriter getResponse() {
-    return response;
+    return budget.getResponse();
   }
 
-  /** Returns whether the request was answered. Its buffers then belong to other requests. */
+  /** Returns whether the request was answered or restarted. */
   boolean isFinished() {
     return isFinished;
   }
@@ -127,8 +133,28 @@ final class QueryExecution {
     isTruncated = true;
   }
 
-  void countMessage() {
+  void callShard(int shard, MessageType type, ShardCall call) {
     messageCount++;
+    if (termCollector != null) {
+      termCollector.probeFollowers(shard, round);
+    }
+    if (options.consistency() == Consistency.LEADER) {
+      resources.loop.getCalls().callLeader(shard, type, deadlineNs, call);
+    } else {
+      resources.loop.getCalls().callAnyReplica(shard, type, deadlineNs, call);
+    }
+  }
+
+  /** Reads the position, the lag and the leadership claim with which a shard's reply begins. */
+  void readReplyHeader(int shard, WireReader reply) {
+    shardReads.addRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
+    Slice claim = new Slice().readDelimited(reply);
+    if (!claim.isEmpty() && !requireNonNull(termCollector).isConfirmed(claim, round)) {
+      if (openClaims == null) {
+        openClaims = new WireWriter(Long.BYTES * 2);
+      }
+      claim.writeDelimited(openClaims);
+    }
   }
 
   void beginStep(int vertexCount) {
@@ -162,7 +188,7 @@ final class QueryExecution {
   void repeat(BooleanSupplier iteration, Runnable next) {
     boolean hasMore = true;
     for (int count = resources.sliceEdgeCount;
-        hasMore && count > 0 && response.size() <= resources.maxQueryBytes;
+        hasMore && count > 0 && budget.getResponseSize() <= resources.maxQueryBytes;
         count--) {
       hasMore = iteration.getAsBoolean();
     }
@@ -195,6 +221,7 @@ final class QueryExecution {
 
   /** Adds the fields that all read responses share, and answers the request. */
   void respond() {
+ WireWriter response = getResponse();
     if (isTruncated) {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
     }
@@ -209,16 +236,18 @@ final class QueryExecution {
           .writeDelimitedTag(TraverseResponse.PROFILE_FIELD_NUMBER)
           .writeMessage(profiler.createProfile());
     }
-    if (claims == null) {
-      sendResponse();
+    if (openClaims == null) {
+      sendResponse(response.array(), response.size());
     } else {
-      claims.collector().confirmClaims(this, claims.round(), claims.encoded());
+      byte[] encodedResponse = response.toByteArray();
+      budget.releaseScratchBuffers();
+      requireNonNull(termCollector).confirmClaims(this, round, openClaims, encodedResponse);
     }
   }
 
-  void sendResponse() {
+  void sendResponse(byte[] encodedResponse, int length) {
     isFinished = true;
-    context.respond(response.array(), 0, response.size());
+    context.respond(encodedResponse, 0, length);
     budget.releaseAll();
   }
 
@@ -229,7 +258,7 @@ final class QueryExecution {
   }
 
   void fail(ErrorDetail error) {
-    if (claims != null && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
+    if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
       // The value that an aggregate refused may come from a deposed leader.
       restartWithReadIndex();
       return;

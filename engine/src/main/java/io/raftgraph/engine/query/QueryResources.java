@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,10 @@ final class QueryResources {
   final int sliceEdgeCount;
   final QueryMemory memory;
   final SliceScheduler scheduler;
-  final BufferPool buffers = new BufferPool();
+  final ScratchBuffers scratch = new ScratchBuffers();
+
+  /** Scratch space of {@link Scatter}. */
+ final WireWriter parameterBuffer = new WireWriter();
 
   /** Null if leaders confirm their leadership by themselves. */
   final @Nullable TermCollector termCollector;

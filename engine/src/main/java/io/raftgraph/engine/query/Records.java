@@ -1,32 +1,40 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireWriter;
-
-/** The result record of each item of a {@link Scatter}, in one buffer. */
+/** The result record of each item of a {@link Scatter}, viewed in place in the shards' replies. */
 final class Records {
-  private final WireWriter buffer;
-  private final Slice view = new Slice();
+  private final byte[][] arrays;
 
   /** The offset and the length of each record. */
   private final int[] ranges;
 
-  Records(QueryBudget budget, int itemCount) {
-    this.buffer = budget.acquireWriter();
+  private final Slice view = new Slice();
+  private long byteCount;
+
+  Records(int itemCount) {
+    this.arrays = new byte[itemCount][];
     this.ranges = new int[2 * itemCount];
   }
 
-  WireWriter getBuffer() {
-    return buffer;
-  }
-
-  void setRange(int itemIndex, int offset, int length) {
+  /** Sets a record, and charges its size to {@code budget} until {@link #release}. */
+  void set(int itemIndex, byte[] array, int offset, int length, QueryBudget budget) {
+    arrays[itemIndex] = array;
     ranges[2 * itemIndex] = offset;
     ranges[2 * itemIndex + 1] = length;
+    byteCount += length;
+    budget.addMemory(length);
   }
 
   /** Returns a view of a record that is valid until the next call of this method. */
   Slice get(int itemIndex) {
-    return view.wrap(buffer.array(), ranges[2 * itemIndex], ranges[2 * itemIndex + 1]);
+    return view.wrap(arrays[itemIndex], ranges[2 * itemIndex], ranges[2 * itemIndex + 1]);
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  void release(QueryBudget budget) {
+    budget.addMemory(-byteCount);
   }
 }

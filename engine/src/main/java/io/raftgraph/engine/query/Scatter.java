@@ -1,27 +1,25 @@
 package io.raftgraph.engine.query;
 
-import static java.util.Objects.requireNonNull;
-
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.graph.traversal.LocalRead;
-import io.raftgraph.protocol.v1.Consistency;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.List;
+import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.engine.runtime.MessageType;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
+import static java.util.Objects.requireNonNull;
 /**
  * Runs one operator for each item of a table, with one call per shard, and gathers the records.
  *
- * <p>The first calls run in parallel and share a small part of the request's budget. What they
- * leave unfinished continues one call at a time, with growing limits, on the bulk connection. So a
- * runaway request exceeds its budget once and not once per shard, and does not delay live peer
- * traffic.
+ * <p>The first calls run in parallel and share a small part of the request's budget. What they leave
+ * unfinished continues one call at a time, with growing limits, on the bulk connection. So a runaway
+ * request exceeds its budget once and not once per shard, and does not delay live peer traffic.
+ *
+ * <p>A request's state leaves the processor's cache while it waits. Replies are therefore only
+ * stored until the last one arrives, which loads that state once per hop and not once per reply.
  */
 final class Scatter {
   /** As the fixed shard: each item is a vertex id, and goes to that vertex's shard. */
@@ -29,6 +27,9 @@ final class Scatter {
 
   /** The parallel calls together may return this fraction of the request's memory limit. */
   private static final int PARALLEL_BUDGET_DIVISOR = 64;
+
+  /** Stored replies up to this total size are not charged to the budget while others are pending. */
+  private static final int MAX_UNCHARGED_BYTES = 4 << 10;
 
   private static final int LIMIT_GROWTH_FACTOR = 4;
   private static final int NO_ITEM = -1;
@@ -38,9 +39,8 @@ final class Scatter {
     private final int shard;
     private int firstItem;
     private int lastItem;
-    private long maxEdgeCount;
     private int maxBytes;
-    private boolean hasWholeEdgeBudget;
+    private byte @Nullable [] reply;
 
     Partition(int shard, int firstItem) {
       this.shard = shard;
@@ -48,41 +48,25 @@ final class Scatter {
       this.lastItem = firstItem;
     }
 
-    void send(MessageType type, int concurrentCallCount) {
-      maxEdgeCount = budget.getRemainingEdgeCount() / concurrentCallCount;
-      hasWholeEdgeBudget = concurrentCallCount == 1;
-      pendingCallCount++;
-      execution.countMessage();
-      if (claims != null) {
-        claims.collector().probeFollowers(shard, claims.round());
-      }
-      if (execution.getOptions().consistency() == Consistency.LEADER) {
-        loop.getCalls().callLeader(shard, type, execution.getDeadlineNs(), this);
-      } else {
-        loop.getCalls().callAnyReplica(shard, type, execution.getDeadlineNs(), this);
-      }
-    }
-
     @Override
     protected void writeRequest(WireWriter output) {
       ShardReadHandler.writeRequestHeader(execution, shard, output);
-      LocalRead.writeLimits(maxEdgeCount, maxBytes, output);
-      output.writeVarint(parameters.size()).writeRaw(parameters.array(), 0, parameters.size());
+      LocalRead.writeLimits(maxEdgesPerCall, maxBytes, output);
+      output.writeBytes(parameters);
       int endOffset = output.size() + maxBytes;
-      for (int item = firstItem;
-          item != NO_ITEM && output.size() <= endOffset;
-          item = nextItems[item]) {
-        LocalRead.writeItem(
-            items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
+      for (int item = firstItem; item != NO_ITEM && output.size() <= endOffset; item = nextItems[item]) {
+        LocalRead.writeItem(items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
       }
     }
 
     @Override
-    protected void onReply(WireReader reply) {
-      pendingCallCount--;
-      execution.run(() -> readReply(reply));
-      if (pendingCallCount > 0 && execution.isFinished()) {
-        cancelCalls();
+    protected void onReply(WireReader input) {
+      unchargedBytes += input.remaining();
+      reply = input.readRaw(input.remaining());
+      if (--pendingCallCount == 0) {
+        execution.run(Scatter.this::readReplies);
+      } else if (unchargedBytes > MAX_UNCHARGED_BYTES) {
+        chargeStoredReplies();
       }
     }
 
@@ -91,110 +75,63 @@ final class Scatter {
       cancelCalls();
       execution.fail(error);
     }
-
-    private void readReply(WireReader reply) {
-      execution
-          .getShardReads()
-          .addRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
-      int claimLength = reply.readVarint32();
-      if (claimLength > 0) {
-        WireWriter encodedClaims = requireNonNull(claims).encoded().writeVarint(claimLength);
-        encodedClaims.writeRaw(reply.array(), reply.skip(claimLength), claimLength);
-      }
-      budget.addExaminedEdges(reply.readVarint());
-      boolean exceededEdgeLimit = reply.readBoolean();
-      if (exceededEdgeLimit && hasWholeEdgeBudget) {
-        throw budget.createEdgeLimitError();
-      }
-      boolean isRecordTooLarge = !reply.hasRemaining() && !exceededEdgeLimit;
-      readRecords(reply);
-      int remainingBytes = budget.checkMemory();
-      if (isRecordTooLarge && maxBytes >= remainingBytes) {
-        throw budget.createMemoryLimitError();
-      }
-      if (firstItem != NO_ITEM) {
-        Partition remainder = new Partition(shard, firstItem);
-        long nextBytes = isRecordTooLarge ? (maxBytes + 1L) * LIMIT_GROWTH_FACTOR : maxBytes;
-        remainder.maxBytes =
-            (int) Math.min(Math.max(nextBytes, getParallelBytes()), remainingBytes);
-        partitions.add(remainder);
-      }
-      if (pendingCallCount == 0) {
-        sendNextRemainder(remainingBytes);
-      }
-    }
-
-    private void readRecords(WireReader reply) {
-      WireWriter buffer = records.getBuffer();
-      int offsetShift = buffer.size() - reply.position();
-      buffer.writeRaw(reply.array(), reply.position(), reply.remaining());
-      for (; reply.hasRemaining(); firstItem = nextItems[firstItem]) {
-        int length = reply.readInt();
-        records.setRange(firstItem, reply.skip(length) + offsetShift, length);
-      }
-    }
   }
 
   private final QueryExecution execution;
-  private final EngineLoop loop;
-  private final QueryBudget budget;
-  private final QueryExecution.@Nullable LeaderClaims claims;
   private final SliceTable items;
   private final boolean hasArguments;
-  private final WireWriter parameters;
-  private final Records records;
+  private final byte[] parameters;
   private final Consumer<Records> onComplete;
   private final int[] nextItems;
-  private final List<Partition> partitions = new ArrayList<>();
-  private int sentPartitionCount;
+
+  /** In the order of their calls. Those from {@link #readCount} to {@link #sentCount} are in flight. */
+  private final List<Partition> partitions;
+
+  private @Nullable Records records;
+  private int readCount;
+  private int sentCount;
   private int pendingCallCount;
+  private long maxEdgesPerCall;
+  private int unchargedBytes;
+  private int chargedBytes;
 
   /**
-   * Prepares a scatter. The caller writes the operator to {@link #getParameters}, and then calls
-   * {@link #start}.
+   * Prepares a scatter.
    *
    * @param hasArguments whether the values of {@code items} are the operator's arguments
+   * @param writeOperator writes the operator's parameters
    */
   Scatter(
-      QueryExecution execution,
-      SliceTable items,
-      boolean hasArguments,
+      QueryExecution execution, SliceTable items, boolean hasArguments, Consumer<WireWriter> writeOperator,
       Consumer<Records> onComplete) {
+    QueryResources resources = execution.getResources();
+    writeOperator.accept(resources.parameterBuffer.clear());
     this.execution = execution;
-    this.loop = execution.getResources().loop;
-    this.budget = execution.getBudget();
-    this.claims = execution.getClaims();
     this.items = items;
     this.hasArguments = hasArguments;
-    this.parameters = budget.acquireWriter();
-    this.records = new Records(budget, items.size());
     this.onComplete = onComplete;
     this.nextItems = new int[items.size()];
-  }
-
-  WireWriter getParameters() {
-    return parameters;
+    this.partitions = new ArrayList<>(Math.min(items.size(), resources.partitionsByShard.length));
+    this.parameters = resources.parameterBuffer.toByteArray();
   }
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {
     partitionItems(fixedShard);
-    sentPartitionCount = partitions.size();
-    for (int index = 0; index < sentPartitionCount; index++) {
-      Partition partition = partitions.get(index);
-      partition.maxBytes = getParallelBytes() / sentPartitionCount;
-      partition.send(ShardReadHandler.READ, sentPartitionCount);
+    for (int index = 0; index < partitions.size(); index++) {
+      partitions.get(index).maxBytes = getParallelBytes() / partitions.size();
     }
     if (partitions.isEmpty()) {
-      complete();
+      onComplete.accept(new Records(0));
+    } else {
+      sendPartitions(ShardReadHandler.READ, partitions.size());
     }
   }
 
   private void partitionItems(int fixedShard) {
     @Nullable Partition[] partitionsByShard = execution.getResources().partitionsByShard;
     for (int item = 0; item < items.size(); item++) {
-      int shard =
-          fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
+      int shard = fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
       nextItems[item] = NO_ITEM;
       Partition partition = partitionsByShard[shard];
       if (partition == null) {
@@ -211,26 +148,77 @@ final class Scatter {
     }
   }
 
+  private void sendPartitions(MessageType type, int count) {
+    maxEdgesPerCall = execution.getBudget().getRemainingEdgeCount() / count;
+    for (pendingCallCount = count; sentCount < readCount + count; sentCount++) {
+      Partition partition = partitions.get(sentCount);
+      execution.callShard(partition.shard, type, partition);
+    }
+  }
+
+  private void chargeStoredReplies() {
+    execution.getBudget().addMemory(unchargedBytes);
+    chargedBytes += unchargedBytes;
+    unchargedBytes = 0;
+    execution.run(execution.getBudget()::checkMemory);
+    if (execution.isFinished()) {
+      cancelCalls();
+    }
+  }
+
+  private void readReplies() {
+    QueryBudget budget = execution.getBudget();
+    budget.addMemory(-chargedBytes);
+    chargedBytes = 0;
+    if (records == null) {
+      records = new Records(items.size());
+    }
+    boolean hadWholeEdgeBudget = sentCount - readCount == 1;
+    while (readCount < sentCount) {
+      readReply(partitions.get(readCount++), records, hadWholeEdgeBudget);
+    }
+    int remainingBytes = budget.checkMemory();
+    if (sentCount == partitions.size()) {
+      onComplete.accept(records);
+    } else {
+      Partition remainder = partitions.get(sentCount);
+      remainder.maxBytes = Math.min(remainder.maxBytes, remainingBytes);
+      sendPartitions(ShardReadHandler.BULK_READ, 1);
+    }
+  }
+
+  private void readReply(Partition partition, Records target, boolean hadWholeEdgeBudget) {
+    QueryBudget budget = execution.getBudget();
+    WireReader reply = new WireReader(requireNonNull(partition.reply));
+    execution.readReplyHeader(partition.shard, reply);
+    budget.addExaminedEdges(reply.readVarint());
+    boolean exceededEdgeLimit = reply.readBoolean();
+    if (exceededEdgeLimit && hadWholeEdgeBudget) {
+      throw budget.createEdgeLimitError();
+    }
+    boolean isRecordTooLarge = !reply.hasRemaining() && !exceededEdgeLimit;
+    if (isRecordTooLarge && partition.maxBytes >= budget.checkMemory()) {
+      throw budget.createMemoryLimitError();
+    }
+    int item = partition.firstItem;
+    for (; reply.hasRemaining(); item = nextItems[item]) {
+      int length = reply.readInt();
+      target.set(item, reply.array(), reply.skip(length), length, budget);
+    }
+    if (item != NO_ITEM) {
+      Partition remainder = new Partition(partition.shard, item);
+      long maxBytes = (partition.maxBytes + 1L) * (isRecordTooLarge ? LIMIT_GROWTH_FACTOR : 1);
+      remainder.maxBytes = Math.clamp(maxBytes, getParallelBytes(), Integer.MAX_VALUE);
+      partitions.add(remainder);
+    }
+  }
+
   private int getParallelBytes() {
     return execution.getResources().maxQueryBytes / PARALLEL_BUDGET_DIVISOR;
   }
 
-  private void sendNextRemainder(int remainingBytes) {
-    if (sentPartitionCount == partitions.size()) {
-      complete();
-      return;
-    }
-    Partition remainder = partitions.get(sentPartitionCount++);
-    remainder.maxBytes = Math.min(remainder.maxBytes, remainingBytes);
-    remainder.send(ShardReadHandler.BULK_READ, 1);
-  }
-
-  private void complete() {
-    budget.releaseWriter(parameters);
-    onComplete.accept(records);
-  }
-
   private void cancelCalls() {
-    partitions.subList(0, sentPartitionCount).forEach(loop.getCalls()::cancel);
+    partitions.subList(readCount, sentCount).forEach(execution.getResources().loop.getCalls()::cancel);
   }
 }
+

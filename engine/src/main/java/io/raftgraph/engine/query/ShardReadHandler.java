@@ -213,7 +213,7 @@ final class ShardReadHandler {
     long remainingNs = execution.getDeadlineNs() - execution.getResources().loop.getNowNs();
     output.writeVarint(Math.max(0, remainingNs));
     if (execution.getOptions().consistency() == Consistency.LEADER) {
-      output.writeByte(execution.getClaims() == null ? LEADER_READ : CLAIMED_LEADER_READ);
+      output.writeByte(execution.acceptsClaims() ? CLAIMED_LEADER_READ : LEADER_READ);
     } else {
       output
           .writeByte(FOLLOWER_READ)

@@ -13,26 +13,38 @@ final class SliceTable {
   /** The value of a new entry. */
   static final long INITIAL_VALUE = Long.MIN_VALUE;
 
-  private static final int INITIAL_SLOT_COUNT = 32;
+  /** A reused table begins with room for a typical result. */
+  private static final int REUSED_SLOT_COUNT = 256;
+
+  private static final int MAX_INITIAL_CAPACITY = 1024;
+  static final int TYPICAL_KEY_BYTES = 28;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  private final WireWriter bytes = new WireWriter();
+  private final WireWriter bytes;
   private final Slice view = new Slice();
 
   /** Open addressing over the first {@link #slotCount} elements: an entry's index + 1, or 0. */
-  private int[] slots = new int[INITIAL_SLOT_COUNT];
+  private int[] slots;
 
-  private int slotCount = INITIAL_SLOT_COUNT;
+  private int slotCount;
 
   /** Two per entry: the upper half of its hash combined with its end offset, and its value. */
-  private long[] entries = new long[INITIAL_SLOT_COUNT];
+  private long[] entries;
 
   private int size;
+
+  SliceTable(long expectedSize) {
+    int capacity = Math.clamp(expectedSize, 1, MAX_INITIAL_CAPACITY);
+    bytes = new WireWriter(capacity * TYPICAL_KEY_BYTES);
+    entries = new long[2 * capacity];
+    slotCount = Integer.highestOneBit(4 * capacity - 1);
+    slots = new int[slotCount];
+  }
 
   SliceTable clear() {
     bytes.clear();
     size = 0;
-    resetSlots(INITIAL_SLOT_COUNT);
+    resetSlots(REUSED_SLOT_COUNT);
     return this;
   }
 

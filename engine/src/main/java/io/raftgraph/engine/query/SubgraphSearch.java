@@ -53,7 +53,7 @@ final class SubgraphSearch {
   }
 
   private void addEdges(Hop hop) {
-    SliceTable frontier = execution.getBudget().acquireTable();
+    SliceTable frontier = hop.createNeighborTable(execution.getBudget());
     hop.forEachEdge(
         execution,
         (vertexIndex, edge) -> addEdge(hop.vertices().get(vertexIndex), edge, frontier),

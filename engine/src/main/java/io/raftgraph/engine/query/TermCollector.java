@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ShardPlacement;
@@ -47,7 +48,9 @@ final class TermCollector {
 
   /** A finished request, with the claims that are not confirmed yet. */
   private record Confirmation(
-      QueryExecution execution, long round, WireReader claims, long startNs) {}
+      QueryExecution execution, long round, Slice claims, byte[] response, long startNs) {}
+
+  private enum Verdict { CONFIRMED, PENDING, DEPOSED }
 
   private final EngineLoop loop;
 
@@ -56,8 +59,7 @@ final class TermCollector {
 
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final List<Peer> queuedPeers = new ArrayList<>();
-  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
-  private final WireReader claim = new WireReader();
+  private List<Confirmation> confirmations = new ArrayList<>();
   private long nextRound = 1;
   private boolean isCheckScheduled;
 
@@ -115,38 +117,47 @@ final class TermCollector {
    * Sends the response of {@code execution} once its delimited {@code claims} are confirmed, or
    * restarts it with ReadIndex if one cannot be.
    */
-  void confirmClaims(QueryExecution execution, long round, WireWriter claims) {
-    WireReader reader = new WireReader(claims.array(), 0, claims.size());
-    checkClaims(new Confirmation(execution, round, reader, loop.getNowNs()));
+  void confirmClaims(QueryExecution execution, long round, WireWriter claims, byte[] response) {
+    checkClaims(new Confirmation(execution, round, new Slice().wrap(claims), response, loop.getNowNs()));
+  }
+
+  /** Returns whether reports of {@code round} or later confirm a claim, and probes the voters without one. */
+  boolean isConfirmed(Slice encodedClaim, long round) {
+    return checkClaim(encodedClaim, round) == Verdict.CONFIRMED;
+  }
+
+  private Verdict checkClaim(Slice encodedClaim, long round) {
+    WireReader claim = new WireReader(encodedClaim.array(), encodedClaim.offset(), encodedClaim.length());
+    int shard = claim.readVarint32();
+    long term = claim.readVarint();
+    int missingCount = claim.readVarint32();
+    Verdict verdict = Verdict.PENDING;
+    while (missingCount > 0 && claim.hasRemaining()) {
+      Peer voter = getPeer(claim.readVarint32());
+      if (voter.terms[shard] > term) {
+        verdict = Verdict.DEPOSED;
+      } else if (voter.reportedRound < round) {
+        requestProbe(voter, round);
+      } else if (voter.terms[shard] == term) {
+        missingCount--;
+      } else if (voter.terms[shard] != 0) {
+        // The report precedes the election of the claiming leader.
+        requestProbe(voter, nextRound);
+      }
+    }
+    return missingCount == 0 ? Verdict.CONFIRMED : verdict;
   }
 
   private void checkClaims(Confirmation confirmation) {
-    WireReader claims = confirmation.claims();
-    while (claims.hasRemaining()) {
-      int length = claim.wrap(claims.array(), claims.position(), claims.remaining()).readVarint32();
-      int shard = claim.wrap(claims.array(), claim.position(), length).readVarint32();
-      long term = claim.readVarint();
-      int missingCount = claim.readVarint32();
-      boolean isDeposed = false;
-      while (claim.hasRemaining()) {
-        Peer voter = getPeer(claim.readVarint32());
-        requestProbe(voter, confirmation.round());
-        isDeposed |= voter.terms[shard] > term;
-        if (voter.reportedRound >= confirmation.round() && voter.terms[shard] == term) {
-          missingCount--;
-        }
-      }
-      if (missingCount > 0) {
-        waitOrRestart(confirmation, isDeposed);
-        return;
-      }
-      claims.skip(claim.position() - claims.position());
+    WireReader claims = new WireReader(confirmation.claims().array(), 0, confirmation.claims().length());
+    Slice claim = new Slice();
+    Verdict verdict = Verdict.CONFIRMED;
+    while (verdict == Verdict.CONFIRMED && claims.hasRemaining()) {
+      verdict = checkClaim(claim.readDelimited(claims), confirmation.round());
     }
-    confirmation.execution().sendResponse();
-  }
-
-  private void waitOrRestart(Confirmation confirmation, boolean isDeposed) {
-    if (isDeposed || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
+    if (verdict == Verdict.CONFIRMED) {
+      confirmation.execution().sendResponse(confirmation.response(), confirmation.response().length);
+    } else if (verdict == Verdict.DEPOSED || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
       confirmation.execution().restartWithReadIndex();
     } else {
       confirmations.add(confirmation);
@@ -154,9 +165,16 @@ final class TermCollector {
     }
   }
 
-  private void checkConfirmations() {
-    for (int count = confirmations.size(); count > 0; count--) {
-      checkClaims(confirmations.remove());
+  /** Checks the confirmations for which reports of {@code round} count. */
+  private void checkConfirmations(long round) {
+    List<Confirmation> candidates = confirmations;
+    confirmations = new ArrayList<>();
+    for (Confirmation confirmation : candidates) {
+      if (confirmation.round() <= round) {
+        checkClaims(confirmation);
+      } else {
+        confirmations.add(confirmation);
+      }
     }
   }
 
@@ -209,7 +227,7 @@ final class TermCollector {
       peer.terms[report.readVarint32()] = report.readVarint();
     }
     requestProbe(peer, peer.requiredRound);
-    checkConfirmations();
+ checkConfirmations(round);
   }
 
   private void scheduleCheck() {
@@ -225,6 +243,6 @@ final class TermCollector {
       peer.isAwaitingReport &= loop.getNowNs() - peer.sentTimeNs < CHECK_INTERVAL_NS;
       requestProbe(peer, peer.requiredRound);
     }
-    checkConfirmations();
+ checkConfirmations(Long.MAX_VALUE);
   }
 }

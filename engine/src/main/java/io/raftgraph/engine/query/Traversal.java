@@ -30,7 +30,7 @@ final class Traversal {
   private Traversal(QueryExecution execution, TraverseRequest request) {
     this.execution = execution;
     this.request = request;
-    this.startVertices = execution.getBudget().acquireTable();
+    this.startVertices = execution.getBudget().createTable(request.getStartCount());
   }
 
   static void start(QueryExecution execution, TraverseRequest request) {
@@ -109,7 +109,8 @@ final class Traversal {
   }
 
   private void collectNeighbors(Hop hop, Consumer<SliceTable> next) {
-    SliceTable neighbors = execution.getBudget().acquireTable();
+    QueryBudget budget = execution.getBudget();
+ SliceTable neighbors = isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
     forEachEdge(
         hop,
         (vertexIndex, edge) -> {
@@ -131,7 +132,7 @@ final class Traversal {
 
   private void respondWithCommonVertices(SliceTable vertices) {
     long allStartBits = -1L >>> (Long.SIZE - startVertices.size());
-    SliceTable commonVertices = execution.getBudget().acquireTable();
+    SliceTable commonVertices = execution.getBudget().createTable(0);
     execution.forEachIndex(
         vertices.size(),
         index -> {

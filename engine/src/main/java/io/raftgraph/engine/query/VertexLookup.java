@@ -17,7 +17,7 @@ final class VertexLookup {
 
   /** Returns a new table that holds {@code vertex}. */
   static SliceTable createTable(QueryExecution execution, VertexId vertex) {
-    SliceTable table = execution.getBudget().acquireTable();
+    SliceTable table = execution.getBudget().createTable(1);
     table.add(Slice.of(vertex.toByteArray()));
     return table;
   }
@@ -25,9 +25,8 @@ final class VertexLookup {
   /** Evaluates {@code filter}. The record of a vertex is empty if the filter rejects it. */
   static void filterVertices(
       QueryExecution execution, SliceTable vertices, Filter filter, Consumer<Records> onComplete) {
-    Scatter scatter = new Scatter(execution, vertices, false, onComplete);
-    GetVertexOperator.writeParameters(filter, List.of(), false, scatter.getParameters());
-    scatter.start(Scatter.SHARD_OF_ITEM);
+    Consumer<WireWriter> operator = output -> GetVertexOperator.writeParameters(filter, List.of(), false, output);
+    new Scatter(execution, vertices, false, operator, onComplete).start(Scatter.SHARD_OF_ITEM);
   }
 
   /** Writes the response's {@code vertices} field, with the requested properties, and responds. */
@@ -40,12 +39,8 @@ final class VertexLookup {
       writeVertices(execution, vertices, null);
       return;
     }
-    Scatter scatter =
-        new Scatter(
-            execution, vertices, false, records -> writeVertices(execution, vertices, records));
-    GetVertexOperator.writeParameters(
-        null, Projection.selectNamedOrAll(propertyNames), false, scatter.getParameters());
-    scatter.start(Scatter.SHARD_OF_ITEM);
+    Consumer<WireWriter> operator = output -> GetVertexOperator.writeParameters(null, Projection.selectNamedOrAll(propertyNames), false, output);
+    new Scatter(execution, vertices, false, operator, records -> writeVertices(execution, vertices, records)).start(Scatter.SHARD_OF_ITEM);
   }
 
   private static void writeVertices(

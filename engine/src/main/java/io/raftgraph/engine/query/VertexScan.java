@@ -52,22 +52,20 @@ final class VertexScan {
   }
 
   private void readPart(Position position) {
-    SliceTable item = execution.getBudget().acquireTable();
+    SliceTable item = execution.getBudget().createTable(1);
     item.setValue(item.intern(position.lastId()), remainingVertexCount);
     Scatter scatter =
         new Scatter(
             execution,
             item,
-            true,
-            records -> {
+            true, output -> ScanVerticesOperator.writeParameters(request, execution.getResources().sliceEdgeCount, output), records -> {
               Position next =
                   addPart(position.shard(), ScanVerticesOperator.readPart(records.get(0)));
               execution.getBudget().releaseTable(item);
-              execution.getBudget().releaseWriter(records.getBuffer());
+              records.release(execution.getBudget());
               continueAt(next);
             });
-    ScanVerticesOperator.writeParameters(
-        request, execution.getResources().sliceEdgeCount, scatter.getParameters());
+    
     scatter.start(position.shard());
   }
 

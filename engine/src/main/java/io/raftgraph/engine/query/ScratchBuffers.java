@@ -1,0 +1,40 @@
+package io.raftgraph.engine.query;
+
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.wire.WireWriter;
+/**
+ * One table and one writer that a loop's requests use in turn for their final results, so that they
+ * stay in the processor's cache. State that waits for a message is allocated instead: pooled buffers
+ * are cold by the time they are reused (journal/query-read-path.md).
+ */
+final class ScratchBuffers {
+  /** A buffer that grew beyond this size is not reused. */
+  static final int MAX_BYTES = 32 << 10;
+
+  private @Nullable WireWriter idleWriter;
+  private @Nullable SliceTable idleTable;
+
+  WireWriter acquireWriter() {
+    WireWriter writer = idleWriter == null ? new WireWriter() : idleWriter.clear();
+    idleWriter = null;
+    return writer;
+  }
+
+  SliceTable acquireTable() {
+    SliceTable table = idleTable == null ? new SliceTable(0) : idleTable.clear();
+    idleTable = null;
+    return table;
+  }
+
+  void releaseWriter(WireWriter writer) {
+    if (writer.size() <= MAX_BYTES) {
+      idleWriter = writer;
+    }
+  }
+
+  void releaseTable(SliceTable table) {
+    if (table.getMemoryBytes() <= MAX_BYTES) {
+      idleTable = table;
+    }
+  }
+}
