@@ -113,7 +113,7 @@ final class Aggregation {
     return request.getCountVertices() || request.getGroupByNeighbor();
   }
 
-  private static Aggregator createAggregator( AggregateRequest request) {
+  private static Aggregator createAggregator(AggregateRequest request) {
     WireWriter parameters = new WireWriter(request.getSerializedSize() + 2 * Long.BYTES);
     Aggregator.writeParameters(request, parameters);
     Aggregator aggregator = new Aggregator();

@@ -1,10 +1,10 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,14 @@ record Expansion(
   /** Fetches up to {@code fetchLimit} edges per vertex, regardless of the step's vertex filter. */
   void fetchEdges(
       QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
-    Consumer<WireWriter> operator = parameters -> ExpandParameters.write(step, fetchLimit, after, output, parameters);
-    new Scatter(execution, vertices, hasLowerBounds, operator, records -> onComplete.accept(new Hop(vertices, records))).start(Scatter.SHARD_OF_ITEM);
+    Consumer<WireWriter> operator =
+        parameters -> ExpandParameters.write(step, fetchLimit, after, output, parameters);
+    new Scatter(
+            execution,
+            vertices,
+            hasLowerBounds,
+            operator,
+            records -> onComplete.accept(new Hop(vertices, records)))
+        .start(Scatter.SHARD_OF_ITEM);
   }
 }

@@ -28,7 +28,7 @@ final class FilteredExpansion {
     private final WireWriter output = new WireWriter();
     private final EdgeListReader edge = new EdgeListReader();
     private int vertexIndex = -1;
-    
+
     private long matchCount;
 
     Round(Hop candidates, SliceTable neighbors, Records filterResults) {
@@ -72,7 +72,7 @@ final class FilteredExpansion {
       byte status = EdgeListReader.getStatus(candidates.edgeLists().get(vertexIndex));
       boolean isLimited = matchCount > expansion.limit();
       if (status == EdgeListReader.LIMITED && !isLimited) {
-        
+
         copyEntry(candidates.vertices(), vertexIndex, unfinishedVertices);
         return;
       }
@@ -90,7 +90,7 @@ final class FilteredExpansion {
     this.execution = execution;
     this.budget = execution.getBudget();
     this.expansion = expansion;
-    this.result = new Hop(vertices, new Records( vertices.size()));
+    this.result = new Hop(vertices, new Records(vertices.size()));
     this.onComplete = onComplete;
   }
 

@@ -32,8 +32,8 @@ final class PathTree {
   static final Node ROOT = new Node(null, 0, 0, 0, 0);
 
   private static final long NODE_BYTES = 56;
- private static final int INITIAL_VERTEX_COUNT = 16;
- private static final int INITIAL_EDGE_BYTES = 2048;
+  private static final int INITIAL_VERTEX_COUNT = 16;
+  private static final int INITIAL_EDGE_BYTES = 2048;
 
   private final QueryBudget budget;
   private final SliceTable vertices;
@@ -43,7 +43,7 @@ final class PathTree {
   PathTree(QueryExecution execution, VertexId start) {
     this.budget = execution.getBudget();
     this.vertices = budget.createTable(INITIAL_VERTEX_COUNT);
- vertices.add(Slice.of(start.toByteArray()));
+    vertices.add(Slice.of(start.toByteArray()));
     this.edges = new WireWriter(INITIAL_EDGE_BYTES);
   }
 

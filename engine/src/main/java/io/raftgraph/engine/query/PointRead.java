@@ -1,12 +1,12 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.graph.traversal.GetEdgeOperator;
 import io.raftgraph.graph.traversal.GetVertexOperator;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 
 /** Answers a {@link GetRequest}. */
@@ -17,7 +17,12 @@ final class PointRead {
     QueryValidator.validate(request);
     VertexId vertex = request.hasEdge() ? request.getEdge().getSource() : request.getVertex();
     SliceTable item = VertexLookup.createTable(execution, vertex);
-    new Scatter(execution, item, false, output -> writeOperator(request, output), records -> respond(execution, request, records.get(0)))
+    new Scatter(
+            execution,
+            item,
+            false,
+            output -> writeOperator(request, output),
+            records -> respond(execution, request, records.get(0)))
         .start(Scatter.SHARD_OF_ITEM);
   }
 

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.query;
 
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The work and memory of one request: it tracks the request's buffers and enforces its limits. */
 final class QueryBudget {
@@ -13,10 +13,10 @@ final class QueryBudget {
 
   private final QueryResources resources;
   private final long maxEdgeCount;
-  
+
   private final List<SliceTable> tables = new ArrayList<>(2);
- private @Nullable SliceTable resultTable;
- private @Nullable WireWriter response;
+  private @Nullable SliceTable resultTable;
+  private @Nullable WireWriter response;
   private long edgeCount;
   private long otherBytes;
   private long reservedBytes;
@@ -88,7 +88,9 @@ final class QueryBudget {
     }
   }
 
-  /** Accounts for memory outside the tables and the response, from the next {@link #checkMemory} on. */
+  /**
+   * Accounts for memory outside the tables and the response, from the next {@link #checkMemory} on.
+   */
   void addMemory(long byteCount) {
     otherBytes += byteCount;
   }
@@ -97,7 +99,8 @@ final class QueryBudget {
    * Updates the reservation to the current size of the buffers, and returns the remaining bytes.
    */
   int checkMemory() {
-    long usedBytes = otherBytes + getResponseSize() + (resultTable == null ? 0 : resultTable.getMemoryBytes());
+    long usedBytes =
+        otherBytes + getResponseSize() + (resultTable == null ? 0 : resultTable.getMemoryBytes());
     for (int index = 0; index < tables.size(); index++) {
       usedBytes += tables.get(index).getMemoryBytes();
     }

@@ -1,18 +1,19 @@
 package io.raftgraph.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireReader;
-import static java.util.Objects.requireNonNull;
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -27,20 +28,19 @@ import org.jspecify.annotations.Nullable;
  * RaftGraphException}.
  */
 final class QueryExecution {
-  
 
   private final QueryResources resources;
   private final Consumer<QueryExecution> plan;
-  
+
   private final RequestContext context;
   private final ReadOptions options;
   private final @Nullable Bookmark bookmark;
   private final long deadlineNs;
   private final QueryBudget budget;
-  
+
   private final ShardReadReport shardReads = new ShardReadReport();
   private final @Nullable QueryProfiler profiler;
-  
+
   /** Null unless leaders may answer with claims, which need reports of {@link #round} or later. */
   private final @Nullable TermCollector termCollector;
 
@@ -69,7 +69,7 @@ final class QueryExecution {
     this.budget = new QueryBudget(resources, options.maxEdgesExamined());
     this.termCollector = termCollector;
     this.round = termCollector == null ? 0 : termCollector.getNextRound();
-    
+
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }
 
@@ -90,7 +90,9 @@ final class QueryExecution {
         .runPlan();
   }
 
-  boolean acceptsClaims() { return termCollector != null; }
+  boolean acceptsClaims() {
+    return termCollector != null;
+  }
 
   QueryResources getResources() {
     return resources;
@@ -112,8 +114,6 @@ final class QueryExecution {
   QueryBudget getBudget() {
     return budget;
   }
-
-  
 
   /** Returns the writer of the encoded response's fields. */
   WireWriter getResponse() {
@@ -221,7 +221,7 @@ final class QueryExecution {
 
   /** Adds the fields that all read responses share, and answers the request. */
   void respond() {
- WireWriter response = getResponse();
+    WireWriter response = getResponse();
     if (isTruncated) {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
     }

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** What the reads of one event loop share. Owned by that loop. */
@@ -20,7 +20,7 @@ final class QueryResources {
   final ScratchBuffers scratch = new ScratchBuffers();
 
   /** Scratch space of {@link Scatter}. */
- final WireWriter parameterBuffer = new WireWriter();
+  final WireWriter parameterBuffer = new WireWriter();
 
   /** Null if leaders confirm their leadership by themselves. */
   final @Nullable TermCollector termCollector;

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
+
 /** The result record of each item of a {@link Scatter}, viewed in place in the shards' replies. */
 final class Records {
   private final byte[][] arrays;

@@ -1,22 +1,25 @@
 package io.raftgraph.engine.query;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.List;
-import io.raftgraph.graph.traversal.LocalRead;
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.runtime.MessageType;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs one operator for each item of a table, with one call per shard, and gathers the records.
  *
- * <p>The first calls run in parallel and share a small part of the request's budget. What they leave
- * unfinished continues one call at a time, with growing limits, on the bulk connection. So a runaway
- * request exceeds its budget once and not once per shard, and does not delay live peer traffic.
+ * <p>The first calls run in parallel and share a small part of the request's budget. What they
+ * leave unfinished continues one call at a time, with growing limits, on the bulk connection. So a
+ * runaway request exceeds its budget once and not once per shard, and does not delay live peer
+ * traffic.
  *
  * <p>A request's state leaves the processor's cache while it waits. Replies are therefore only
  * stored until the last one arrives, which loads that state once per hop and not once per reply.
@@ -28,7 +31,9 @@ final class Scatter {
   /** The parallel calls together may return this fraction of the request's memory limit. */
   private static final int PARALLEL_BUDGET_DIVISOR = 64;
 
-  /** Stored replies up to this total size are not charged to the budget while others are pending. */
+  /**
+   * Stored replies up to this total size are not charged to the budget while others are pending.
+   */
   private static final int MAX_UNCHARGED_BYTES = 4 << 10;
 
   private static final int LIMIT_GROWTH_FACTOR = 4;
@@ -54,8 +59,11 @@ final class Scatter {
       LocalRead.writeLimits(maxEdgesPerCall, maxBytes, output);
       output.writeBytes(parameters);
       int endOffset = output.size() + maxBytes;
-      for (int item = firstItem; item != NO_ITEM && output.size() <= endOffset; item = nextItems[item]) {
-        LocalRead.writeItem(items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
+      for (int item = firstItem;
+          item != NO_ITEM && output.size() <= endOffset;
+          item = nextItems[item]) {
+        LocalRead.writeItem(
+            items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
       }
     }
 
@@ -84,7 +92,9 @@ final class Scatter {
   private final Consumer<Records> onComplete;
   private final int[] nextItems;
 
-  /** In the order of their calls. Those from {@link #readCount} to {@link #sentCount} are in flight. */
+  /**
+   * In the order of their calls. Those from {@link #readCount} to {@link #sentCount} are in flight.
+   */
   private final List<Partition> partitions;
 
   private @Nullable Records records;
@@ -102,7 +112,10 @@ final class Scatter {
    * @param writeOperator writes the operator's parameters
    */
   Scatter(
-      QueryExecution execution, SliceTable items, boolean hasArguments, Consumer<WireWriter> writeOperator,
+      QueryExecution execution,
+      SliceTable items,
+      boolean hasArguments,
+      Consumer<WireWriter> writeOperator,
       Consumer<Records> onComplete) {
     QueryResources resources = execution.getResources();
     writeOperator.accept(resources.parameterBuffer.clear());
@@ -131,7 +144,8 @@ final class Scatter {
   private void partitionItems(int fixedShard) {
     @Nullable Partition[] partitionsByShard = execution.getResources().partitionsByShard;
     for (int item = 0; item < items.size(); item++) {
-      int shard = fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
+      int shard =
+          fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
       nextItems[item] = NO_ITEM;
       Partition partition = partitionsByShard[shard];
       if (partition == null) {
@@ -218,7 +232,8 @@ final class Scatter {
   }
 
   private void cancelCalls() {
-    partitions.subList(readCount, sentCount).forEach(execution.getResources().loop.getCalls()::cancel);
+    partitions
+        .subList(readCount, sentCount)
+        .forEach(execution.getResources().loop.getCalls()::cancel);
   }
 }
-

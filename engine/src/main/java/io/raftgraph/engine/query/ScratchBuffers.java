@@ -1,11 +1,12 @@
 package io.raftgraph.engine.query;
 
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One table and one writer that a loop's requests use in turn for their final results, so that they
- * stay in the processor's cache. State that waits for a message is allocated instead: pooled buffers
- * are cold by the time they are reused (journal/query-read-path.md).
+ * stay in the processor's cache. State that waits for a message is allocated instead: pooled
+ * buffers are cold by the time they are reused (journal/query-read-path.md).
  */
 final class ScratchBuffers {
   /** A buffer that grew beyond this size is not reused. */

@@ -41,6 +41,8 @@ final class ShardReadHandler {
   /** After this time a replica that is behind a bookmark lets another replica try. */
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long MAX_SERVING_FOLLOWER_LAG_MS = 100;
+
   /** One attempt of a call, from its arrival to its answer. */
   private final class Task implements Waiter {
     private final Replica replica;
@@ -66,7 +68,11 @@ final class ShardReadHandler {
 
     void awaitLeaderRead() {
       isLeaderRead = true;
-      replica.awaitLeaderRead(this);
+      if (servesAsFollower(replica, caller)) {
+        replica.awaitReadIndex(this);
+      } else {
+        replica.awaitLeaderRead(this);
+      }
     }
 
     void readWithClaim() {
@@ -225,6 +231,17 @@ final class ShardReadHandler {
   void register() {
     replicas.registerCallHandler(READ, this::onCall);
     replicas.registerCallHandler(BULK_READ, this::onCall);
+  }
+
+  /**
+   * A shard's preferred leader serves its own node's leader reads by ReadIndex while it still
+   * follows. After a restart, this compiles the read path before the leadership returns.
+   */
+  private boolean servesAsFollower(Replica replica, Caller caller) {
+    return caller.getNodeId() == loop.getNodeId()
+        && !replica.isLeader()
+        && loop.getTopology().getPlacement(replica.getShard()).getNodes(0) == loop.getNodeId()
+        && replica.getLagMs() <= MAX_SERVING_FOLLOWER_LAG_MS;
   }
 
   private void runReadyTasks() {

@@ -1,14 +1,13 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +49,11 @@ final class TermCollector {
   private record Confirmation(
       QueryExecution execution, long round, Slice claims, byte[] response, long startNs) {}
 
-  private enum Verdict { CONFIRMED, PENDING, DEPOSED }
+  private enum Verdict {
+    CONFIRMED,
+    PENDING,
+    DEPOSED
+  }
 
   private final EngineLoop loop;
 
@@ -118,16 +121,21 @@ final class TermCollector {
    * restarts it with ReadIndex if one cannot be.
    */
   void confirmClaims(QueryExecution execution, long round, WireWriter claims, byte[] response) {
-    checkClaims(new Confirmation(execution, round, new Slice().wrap(claims), response, loop.getNowNs()));
+    checkClaims(
+        new Confirmation(execution, round, new Slice().wrap(claims), response, loop.getNowNs()));
   }
 
-  /** Returns whether reports of {@code round} or later confirm a claim, and probes the voters without one. */
+  /**
+   * Returns whether reports of {@code round} or later confirm a claim, and probes the voters
+   * without one.
+   */
   boolean isConfirmed(Slice encodedClaim, long round) {
     return checkClaim(encodedClaim, round) == Verdict.CONFIRMED;
   }
 
   private Verdict checkClaim(Slice encodedClaim, long round) {
-    WireReader claim = new WireReader(encodedClaim.array(), encodedClaim.offset(), encodedClaim.length());
+    WireReader claim =
+        new WireReader(encodedClaim.array(), encodedClaim.offset(), encodedClaim.length());
     int shard = claim.readVarint32();
     long term = claim.readVarint();
     int missingCount = claim.readVarint32();
@@ -149,15 +157,19 @@ final class TermCollector {
   }
 
   private void checkClaims(Confirmation confirmation) {
-    WireReader claims = new WireReader(confirmation.claims().array(), 0, confirmation.claims().length());
+    WireReader claims =
+        new WireReader(confirmation.claims().array(), 0, confirmation.claims().length());
     Slice claim = new Slice();
     Verdict verdict = Verdict.CONFIRMED;
     while (verdict == Verdict.CONFIRMED && claims.hasRemaining()) {
       verdict = checkClaim(claim.readDelimited(claims), confirmation.round());
     }
     if (verdict == Verdict.CONFIRMED) {
-      confirmation.execution().sendResponse(confirmation.response(), confirmation.response().length);
-    } else if (verdict == Verdict.DEPOSED || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
+      confirmation
+          .execution()
+          .sendResponse(confirmation.response(), confirmation.response().length);
+    } else if (verdict == Verdict.DEPOSED
+        || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
       confirmation.execution().restartWithReadIndex();
     } else {
       confirmations.add(confirmation);
@@ -227,7 +239,7 @@ final class TermCollector {
       peer.terms[report.readVarint32()] = report.readVarint();
     }
     requestProbe(peer, peer.requiredRound);
- checkConfirmations(round);
+    checkConfirmations(round);
   }
 
   private void scheduleCheck() {
@@ -243,6 +255,6 @@ final class TermCollector {
       peer.isAwaitingReport &= loop.getNowNs() - peer.sentTimeNs < CHECK_INTERVAL_NS;
       requestProbe(peer, peer.requiredRound);
     }
- checkConfirmations(Long.MAX_VALUE);
+    checkConfirmations(Long.MAX_VALUE);
   }
 }

@@ -110,7 +110,8 @@ final class Traversal {
 
   private void collectNeighbors(Hop hop, Consumer<SliceTable> next) {
     QueryBudget budget = execution.getBudget();
- SliceTable neighbors = isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
+    SliceTable neighbors =
+        isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
     forEachEdge(
         hop,
         (vertexIndex, edge) -> {

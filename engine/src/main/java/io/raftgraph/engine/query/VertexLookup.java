@@ -25,7 +25,8 @@ final class VertexLookup {
   /** Evaluates {@code filter}. The record of a vertex is empty if the filter rejects it. */
   static void filterVertices(
       QueryExecution execution, SliceTable vertices, Filter filter, Consumer<Records> onComplete) {
-    Consumer<WireWriter> operator = output -> GetVertexOperator.writeParameters(filter, List.of(), false, output);
+    Consumer<WireWriter> operator =
+        output -> GetVertexOperator.writeParameters(filter, List.of(), false, output);
     new Scatter(execution, vertices, false, operator, onComplete).start(Scatter.SHARD_OF_ITEM);
   }
 
@@ -39,8 +40,17 @@ final class VertexLookup {
       writeVertices(execution, vertices, null);
       return;
     }
-    Consumer<WireWriter> operator = output -> GetVertexOperator.writeParameters(null, Projection.selectNamedOrAll(propertyNames), false, output);
-    new Scatter(execution, vertices, false, operator, records -> writeVertices(execution, vertices, records)).start(Scatter.SHARD_OF_ITEM);
+    Consumer<WireWriter> operator =
+        output ->
+            GetVertexOperator.writeParameters(
+                null, Projection.selectNamedOrAll(propertyNames), false, output);
+    new Scatter(
+            execution,
+            vertices,
+            false,
+            operator,
+            records -> writeVertices(execution, vertices, records))
+        .start(Scatter.SHARD_OF_ITEM);
   }
 
   private static void writeVertices(

@@ -58,14 +58,18 @@ final class VertexScan {
         new Scatter(
             execution,
             item,
-            true, output -> ScanVerticesOperator.writeParameters(request, execution.getResources().sliceEdgeCount, output), records -> {
+            true,
+            output ->
+                ScanVerticesOperator.writeParameters(
+                    request, execution.getResources().sliceEdgeCount, output),
+            records -> {
               Position next =
                   addPart(position.shard(), ScanVerticesOperator.readPart(records.get(0)));
               execution.getBudget().releaseTable(item);
               records.release(execution.getBudget());
               continueAt(next);
             });
-    
+
     scatter.start(position.shard());
   }
 
