@@ -27,6 +27,9 @@ final class FollowerProgress {
   boolean current;
   boolean loading;
 
+  /** The next index when the last repair was requested, or 0 once the member has caught up. */
+  long repairStartIndex;
+
   /** The time of the last reply, or 0 if there was none since the last disconnect. */
   long replyTimeNs;
 

@@ -139,11 +139,12 @@ final class LeaderReplication {
   private void sendEntries(FollowerProgress member) {
     while (canSendEntries(member)) {
       if (member.nextIndex > log.baseIndex()) {
+        member.repairStartIndex = 0;
         sendAppend(
             member,
             log.getEntries(
                 member.nextIndex, getSendLimit(member), state.options.maxMessageBytes()));
-      } else if (log.baseIndex() - member.nextIndex < state.options.maxReplayEntries()) {
+      } else if (log.baseIndex() - member.nextIndex < getReplayLimit(member)) {
         member.loading = true;
         state.host.loadEntries(member.nodeId, member.nextIndex, state.options.maxMessageBytes());
       } else {
@@ -152,7 +153,17 @@ final class LeaderReplication {
     }
   }
 
+  /**
+   * A repair always ends behind a growing log, so a rest shorter than what it copied is replayed.
+   */
+  private long getReplayLimit(FollowerProgress member) {
+    long repairedCount =
+        member.repairStartIndex == 0 ? 0 : member.nextIndex - member.repairStartIndex;
+    return Math.max(state.options.maxReplayEntries(), repairedCount);
+  }
+
   private void requestRepair(FollowerProgress member) {
+    member.repairStartIndex = member.nextIndex;
     followers.startRepair(member);
     state.sendMessage(
         member.nodeId,

@@ -30,6 +30,7 @@ final class RepairSession {
   private long totalBytes;
   private long earlierRoundBytes;
   private long resumedBytes;
+  private long previousRoundBytes = Long.MAX_VALUE;
   private boolean hasInstalledSnapshot;
 
   RepairSession(
@@ -98,6 +99,11 @@ final class RepairSession {
             isInstalled -> {
               if (isInstalled) {
                 hasInstalledSnapshot = true;
+                LOG.info(
+                    "Installed a snapshot of shard {}: {} bytes after {} ms",
+                    replica.getShard(),
+                    plan.getSnapshotBytes(),
+                    TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
                 copyLog(plan);
               } else {
                 syncAndFinish();
@@ -113,8 +119,12 @@ final class RepairSession {
   }
 
   private void copyLog(RepairPlan plan) {
+    long roundBytes = plan.getSnapshotBytes() + plan.logBytes();
+    // Each round has a fixed latency, so under load the rounds stop shrinking at some size.
     boolean isLongRound =
-        plan.getSnapshotBytes() + plan.logBytes() > loop.getSettings().get(ShardSettings.TAIL_SIZE);
+        roundBytes > loop.getSettings().get(ShardSettings.TAIL_SIZE)
+            && roundBytes < previousRoundBytes;
+    previousRoundBytes = roundBytes;
     new RecordTransfer(
             replica,
             sources,
