@@ -1,0 +1,73 @@
+package io.raftgraph.testing.simulation;
+
+import java.util.ArrayList;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.engine.stream.Subscription;
+import static org.assertj.core.api.Assertions.assertThat;
+/** One scripted subscription to shard 0. Checks that no batch skips or repeats a change. */
+final class RecordingSubscriber implements StreamSubscriber {
+  final List<StreamBatch> batches = new ArrayList<>();
+  final List<Change> changes = new ArrayList<>();
+  ErrorDetail error = ErrorDetail.getDefaultInstance();
+  boolean isClosed;
+
+  private final Machine machine;
+  private final EngineLoop loop;
+  private final boolean isFiltered;
+  private Subscription subscription;
+  private boolean isStalled;
+
+  RecordingSubscriber(Machine machine, SubscribeRequest.Builder request) {
+    this.machine = machine;
+    loop = machine.process.getLoops().getLast();
+    isFiltered = request.getLabelsCount() > 0;
+    machine.process.runOnLoop(loop, () -> subscription = loop.getServices().get(StreamService.class).subscribe(request.build(), this));
+  }
+
+  void setStalled(boolean stalled) {
+    isStalled = stalled;
+    machine.process.runOnLoop(loop, () -> subscription.resume());
+  }
+
+  String getToken() {
+    return batches.getLast().getToken();
+  }
+
+  long getSequence() {
+    return batches.isEmpty() ? -1 : batches.getLast().getLastSequence();
+  }
+
+  @Override
+  public boolean isReady() {
+    return !isStalled;
+  }
+
+  @Override
+  public void onBatch(byte[] encodedBatch) {
+    StreamBatch batch = ClientConnection.parseMessage(StreamBatch.parser(), encodedBatch);
+    if (!isFiltered && !batches.isEmpty()) {
+      assertThat(batch.getLastSequence()).isEqualTo(getSequence() + batch.getChangesCount());
+      assertThat(batch.getChangesList()).map(Change::getSequence).isEqualTo(LongStream.rangeClosed(getSequence() + 1, batch.getLastSequence()).boxed().toList());
+    }
+    assertThat(ResumeToken.decode(batch.getToken()).sequence()).isEqualTo(batch.getLastSequence());
+    batches.add(batch);
+    changes.addAll(batch.getChangesList());
+  }
+
+  @Override
+  public void onClose(@Nullable ErrorDetail closeError) {
+    isClosed = true;
+    error = Objects.requireNonNullElse(closeError, error);
+  }
+}
