@@ -21,6 +21,7 @@ final class RecordingSubscriber implements StreamSubscriber {
   final List<Change> changes = new ArrayList<>();
   ErrorDetail error = ErrorDetail.getDefaultInstance();
   boolean isClosed;
+ Runnable afterBatch = () -> {};
 
   private final Machine machine;
   private final EngineLoop loop;
@@ -62,7 +63,7 @@ final class RecordingSubscriber implements StreamSubscriber {
     }
     assertThat(ResumeToken.decode(batch.getToken()).sequence()).isEqualTo(batch.getLastSequence());
     batches.add(batch);
-    changes.addAll(batch.getChangesList());
+    changes.addAll(batch.getChangesList()); afterBatch.run();
   }
 
   @Override

@@ -209,10 +209,10 @@ class StreamFailureTest {
     scheduler.runFor(3 * SECOND_NS);
 
     long startNs = scheduler.getNowNs();
-    putVertex("live");
+    List<Long> deliveryTimesNs = new ArrayList<>(); live.afterBatch = () -> deliveryTimesNs.add(scheduler.getNowNs()); putVertex("live");
     runUntil(() -> !live.changes.isEmpty());
 
-    assertThat(scheduler.getNowNs() - startNs).isLessThan(40 * DELAY_NS);
+    assertThat(deliveryTimesNs.getLast() - startNs).isLessThan(40 * DELAY_NS);
     assertThat(first.changes).hasSizeBetween(5, 55);
     assertThat(second.changes).hasSizeBetween(first.changes.size() - 8, first.changes.size() + 8);
     runUntil(() -> first.getSequence() == 61 && second.getSequence() == 61);
@@ -221,8 +221,7 @@ class StreamFailureTest {
   @Test
   void abandonedSnapshotHoldsRetentionOnlyForItsLease() {
     putVertex("row");
-    RecordingSubscriber subscriber = subscribe(follower, From.SNAPSHOT);
-    subscriber.setStalled(true);
+    RecordingSubscriber subscriber = new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setFrom(From.SNAPSHOT)); subscriber.afterBatch = () -> subscriber.setStalled(true); runUntil(() -> !subscriber.batches.isEmpty());
     putVertex("change");
 
     scheduler.runFor(50 * SECOND_NS);
