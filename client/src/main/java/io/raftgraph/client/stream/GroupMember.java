@@ -3,10 +3,12 @@ package io.raftgraph.client.stream;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ShardAssignment;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,10 @@ final class GroupMember implements ShardSet {
   private Runnable onStarted = () -> {};
   private Runnable onEnded = () -> {};
   private CompletableFuture<@Nullable Void> lastJoin = new CompletableFuture<>();
+
+  /** The assignments that their shards had fenced before the last join was sent. */
+  private List<ShardAssignment> fencedAssignments = List.of();
+
   private long appliedGeneration;
   private int failureCount;
   private boolean hasStarted;
@@ -81,6 +87,11 @@ final class GroupMember implements ShardSet {
     if (start != null) {
       start.applyTo(request);
     }
+    fencedAssignments =
+        ownedShards.values().stream()
+            .filter(OwnedShard::isFenced)
+            .map(OwnedShard::getAssignment)
+            .toList();
     lastJoin = new CompletableFuture<>();
     calls.call(
         ConsumerGroupsGrpc.getJoinGroupMethod(),
@@ -101,6 +112,14 @@ final class GroupMember implements ShardSet {
   private void handleJoinResponse(JoinGroupResponse response) {
     lastJoin.complete(null);
     failureCount = 0;
+    if (!Collections.disjoint(fencedAssignments, response.getAssignmentsList())) {
+      context
+          .onFailure()
+          .accept(
+              new RaftGraphException(
+                  ErrorCode.FENCED,
+                  "a shard has a newer epoch than the group, as after a forced recovery of the metadata group; use a new group"));
+    }
     if (!isStopping && applyAssignments(response.getAssignmentsList())) {
       appliedGeneration = response.getGeneration();
       if (!response.getRebalancing()) {

@@ -50,6 +50,10 @@ final class OwnedShard {
     return subscription.getEnded().isDone() && !subscription.isFenced();
   }
 
+  boolean isFenced() {
+    return subscription.isFenced();
+  }
+
   CompletableFuture<@Nullable Void> getReleased() {
     return released;
   }

@@ -46,6 +46,7 @@ final class ShardSubscription {
   private int replicaIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private int failureCount;
   private long lastActivityNs;
+  private long silenceTimeoutNs = SILENCE_TIMEOUT_NS;
   private boolean isHandlerRunning;
   private boolean isStopped;
   private boolean isFenced;
@@ -132,7 +133,9 @@ final class ShardSubscription {
 
   /** Leaves a replica that sends nothing, as when its process is paused. */
   void checkSilence(long nowNs) {
-    if (call != null && !isHandlerRunning && nowNs - lastActivityNs > SILENCE_TIMEOUT_NS) {
+    if (call != null && !isHandlerRunning && nowNs - lastActivityNs > silenceTimeoutNs) {
+      // A large batch on a slow network also looks like silence.
+      silenceTimeoutNs = Math.min(2 * silenceTimeoutNs, 16 * SILENCE_TIMEOUT_NS);
       cancelCall();
       handleError(new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica sent no heartbeat"));
     }
@@ -151,6 +154,9 @@ final class ShardSubscription {
         () -> dispatcher.dispatchBatch(batch),
         () -> {
           if (dispatcher.getLastType() != StreamBatch.Type.ERROR) {
+            if (failureCount == 0) {
+              silenceTimeoutNs = SILENCE_TIMEOUT_NS;
+            }
             failureCount = 0;
             started.complete(null);
           }

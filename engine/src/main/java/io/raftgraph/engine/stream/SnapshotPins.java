@@ -72,14 +72,19 @@ final class SnapshotPins {
       throw createOverloadedError(replica);
     }
     long nowMs = getClusterTimeMs();
-    SnapshotPin shared =
+    SnapshotPin current =
         pins.values().stream()
-            .filter(pin -> canShareView(replica, pin, mustBeCurrent))
+            .filter(pin -> countLaterChanges(replica, pin) == 0)
             .findFirst()
             .orElse(null);
+    SnapshotPin recent =
+        pins.values().stream().filter(pin -> isRecent(replica, pin)).findFirst().orElse(null);
     SnapshotPin pin;
-    if (shared != null) {
-      pin = new SnapshotPin(shared.index(), nowMs, nowMs + leaseMs, true);
+    if (current != null) {
+      pin = new SnapshotPin(current.index(), nowMs, nowMs + leaseMs, true);
+    } else if (recent != null && !mustBeCurrent) {
+      // With its own creation time, a chain of bootstraps could hold one index for ever.
+      pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true);
     } else {
       evictViewIfFull(replica, pins);
       // The freeze adds a delta layer that every read visits until a checkpoint merges it.
@@ -89,16 +94,20 @@ final class SnapshotPins {
     replica.getEvaluator().setSystemValue(key, pin.encode());
   }
 
-  private boolean canShareView(Replica replica, SnapshotPin pin, boolean mustBeCurrent) {
+  /** Returns the number of changes after the view of {@code pin}; the maximum if it has no view. */
+  private long countLaterChanges(Replica replica, SnapshotPin pin) {
     SnapshotView view = views.getViews(replica).get(pin.index());
-    if (view == null || view.getPosition().historyId() != replica.getHistoryId()) {
-      return false;
-    }
-    long nextSequence = view.getPosition().sequence() + 1;
-    return nextSequence == replica.getState().getNextSequence()
-        || (!mustBeCurrent
-            && pin.isActive()
-            && nextSequence >= RetentionFloor.read(replica.getState()).sequence());
+    return view == null || view.getPosition().historyId() != replica.getHistoryId()
+        ? Long.MAX_VALUE
+        : replica.getState().getNextSequence() - 1 - view.getPosition().sequence();
+  }
+
+  private boolean isRecent(Replica replica, SnapshotPin pin) {
+    long retainedChangeCount =
+        replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
+    return pin.isActive()
+        && countLaterChanges(replica, pin) <= retainedChangeCount
+        && getClusterTimeMs() - pin.createdMs() < maxTimeMs / MAX_VIEW_COUNT;
   }
 
   /** Deletes the pins of the oldest view whose bootstraps have all finished. */

@@ -43,7 +43,7 @@ public final class StreamSettings {
       Setting.ofDuration(
           "stream.snapshot.lease",
           "1m",
-          "How long a snapshot and the log after it are kept for a bootstrap that has stopped reading.");
+          "How long a snapshot and the log after it are kept after its consumer disconnected.");
   static final Setting<Duration> SNAPSHOT_MAX_TIME =
       Setting.ofDuration(
           "stream.snapshot.time.max",

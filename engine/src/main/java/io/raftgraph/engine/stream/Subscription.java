@@ -63,6 +63,9 @@ public final class Subscription {
     if (!isClosed) {
       isClosed = true;
       service.onSubscriptionClosed();
+      if (lease != null) {
+        lease.stopRenewals();
+      }
     }
   }
 
@@ -126,7 +129,7 @@ public final class Subscription {
             request.getGroup(),
             request.getEpoch(),
             request.getRowTokens());
-    lease = start.isInSnapshot() ? new PinLease(loop, start) : null;
+
     fetchFrom(start);
   }
 
@@ -179,16 +182,9 @@ public final class Subscription {
     ResumeToken current = reply.position();
     position = current;
     nextIndex = reply.nextIndex();
-    if (!hasSentStart) {
-      hasSentStart = true;
-      boolean beginsSnapshot =
-          request.getToken().isEmpty()
-              && previous.isInSnapshot()
-              && SnapshotCursor.decode(previous).isAtStart();
-      sendBatch(
-          beginsSnapshot ? StreamBatch.Type.SNAPSHOT_BEGIN : StreamBatch.Type.HEARTBEAT,
-          NO_ITEMS,
-          previous);
+    boolean isFirstReply = !hasSentStart;
+    if (isFirstReply) {
+      sendStart(previous);
     }
     boolean hasItems = !reply.items().isEmpty();
     if (hasItems) {
@@ -201,7 +197,24 @@ public final class Subscription {
     } else if (loop.getNowNs() >= heartbeatDeadlineNs) {
       sendBatch(StreamBatch.Type.HEARTBEAT, NO_ITEMS, current);
     }
-    continueAfter(reply, current.sequence() > previous.sequence());
+    continueAfter(reply, isFirstReply || current.sequence() > previous.sequence());
+  }
+
+  private void sendStart(ResumeToken start) {
+    hasSentStart = true;
+    // Only now, because the pin of a snapshot that no replica can serve has to expire.
+    if (start.isInSnapshot() && !isClosed) {
+      lease = new PinLease(loop, start);
+      lease.renewUntilStopped();
+    }
+    boolean beginsSnapshot =
+        request.getToken().isEmpty()
+            && start.isInSnapshot()
+            && SnapshotCursor.decode(start).isAtStart();
+    sendBatch(
+        beginsSnapshot ? StreamBatch.Type.SNAPSHOT_BEGIN : StreamBatch.Type.HEARTBEAT,
+        NO_ITEMS,
+        start);
   }
 
   private void continueAfter(FetchReply reply, boolean hasAdvanced) {
@@ -212,8 +225,6 @@ public final class Subscription {
     if (lease != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
       lease.release();
       lease = null;
-    } else if (lease != null) {
-      lease.renewIfDue();
     }
     if (hasEnded) {
       sendBatch(StreamBatch.Type.END, NO_ITEMS, current);

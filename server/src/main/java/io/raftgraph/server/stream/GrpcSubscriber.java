@@ -33,6 +33,7 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
   private final ServerCall<byte[], byte[]> call;
   private @Nullable Subscription subscription;
   private boolean hasRequest;
+  private boolean hasSentHeaders;
 
   private GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
     this.dispatcher = dispatcher;
@@ -42,7 +43,7 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
   public static ServerCall.Listener<byte[]> startCall(
       RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
     call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
-    call.sendHeaders(new Metadata());
+
     call.request(1);
     return new GrpcSubscriber(dispatcher, call);
   }
@@ -89,6 +90,11 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
 
   @Override
   public void onBatch(byte[] batch) {
+    if (!hasSentHeaders) {
+      // Sent with the first batch, so that both take one write.
+      hasSentHeaders = true;
+      call.sendHeaders(new Metadata());
+    }
     call.sendMessage(batch);
   }
 
@@ -98,7 +104,7 @@ public final class GrpcSubscriber extends ServerCall.Listener<byte[]> implements
       call.close(Status.OK, new Metadata());
       return;
     }
-    call.sendMessage(
+    onBatch(
         StreamBatch.newBuilder()
             .setType(StreamBatch.Type.ERROR)
             .setError(error)

@@ -1,27 +1,29 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.ArrayList;
-import io.raftgraph.protocol.v1.Change;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.raftgraph.protocol.ResumeToken;
-import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
-import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.engine.stream.Subscription;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /** One scripted subscription to shard 0. Checks that no batch skips or repeats a change. */
 final class RecordingSubscriber implements StreamSubscriber {
   final List<StreamBatch> batches = new ArrayList<>();
   final List<Change> changes = new ArrayList<>();
   ErrorDetail error = ErrorDetail.getDefaultInstance();
   boolean isClosed;
- Runnable afterBatch = () -> {};
+  Runnable afterBatch = () -> {};
 
   private final Machine machine;
   private final EngineLoop loop;
@@ -33,12 +35,20 @@ final class RecordingSubscriber implements StreamSubscriber {
     this.machine = machine;
     loop = machine.process.getLoops().getLast();
     isFiltered = request.getLabelsCount() > 0;
-    machine.process.runOnLoop(loop, () -> subscription = loop.getServices().get(StreamService.class).subscribe(request.build(), this));
+    machine.process.runOnLoop(
+        loop,
+        () ->
+            subscription =
+                loop.getServices().get(StreamService.class).subscribe(request.build(), this));
   }
 
   void setStalled(boolean stalled) {
     isStalled = stalled;
     machine.process.runOnLoop(loop, () -> subscription.resume());
+  }
+
+  void disconnect() {
+    machine.process.runOnLoop(loop, () -> subscription.cancel());
   }
 
   String getToken() {
@@ -59,11 +69,15 @@ final class RecordingSubscriber implements StreamSubscriber {
     StreamBatch batch = ClientConnection.parseMessage(StreamBatch.parser(), encodedBatch);
     if (!isFiltered && !batches.isEmpty()) {
       assertThat(batch.getLastSequence()).isEqualTo(getSequence() + batch.getChangesCount());
-      assertThat(batch.getChangesList()).map(Change::getSequence).isEqualTo(LongStream.rangeClosed(getSequence() + 1, batch.getLastSequence()).boxed().toList());
+      assertThat(batch.getChangesList())
+          .map(Change::getSequence)
+          .isEqualTo(
+              LongStream.rangeClosed(getSequence() + 1, batch.getLastSequence()).boxed().toList());
     }
     assertThat(ResumeToken.decode(batch.getToken()).sequence()).isEqualTo(batch.getLastSequence());
     batches.add(batch);
-    changes.addAll(batch.getChangesList()); afterBatch.run();
+    changes.addAll(batch.getChangesList());
+    afterBatch.run();
   }
 
   @Override

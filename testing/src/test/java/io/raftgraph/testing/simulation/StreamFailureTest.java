@@ -1,28 +1,29 @@
 package io.raftgraph.testing.simulation;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.BooleanSupplier;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
-import java.util.List;
-import java.util.Map;
 import io.raftgraph.protocol.v1.PutVertex;
-import io.raftgraph.raft.RaftNode;
-import io.raftgraph.engine.retention.RetentionFloor;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
-import org.junit.jupiter.api.Test;
+import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.protobuf.Message;
-import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.raft.RaftNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Stream failures that were reported against similar systems, on one shard of three nodes. */
 class StreamFailureTest {
@@ -44,14 +45,21 @@ class StreamFailureTest {
   private final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
   private final Coverage coverage = new Coverage();
   private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, new Profile(3, 1, 3, 1, 0, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), SETTINGS), coverage);
+      new SimulatedCluster(
+          scheduler,
+          new Profile(3, 1, 3, 1, 0, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), SETTINGS),
+          coverage);
   private Machine leader;
   private Machine follower;
 
   @BeforeEach
   void findRoles() {
     scheduler.runFor(2 * SECOND_NS);
-    leader = cluster.getMachines().stream().filter(machine -> machine.process.findReplica(0).isLeader()).findFirst().orElseThrow();
+    leader =
+        cluster.getMachines().stream()
+            .filter(machine -> machine.process.findReplica(0).isLeader())
+            .findFirst()
+            .orElseThrow();
     follower = cluster.getOtherMachines(leader).getFirst();
   }
 
@@ -62,7 +70,8 @@ class StreamFailureTest {
 
   @Test
   void uncommittedEntryOfAnIsolatedLeaderIsNeverDelivered() {
-    List<RecordingSubscriber> subscribers = Stream.generate(() -> subscribe(leader, From.LATEST)).limit(5).toList();
+    List<RecordingSubscriber> subscribers =
+        Stream.generate(() -> subscribe(leader, From.LATEST)).limit(5).toList();
     putVertex("saved");
     scheduler.runFor(SECOND_NS);
 
@@ -78,7 +87,8 @@ class StreamFailureTest {
       assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
       assertThat(getKeys(subscriber)).containsExactly("saved");
       for (Machine machine : cluster.getMachines()) {
-        assertThat(getKeys(readToEnd(machine, createResumeRequest(subscriber.getToken())))).containsExactly("later");
+        assertThat(getKeys(readToEnd(machine, createResumeRequest(subscriber.getToken()))))
+            .containsExactly("later");
       }
     }
   }
@@ -107,7 +117,8 @@ class StreamFailureTest {
     runUntil(() -> subscriber.isClosed);
     assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
     assertThat(subscriber.changes).isEmpty();
-    assertThat(getKeys(readToEnd(leader, createResumeRequest(subscriber.error.getEarliestToken())))).containsExactly("retained");
+    assertThat(getKeys(readToEnd(leader, createResumeRequest(subscriber.error.getEarliestToken()))))
+        .containsExactly("retained");
   }
 
   @Test
@@ -116,14 +127,24 @@ class StreamFailureTest {
     putVertex("a");
     scheduler.runFor(RETENTION_NS * 2 / 3);
     WriteRequest.Builder delete = WriteRequest.newBuilder();
-    delete.addMutationsBuilder().getDeleteVertexBuilder().getVertexBuilder().setLabel("account").setKey("a");
+    delete
+        .addMutationsBuilder()
+        .getDeleteVertexBuilder()
+        .getVertexBuilder()
+        .setLabel("account")
+        .setKey("a");
     callNode(leader, delete.build());
     scheduler.runFor(RETENTION_NS * 2 / 3);
 
     for (Machine machine : cluster.getMachines()) {
-      assertThat(readToEnd(machine, createResumeRequest(token)).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
-      assertThat(readToEnd(machine, createResumeRequest(token).setAfterSequence(1)).changes).map(Change::getOperation).containsExactly(Change.Operation.DELETE_VERTEX);
-      assertThat(readToEnd(machine, createResumeRequest(token).setAfterSequence(2)).batches).map(StreamBatch::getType).containsExactly(StreamBatch.Type.HEARTBEAT, StreamBatch.Type.END);
+      assertThat(readToEnd(machine, createResumeRequest(token)).error.getCode())
+          .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+      assertThat(readToEnd(machine, createResumeRequest(token).setAfterSequence(1)).changes)
+          .map(Change::getOperation)
+          .containsExactly(Change.Operation.DELETE_VERTEX);
+      assertThat(readToEnd(machine, createResumeRequest(token).setAfterSequence(2)).batches)
+          .map(StreamBatch::getType)
+          .containsExactly(StreamBatch.Type.HEARTBEAT, StreamBatch.Type.END);
     }
   }
 
@@ -133,27 +154,45 @@ class StreamFailureTest {
       putVertex(key);
       scheduler.runFor(RETENTION_NS / 4);
     }
-    long timeMs = readToEnd(leader, SubscribeRequest.newBuilder().setFromTimeMs(0)).changes.getFirst().getCommitTimeMs();
-    assertThat(getKeys(readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs)))).containsExactly("a", "b", "c");
+    long timeMs =
+        readToEnd(leader, SubscribeRequest.newBuilder().setFromTimeMs(0))
+            .changes
+            .getFirst()
+            .getCommitTimeMs();
+    assertThat(getKeys(readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs))))
+        .containsExactly("a", "b", "c");
 
     runUntil(() -> RetentionFloor.read(follower.process.findReplica(0).getState()).sequence() == 2);
     scheduler.runFor(2 * SECOND_NS);
 
-    assertThat(readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs)).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
-    assertThat(getKeys(readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs + 1)))).containsExactly("b", "c");
+    assertThat(
+            readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs))
+                .error
+                .getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+    assertThat(
+            getKeys(readToEnd(follower, SubscribeRequest.newBuilder().setFromTimeMs(timeMs + 1))))
+        .containsExactly("b", "c");
   }
 
   @Test
   void filterThatMatchesNothingForLongerThanRetentionKeepsItsTokenValid() {
-    RecordingSubscriber subscriber = new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setFrom(From.EARLIEST).addLabels("absent"));
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(
+            follower, SubscribeRequest.newBuilder().setFrom(From.EARLIEST).addLabels("absent"));
     for (int count = 0; count < 10; count++) {
       putVertex("k" + count);
       scheduler.runFor(RETENTION_NS / 4);
     }
 
     assertThat(subscriber.batches).allMatch(batch -> batch.getType() == StreamBatch.Type.HEARTBEAT);
-    assertThat(readToEnd(leader, createResumeRequest(subscriber.batches.getFirst().getToken())).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
-    assertThat(readToEnd(leader, createResumeRequest(subscriber.getToken())).getSequence()).isEqualTo(10);
+    assertThat(
+            readToEnd(leader, createResumeRequest(subscriber.batches.getFirst().getToken()))
+                .error
+                .getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+    assertThat(readToEnd(leader, createResumeRequest(subscriber.getToken())).getSequence())
+        .isEqualTo(10);
   }
 
   @Test
@@ -166,7 +205,9 @@ class StreamFailureTest {
     }
 
     assertThat(subscriber.changes).hasSize(50);
-    assertThat(subscriber.batches).filteredOn(batch -> batch.getType() == StreamBatch.Type.HEARTBEAT).hasSizeGreaterThan(10);
+    assertThat(subscriber.batches)
+        .filteredOn(batch -> batch.getType() == StreamBatch.Type.HEARTBEAT)
+        .hasSizeGreaterThan(10);
   }
 
   @Test
@@ -209,7 +250,9 @@ class StreamFailureTest {
     scheduler.runFor(3 * SECOND_NS);
 
     long startNs = scheduler.getNowNs();
-    List<Long> deliveryTimesNs = new ArrayList<>(); live.afterBatch = () -> deliveryTimesNs.add(scheduler.getNowNs()); putVertex("live");
+    List<Long> deliveryTimesNs = new ArrayList<>();
+    live.afterBatch = () -> deliveryTimesNs.add(scheduler.getNowNs());
+    putVertex("live");
     runUntil(() -> !live.changes.isEmpty());
 
     assertThat(deliveryTimesNs.getLast() - startNs).isLessThan(40 * DELAY_NS);
@@ -219,24 +262,38 @@ class StreamFailureTest {
   }
 
   @Test
-  void abandonedSnapshotHoldsRetentionOnlyForItsLease() {
+  void snapshotHoldsRetentionWhileConnectedAndForOneLeaseAfterwards() {
     putVertex("row");
-    RecordingSubscriber subscriber = new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setFrom(From.SNAPSHOT)); subscriber.afterBatch = () -> subscriber.setStalled(true); runUntil(() -> !subscriber.batches.isEmpty());
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setFrom(From.SNAPSHOT));
+    subscriber.afterBatch = () -> subscriber.setStalled(true);
+    runUntil(() -> !subscriber.batches.isEmpty());
     putVertex("change");
+    scheduler.runFor(121 * SECOND_NS);
+    subscriber.disconnect();
 
     scheduler.runFor(50 * SECOND_NS);
-    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFrom(From.EARLIEST)))).containsExactly("change");
+    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFrom(From.EARLIEST))))
+        .containsExactly("change");
     scheduler.runFor(20 * SECOND_NS);
 
-    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFrom(From.EARLIEST)))).isEmpty();
-    assertThat(readToEnd(leader, createResumeRequest(subscriber.batches.getFirst().getToken())).error.getCode()).isEqualTo(ErrorCode.TOKEN_EXPIRED);
+    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFrom(From.EARLIEST))))
+        .isEmpty();
+    assertThat(
+            readToEnd(leader, createResumeRequest(subscriber.batches.getFirst().getToken()))
+                .error
+                .getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
   }
 
   @Test
   void silentGroupMemberLosesItsShardAndIsFenced() {
-    JoinGroupRequest.Builder join = JoinGroupRequest.newBuilder().setGroup("risk").setFrom(From.LATEST);
+    JoinGroupRequest.Builder join =
+        JoinGroupRequest.newBuilder().setGroup("risk").setFrom(From.LATEST);
     callNode(follower, join.setMemberId("silent").build());
-    RecordingSubscriber formerOwner = new RecordingSubscriber(follower, SubscribeRequest.newBuilder().setGroup("risk").setEpoch(1));
+    RecordingSubscriber formerOwner =
+        new RecordingSubscriber(
+            follower, SubscribeRequest.newBuilder().setGroup("risk").setEpoch(1));
     runUntil(() -> !formerOwner.batches.isEmpty());
     putVertex("unacknowledged");
     for (int second = 0; second < 13; second++) {
@@ -245,13 +302,16 @@ class StreamFailureTest {
     }
 
     // The generations were: first join, second join, session timeout.
-    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setGroup("risk").setEpoch(3)))).containsExactly("unacknowledged");
+    assertThat(
+            getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setGroup("risk").setEpoch(3))))
+        .containsExactly("unacknowledged");
     runUntil(() -> formerOwner.isClosed);
     assertThat(formerOwner.error.getCode()).isEqualTo(ErrorCode.FENCED);
   }
 
   private RecordingSubscriber subscribe(Machine machine, From from) {
-    RecordingSubscriber subscriber = new RecordingSubscriber(machine, SubscribeRequest.newBuilder().setFrom(from));
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(machine, SubscribeRequest.newBuilder().setFrom(from));
     runUntil(() -> !subscriber.batches.isEmpty());
     return subscriber;
   }
@@ -275,7 +335,8 @@ class StreamFailureTest {
   /** Updates one vertex, so that the log is much larger than the snapshot. */
   private void writeHistory(int changeCount) {
     for (int count = 0; count < changeCount; count++) {
-      assertThat(callNode(leader, createWrite("history", "x".repeat(1000 + count)))).isInstanceOf(WriteResponse.class);
+      assertThat(callNode(leader, createWrite("history", "x".repeat(1000 + count))))
+          .isInstanceOf(WriteResponse.class);
     }
   }
 
