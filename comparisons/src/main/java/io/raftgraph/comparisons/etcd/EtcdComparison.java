@@ -1,6 +1,5 @@
 package io.raftgraph.comparisons.etcd;
 
-import java.util.Collections;
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.load.LatencySeries;
 import io.raftgraph.bench.load.LatencySummary;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -76,10 +76,9 @@ public final class EtcdComparison implements Callable<Integer> {
   private void measureStore(String name, VertexStore.Watchable store, Workload workload)
       throws IOException, InterruptedException {
     nextValue = 0;
-measureDelivery(store, workload, options.createWarmUpSchedule(Collections.max(rates)));
+    measureDelivery(store, workload, options.createWarmUpSchedule(Collections.max(rates)));
     for (int rate : rates) {
-      LatencySummary delivery =
-          measureDelivery(store, workload, options.createSchedule(rate));
+      LatencySummary delivery = measureDelivery(store, workload, options.createSchedule(rate));
       System.out.printf(
           "%s delivery at %d writes/s: p50=%.1f p99=%.1f max=%.1f ms%n",
           name, rate, delivery.p50Ms(), delivery.p99Ms(), delivery.maxMs());

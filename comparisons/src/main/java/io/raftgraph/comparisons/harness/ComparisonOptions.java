@@ -1,7 +1,7 @@
 package io.raftgraph.comparisons.harness;
 
-import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.cluster.CpuPlan;
+import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.workload.DataSet;
@@ -18,12 +18,12 @@ public final class ComparisonOptions {
   public static final int NODE_COUNT = 3;
 
   /** One measurement. */
-public interface Trial {
- /** Returns whether the latency limits were met. */
- boolean runSchedule(Schedule schedule) throws IOException, InterruptedException;
-}
+  public interface Trial {
+    /** Returns whether the latency limits were met. */
+    boolean runSchedule(Schedule schedule) throws IOException, InterruptedException;
+  }
 
-private enum Side {
+  private enum Side {
     BOTH,
     PEER,
     RAFTGRAPH
@@ -71,20 +71,33 @@ private enum Side {
     return CpuPlan.create(NODE_COUNT, serverCoreCount / NODE_COUNT);
   }
 
-  /** Returns the schedule of a trial whose result is discarded, so that cold code costs no side a trial. */
-public Schedule createWarmUpSchedule(int rate) {
- return new Schedule(rate, warmUp, Duration.ofSeconds(1));
-}
+  /**
+   * Returns the schedule of a trial whose result is discarded, so that cold code costs no side a
+   * trial.
+   */
+  public Schedule createWarmUpSchedule(int rate) {
+    return new Schedule(rate, warmUp, Duration.ofSeconds(1));
+  }
 
-public Schedule createSchedule(int rate) {
- return new Schedule(rate, Duration.ofSeconds(2), duration);
-}
+  public Schedule createSchedule(int rate) {
+    return new Schedule(rate, Duration.ofSeconds(2), duration);
+  }
 
-/** Warms a cluster up, and returns the highest rate at which {@code trial} passes. */
-public int findMaxRate(int initialRate, Trial trial) throws IOException, InterruptedException {
- trial.runSchedule(createWarmUpSchedule(initialRate));
- return RateSearch.findMaxRate(initialRate, rate -> trial.runSchedule(createSchedule(rate)));
-}
+  /** Warms a cluster up, and returns the highest rate at which {@code trial} passes. */
+  public int findMaxRate(int initialRate, Trial trial) throws IOException, InterruptedException {
+    trial.runSchedule(createWarmUpSchedule(initialRate));
+    // One stall can fail a short trial far below capacity, so a rate must fail twice.
+    return RateSearch.findMaxRate(
+        initialRate,
+        rate -> {
+          for (int attempt = 0; attempt < 2; attempt++) {
+            if (trial.runSchedule(createSchedule(rate))) {
+              return true;
+            }
+          }
+          return false;
+        });
+  }
 
   /** Describes the conditions, for the first line of a result. */
   public String describeSetup(CpuPlan cpuPlan) {

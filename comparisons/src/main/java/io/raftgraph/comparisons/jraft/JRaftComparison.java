@@ -2,8 +2,6 @@ package io.raftgraph.comparisons.jraft;
 
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.load.LatencySummary;
-import io.raftgraph.bench.load.RateSearch;
-import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.comparisons.harness.ComparisonOptions;
@@ -60,7 +58,9 @@ public final class JRaftComparison implements Callable<Integer> {
   private int findMaxRate(String name, VertexStore store, Workload workload)
       throws IOException, InterruptedException {
     AtomicInteger nextValue = new AtomicInteger();
-    return options.findMaxRate(initialRate, schedule -> {
+    return options.findMaxRate(
+        initialRate,
+        schedule -> {
           VertexWriteLoad load =
               new VertexWriteLoad(
                   workload, schedule, nextValue.getAndAdd(schedule.getOperationCount()));
@@ -68,7 +68,8 @@ public final class JRaftComparison implements Callable<Integer> {
           boolean passed = load.awaitVerdict();
           LatencySummary latency = load.awaitLatencies().summarizeAll();
           System.err.printf(
-              "%s %d/s: p50 %.1f, p99 %.1f ms%n", name, schedule.getRate(), latency.p50Ms(), latency.p99Ms());
+              "%s %d/s: p50 %.1f, p99 %.1f ms%n",
+              name, schedule.getRate(), latency.p50Ms(), latency.p99Ms());
           return passed;
         });
   }

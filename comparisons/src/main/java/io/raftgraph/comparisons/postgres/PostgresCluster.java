@@ -69,7 +69,10 @@ final class PostgresCluster implements AutoCloseable {
           "--primary_conninfo=host=127.0.0.1 user=postgres port=" + processes.getPort(0));
     }
     // The division fails until both standbys are streaming.
-processes.retryUntilReady(() -> executeStatement("SELECT 1 / (count(*) / 2) FROM pg_stat_replication WHERE sync_state = 'quorum'"));
+    processes.retryUntilReady(
+        () ->
+            executeStatement(
+                "SELECT 1 / (count(*) / 2) FROM pg_stat_replication WHERE sync_state = 'quorum'"));
     executeStatement(
         "CREATE EXTENSION pg_prewarm; SELECT pg_prewarm(oid) FROM pg_class WHERE relnamespace = 'public'::regnamespace");
   }
@@ -135,7 +138,6 @@ processes.retryUntilReady(() -> executeStatement("SELECT 1 / (count(*) / 2) FROM
         "--fsync=off",
         "--synchronous_commit=off",
         "--full_page_writes=off",
-        
         "--wal_keep_size=0",
         "--max_wal_size=2GB",
         "--shared_buffers=1GB");

@@ -4,8 +4,6 @@ import io.raftgraph.bench.check.WriteHistory;
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
-import io.raftgraph.bench.load.RateSearch;
-import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport;
@@ -75,7 +73,6 @@ public final class PostgresComparison implements Callable<Integer> {
       return options.findMaxRate(
           initialRate,
           schedule -> {
-            
             PaymentLoad load =
                 new PaymentLoad(workload, schedule, Partition.WHOLE, Duration.ZERO, history);
             schedule.startClock(Duration.ZERO);
@@ -112,9 +109,7 @@ public final class PostgresComparison implements Callable<Integer> {
       return options.findMaxRate(
           4 * initialRate,
           schedule -> {
-            PaymentRun run =
-                session.startRun(
-                    schedule);
+            PaymentRun run = session.startRun(schedule);
             run.enableStopOnFailure();
             PaymentRun.Result result = run.finish();
             if (result.violations().getCount() > 0) {
