@@ -23,6 +23,9 @@ of generator CPU per payment. Of 1,327 Java samples on the I/O threads, key pars
 8 KiB buffer that gRPC allocates for a stream that is not `Drainable` 27. All three were changed together; their
 separate gains were not measured.
 
+The client by itself, with 2,000 encoded `get` requests in flight to three nodes on the same busy machine, used 1.0-1.2 us
+of its thread's CPU per request once compiled, and one thread reached 561,000 requests/s (one run).
+
 ## What failed
 
 - A search that trusts each short trial is wrong. On a busy machine SOFAJRaft failed one trial at 3,200 writes/s with p99

@@ -76,15 +76,7 @@ public final class PaymentsBenchmark {
     }
     return searchReports
         .getLast()
-        .withTrials(
-            searchReports.stream()
-                .map(
-                    report ->
-                        new PaymentsReport.Trial(
-                            report.paymentsPerSecond(),
-                            report.setup().durationSeconds(),
-                            report.failedLimits()))
-                .toList());
+        .withTrials(searchReports.stream().map(PaymentsReport.Trial::new).toList());
   }
 
   /** A probe is too short to absorb a failover, so the rack is down throughout instead. */

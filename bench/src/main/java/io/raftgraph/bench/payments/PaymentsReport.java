@@ -47,7 +47,17 @@ public record PaymentsReport(
   }
 
   /** One run of a search. */
-  public record Trial(int rate, long durationSeconds, List<String> failedLimits) {}
+  public record Trial(
+      int rate, long durationSeconds, double writeP99Ms, double checkP999Ms, boolean passed) {
+    Trial(PaymentsReport report) {
+      this(
+          report.paymentsPerSecond(),
+          report.setup().durationSeconds(),
+          report.latency().write().p99Ms(),
+          report.latency().check().p999Ms(),
+          report.passed());
+    }
+  }
 
   /** The three phases of a rack restart. */
   public record RackFailure(

@@ -1,0 +1,76 @@
+package io.raftgraph.testing.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.raftgraph.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the demo and the benchmarks at a tiny size. Asserts their checks, not their speed. */
+class BenchmarkCommandsIT {
+  private static final String TINY_OPTIONS =
+      " --profile smoke --scale 0.00001 --shards 6 --consumers 10 --threads 2 --format json";
+
+  @Test
+  void demoFlagsTheRingAndFindsNoGap() {
+    assertThat(runCommand("demo --duration 2s", 0))
+        .contains("ALERT: ring mule-1 -> mule-2 -> mule-3 -> mule-1", "PASSED: no gap");
+  }
+
+  @Test
+  void paymentsAreCheckedAcrossARackRestart() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench payments --rate 100 --warm-up 2s --duration 5s" + TINY_OPTIONS, 0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.at("/answers/correct_count").asInt()).isPositive();
+    assertThat(report.at("/latency/write/count").asInt()).isEqualTo(500);
+    assertThat(report.at("/rack_failure/nodes")).hasSize(1);
+    assertThat(report.get("cost")).allMatch(value -> value.asDouble() > 0);
+  }
+
+  @Test
+  void everyTimedOperationSucceeds() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench operations --duration 1ms --supernode-edges 2000 --interface java,grpc,http"
+                        + TINY_OPTIONS,
+                    0));
+
+    assertThat(report.get("timings")).isNotEmpty().allMatch(timing -> timing.get("error").isNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "--rate 0",
+        "--rate 1 --scale 0",
+        "--rate 1 --scenario flood",
+        "--rate 1 --profile fleet",
+        "--rate 1 --generators 2"
+      })
+  void invalidPaymentsOptionsAreUsageErrors(String options) {
+    assertThat(runCommand("bench payments " + options, 2)).isEmpty();
+  }
+
+  private static String runCommand(String commandLine, int expectedExitCode) {
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    int exitCode =
+        Main.execute(new PrintWriter(output), new PrintWriter(errorOutput), commandLine.split(" "));
+    assertThat(exitCode).as("%s%s", errorOutput, output).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
