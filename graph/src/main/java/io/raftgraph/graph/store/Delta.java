@@ -25,7 +25,7 @@ final class Delta {
   // A list node starts with its set of added records.
   private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
   private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
-  static final int LIST_ID = LIST_NEXT + 8;
+  private static final int LIST_ID = LIST_NEXT + 8;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -38,7 +38,7 @@ final class Delta {
 
   private final OffHeapArena arena = new OffHeapArena();
   private final OffHeapHashTable vertices = new OffHeapHashTable();
-  final OffHeapHashTable lists = new OffHeapHashTable();
+  private final OffHeapHashTable lists = new OffHeapHashTable();
   private final OffHeapHashTable identities = new OffHeapHashTable();
 
   Delta(SymbolTable labels) {
@@ -98,6 +98,43 @@ final class Delta {
 
   long findList(ListId list) {
     return findNode(lists, OffHeapHashTable.toKey(list.listHash), LIST_ID, list.encoded);
+  }
+
+  /** For prefetching: compares only hashes, because a collision merely loads another list. */
+  long findListByHash(ListId list) {
+    return lists.findFirstValue(OffHeapHashTable.toKey(list.listHash));
+  }
+
+  void addListSlot(ListId list, CacheLineLoader loader) {
+    lists.addHomeSlot(OffHeapHashTable.toKey(list.listHash), loader);
+  }
+
+  /** Returns whether there is a node to load. */
+  boolean addListNode(ListId list, CacheLineLoader loader) {
+    long node = findListByHash(list);
+    loader.addRange(
+        node, LIST_ID + Math.min(list.encoded.length(), OffHeapArena.READABLE_PADDING_BYTES));
+    return node != NULL;
+  }
+
+  void addVertexSlot(int hash, CacheLineLoader loader) {
+    vertices.addHomeSlot(toVertexKey(hash), loader);
+  }
+
+  void addVertexNode(int hash, Slice id, CacheLineLoader loader) {
+    loader.addRange(
+        vertices.findFirstValue(toVertexKey(hash)),
+        VERTEX_ID + Math.min(id.length(), OffHeapArena.READABLE_PADDING_BYTES));
+  }
+
+  /** Adds what {@link #insertEdge} touches after it has searched for the list node. */
+  void addInsertionTargets(ListId list, EdgeRecord record, CacheLineLoader loader) {
+    long node = findListByHash(list);
+    if (node == NULL) {
+      addVertexNode(list.vertexHash, list.vertex, loader);
+    } else {
+      records.addInsertionTargets(node, record, loader);
+    }
   }
 
   void setVertex(Slice id, long version, Slice storedProperties) {

@@ -78,10 +78,11 @@ public final class EdgeCursor {
       Slice label,
       Slice edgeNeighbor,
       Slice edgeKey) {
-    EdgeRecord position = positionEncoder.encodePosition(source, 0, edgeNeighbor, edgeKey);
+
     openList(source, vertex, direction, label, Long.MIN_VALUE);
     finished = true;
-    EdgeRecord found = reader.findIdentity(position);
+    EdgeRecord found =
+        reader.findIdentity(positionEncoder.encodePosition(source, 0, edgeNeighbor, edgeKey));
     if (found != null) {
       record = found;
     }
@@ -166,7 +167,10 @@ public final class EdgeCursor {
   }
 
   private void locateList(Slice vertex, EdgeDirection direction, Slice label) {
-    degree = reader.locate(view, listId.set(vertex, direction, view.labels.findId(label), label));
+    do {
+      listId.set(vertex, direction, view.labels.findId(label), label);
+    } while (view.applyQueueFor(listId.vertexHash));
+    degree = reader.locate(view, listId);
     modificationCount = view.modificationCount;
   }
 

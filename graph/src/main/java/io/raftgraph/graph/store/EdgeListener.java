@@ -4,8 +4,8 @@ package io.raftgraph.graph.store;
 @FunctionalInterface
 public interface EdgeListener {
   /**
-   * Runs before each insertion and each removal, so twice for an update. It may read the store
-   * through its own cursors. The slices are valid only during the call.
+   * Runs before each change of an edge half. It may read the store through its own cursors. The
+   * slices are valid only during the call.
    */
   void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key);

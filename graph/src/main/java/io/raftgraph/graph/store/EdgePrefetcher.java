@@ -1,10 +1,7 @@
 package io.raftgraph.graph.store;
 
-import static io.raftgraph.graph.store.OffHeapArena.NULL;
-
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.UnsafeApi;
 
 /**
  * Loads the beginning of several edge lists into the processor's cache.
@@ -18,9 +15,6 @@ public final class EdgePrefetcher {
   /** The records of this many lists fit the first-level cache. */
   public static final int MAX_LIST_COUNT = 32;
 
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int HEADER_BYTES = 128;
-
   /** About as much as a cursor copies first. */
   private static final int MAX_RECORD_BYTES = 1408;
 
@@ -31,9 +25,8 @@ public final class EdgePrefetcher {
 
   private final List<Entry> entries = new ArrayList<>();
   private final VertexHeader header = new VertexHeader();
-  private final long[] addresses = new long[256];
+  private final CacheLineLoader loader = new CacheLineLoader();
   private int entryCount;
-  private int addressCount;
 
   /**
    * Adds a list, unless the batch is full. {@code view} must not change until {@link #loadLists}.
@@ -60,88 +53,45 @@ public final class EdgePrefetcher {
     for (int index = 0; index < entryCount; index++) {
       addSlots(entries.get(index));
     }
-    loadAddresses();
+    loader.loadAddresses();
     for (int index = 0; index < entryCount; index++) {
       addHeaders(entries.get(index));
     }
-    loadAddresses();
+    loader.loadAddresses();
     for (int index = 0; index < entryCount; index++) {
       addRecords(entries.get(index));
     }
-    loadAddresses();
+    loader.loadAddresses();
     entryCount = 0;
   }
 
   private void addSlots(Entry entry) {
     for (Delta delta : entry.view.deltas) {
-      long slot = delta.lists.findHomeSlot(OffHeapHashTable.toKey(entry.list.listHash));
-      addRange(slot, slot == NULL ? 0 : 1);
+      delta.addListSlot(entry.list, loader);
     }
-    Snapshot snapshot = entry.view.getSnapshot();
-    long slot = VertexTable.getHomeSlot(entry.list.vertexHash, snapshot.footer.homeSlotCount());
-    addSnapshotRange(
-        snapshot,
-        snapshot.footer.tableOffset() + slot * VertexTable.SLOT_BYTES,
-        2 * VertexTable.SLOT_BYTES);
+    loader.addSnapshotSlot(entry.view.getSnapshot(), entry.list.vertexHash);
   }
 
   private void addHeaders(Entry entry) {
     for (Delta delta : entry.view.deltas) {
-      long node = findListNode(delta, entry.list);
-      addRange(node, node == NULL ? 0 : Delta.LIST_ID + entry.list.encoded.length());
+      delta.addListNode(entry.list, loader);
     }
-    Snapshot snapshot = entry.view.getSnapshot();
-    int slot = snapshot.table.probe(entry.list.vertexHash);
-    if (snapshot.table.getHash(slot) == entry.list.vertexHash) {
-      addSnapshotRange(snapshot, snapshot.table.getHeaderOffset(slot), HEADER_BYTES);
-    }
+    loader.addSnapshotHeader(entry.view.getSnapshot(), entry.list.vertexHash);
   }
 
   private void addRecords(Entry entry) {
     for (Delta delta : entry.view.deltas) {
-      long node = findListNode(delta, entry.list);
+      long node = delta.findListByHash(entry.list);
       if (RecordSets.getRecordCount(node) > 0) {
-        addRange(
+        loader.addRange(
             RecordBlocks.getContent(node), Math.min(RecordBlocks.getSize(node), MAX_RECORD_BYTES));
       }
     }
     Snapshot snapshot = entry.view.getSnapshot();
     if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash)
         && header.findList(entry.list.listKey)) {
-      addSnapshotRange(
+      loader.addSnapshotRange(
           snapshot, header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES));
     }
-  }
-
-  /** Compares only hashes: a collision merely loads another list. */
-  private static long findListNode(Delta delta, ListId list) {
-    long slot = delta.lists.findFirst(OffHeapHashTable.toKey(list.listHash));
-    return slot == NULL ? NULL : OffHeapHashTable.getValue(slot);
-  }
-
-  private void addSnapshotRange(Snapshot snapshot, long offset, int length) {
-    if (snapshot.content.isNative() && offset >= 0 && offset <= snapshot.getSizeBytes() - length) {
-      addRange(snapshot.content.address() + offset, length);
-    }
-  }
-
-  /** Adds one address inside the range for each cache line that it covers. */
-  private void addRange(long start, int length) {
-    for (long address = start;
-        address < start + length;
-        address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
-      if (addressCount == addresses.length) {
-        loadAddresses();
-      }
-      addresses[addressCount++] = address;
-    }
-  }
-
-  private void loadAddresses() {
-    for (int index = 0; index < addressCount; index++) {
-      // Storing the value keeps the compiler from removing the load.
-      addresses[index] = UnsafeApi.getByte(addresses[index]);
-    }
-    addressCount = 0;
   }
 }

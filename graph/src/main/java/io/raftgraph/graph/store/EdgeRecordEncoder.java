@@ -4,8 +4,10 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /** Encodes records and positions into one buffer. A result is valid until the next call. */
 final class EdgeRecordEncoder {
+  /** The last result. */
+  final EdgeRecord record = new EdgeRecord();
+
   private final WireWriter output = new WireWriter();
-  private final EdgeRecord record = new EdgeRecord();
   private final Slice field = new Slice();
   private final PropertyCodec propertyCodec = new PropertyCodec();
 
@@ -35,6 +37,12 @@ final class EdgeRecordEncoder {
     writeKeys(neighbor, key);
     propertyCodec.compress(properties, store.propertyPrefixes, output.writeVarint(version));
     return finishRecord(bodyOffset);
+  }
+
+  /** Returns the stored form of {@code properties} alone, as a vertex row holds them. */
+  WireWriter compressProperties(GraphStore store, Slice properties) {
+    propertyCodec.compress(properties, store.propertyPrefixes, output.clear());
+    return output;
   }
 
   private void writeKeys(Slice neighbor, Slice key) {

@@ -1,6 +1,5 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,13 +10,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
  *
  * <p>Vertex rows and edge halves are independent: the caller keeps them consistent. Equal sequences
  * of mutations give byte-identical snapshots, wherever earlier checkpoints were taken.
+ *
+ * <p>Mutations are queued and applied in batches. A read of a vertex with a queued mutation applies
+ * the queue first, so callers cannot observe it.
  */
 public final class GraphStore extends GraphView implements AutoCloseable {
-  private final ListId listId = new ListId();
-  private final EdgeRecordEncoder recordEncoder = new EdgeRecordEncoder();
-  private final PropertyCodec propertyCodec = new PropertyCodec();
-  private final WireWriter propertyBuffer = new WireWriter();
-  private final Slice storedProperties = new Slice();
+  private static final Slice NO_PROPERTIES = new Slice();
+
+  private final MutationQueue queue = new MutationQueue();
   private final VertexCursor vertexCursor = new VertexCursor();
   private final EdgeCursor edgeCursor = new EdgeCursor();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
@@ -55,14 +55,14 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     if (version <= 0) {
       throw new IllegalArgumentException("version must be positive, but is " + version);
     }
-    propertyCodec.compress(properties, propertyPrefixes, propertyBuffer.clear());
-    setVertex(vertex, version);
+    queue.addVertex(vertex, version, properties);
+    finishMutation();
   }
 
   /** Deletes the row of {@code vertex}, if it exists, and leaves its edges. */
   public void deleteVertex(Slice vertex) {
-    propertyBuffer.clear();
-    setVertex(vertex, 0);
+    queue.addVertex(vertex, 0, NO_PROPERTIES);
+    finishMutation();
   }
 
   /** Adds an edge half that the caller knows to be absent. Reads no older layer. */
@@ -75,9 +75,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       long timestampMs,
       long version,
       Slice properties) {
-    beginEdgeChange(vertex, direction, label, neighbor, key);
-    deltas[0].insertEdge(
-        listId, recordEncoder.encodeRecord(this, timestampMs, neighbor, key, version, properties));
+    notifyListeners(vertex, direction, label, neighbor, key);
+    queue.addEdge(
+        MutationQueue.Kind.INSERT_EDGE,
+        vertex,
+        direction,
+        label,
+        neighbor,
+        key,
+        timestampMs,
+        version,
+        properties);
+    finishMutation();
   }
 
   /**
@@ -90,8 +99,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       Slice neighbor,
       Slice key,
       long timestampMs) {
-    beginEdgeChange(vertex, direction, label, neighbor, key);
-    deltas[0].removeEdge(listId, recordEncoder.encodePosition(this, timestampMs, neighbor, key));
+    notifyListeners(vertex, direction, label, neighbor, key);
+    queue.addEdge(
+        MutationQueue.Kind.REMOVE_EDGE,
+        vertex,
+        direction,
+        label,
+        neighbor,
+        key,
+        timestampMs,
+        0,
+        NO_PROPERTIES);
+    finishMutation();
   }
 
   /** Adds or replaces an edge half. */
@@ -104,8 +123,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       long timestampMs,
       long version,
       Slice properties) {
-    deleteEdge(vertex, direction, label, neighbor, key);
-    insertEdge(vertex, direction, label, neighbor, key, timestampMs, version, properties);
+    notifyListeners(vertex, direction, label, neighbor, key);
+    queue.addEdge(
+        MutationQueue.Kind.PUT_EDGE,
+        vertex,
+        direction,
+        label,
+        neighbor,
+        key,
+        timestampMs,
+        version,
+        properties);
+    finishMutation();
   }
 
   /** Removes an edge half, and returns whether it existed. */
@@ -132,6 +161,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
    */
   public FrozenGraph freeze() {
     beginChange();
+    applyQueue();
     int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
     Delta[] frozenDeltas = Arrays.copyOfRange(deltas, firstFrozen, deltas.length);
     FrozenGraph frozen = new FrozenGraph(this, frozenDeltas, ++frozenGeneration);
@@ -169,12 +199,12 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
   public long getDeltaBytes() {
-    return deltas[0].getAllocatedBytes();
+    return deltas[0].getAllocatedBytes() + queue.getSizeBytes();
   }
 
   /** Returns the native memory of all deltas, frozen ones included, plus the snapshot's size. */
   public long getMemoryBytes() {
-    long byteCount = getSnapshotBytes();
+    long byteCount = getSnapshotBytes() + queue.getSizeBytes();
     for (Delta delta : deltas) {
       byteCount += delta.getAllocatedBytes();
     }
@@ -190,23 +220,37 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     releaseLayers();
   }
 
-  /** Stores {@code version} with the content of {@link #propertyBuffer}. */
-  private void setVertex(Slice vertex, long version) {
-    long oldVersion = getVertexVersion(vertex);
-    beginChange();
-    deltas[0].setVertex(vertex, version, storedProperties.wrap(propertyBuffer));
-    deltas[0].vertexCountChange += Long.signum(version) - Long.signum(oldVersion);
+  @Override
+  void applyQueue() {
+    if (queue.getSizeBytes() > 0) {
+      beginChange();
+      MutationApplier.applyQueue(queue, this);
+    }
   }
 
-  private void beginEdgeChange(
+  @Override
+  boolean applyQueueFor(int vertexHash) {
+    boolean isQueued = queue.containsVertex(vertexHash);
+    if (isQueued) {
+      applyQueue();
+    }
+    return isQueued;
+  }
+
+  private void finishMutation() {
+    beginChange();
+    if (queue.isFull()) {
+      applyQueue();
+    }
+  }
+
+  private void notifyListeners(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (!edgeListeners.isEmpty()) {
       for (EdgeListener listener : edgeListeners) {
         listener.beforeEdgeChange(vertex, direction, label, neighbor, key);
       }
     }
-    beginChange();
-    listId.set(vertex, direction, labels.intern(label), label);
   }
 
   private void beginChange() {

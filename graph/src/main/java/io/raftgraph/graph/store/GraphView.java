@@ -23,6 +23,7 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   public abstract Snapshot getSnapshot();
 
   public final long getVertexCount() {
+    applyQueue();
     long count = getSnapshot().footer.vertexCount();
     for (Delta delta : deltas) {
       count += delta.vertexCountChange;
@@ -32,12 +33,21 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
 
   /** Returns the number of edge halves with {@code direction}. */
   public final long getEdgeCount(EdgeDirection direction) {
+    applyQueue();
     SnapshotFooter footer = getSnapshot().footer;
     long count = direction == EdgeDirection.OUT ? footer.outEdgeCount() : footer.inEdgeCount();
     for (Delta delta : deltas) {
       count += delta.edgeCountChanges[direction.ordinal()];
     }
     return count;
+  }
+
+  /** Moves all queued mutations into the active delta. An immutable view has none. */
+  void applyQueue() {}
+
+  /** Must precede a read of a vertex. Returns whether it changed the deltas or dictionaries. */
+  boolean applyQueueFor(int vertexHash) {
+    return false;
   }
 
   final void checkOpen() {

@@ -9,6 +9,10 @@ import org.agrona.collections.LongArrayList;
 final class OffHeapArena {
   static final long NULL = 0;
   private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
+
+  /** Follows each chunk, so that a prefetch may overestimate the size of a node by this much. */
+  static final int READABLE_PADDING_BYTES = 64;
+
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
@@ -131,7 +135,7 @@ final class OffHeapArena {
   }
 
   private long allocateChunk(long byteCount) {
-    long address = UnsafeApi.allocateMemory(byteCount);
+    long address = UnsafeApi.allocateMemory(byteCount + READABLE_PADDING_BYTES);
     chunks.addLong(address);
     allocatedBytes += byteCount;
     return address;

@@ -42,11 +42,17 @@ final class OffHeapHashTable {
     return getKey(slot + SLOT_BYTES) == getKey(slot) ? slot + SLOT_BYTES : NULL;
   }
 
-  /**
-   * Returns the slot at which the search for {@code key} begins, or {@code NULL}. Reads no slot.
-   */
-  long findHomeSlot(long key) {
-    return addresses[getPartition(key)] == NULL ? NULL : getHomeSlot(key);
+  /** Adds the first slots of the search for {@code key}. At least four follow every home slot. */
+  void addHomeSlot(long key, CacheLineLoader loader) {
+    if (addresses[getPartition(key)] != NULL) {
+      loader.addRange(getHomeSlot(key), 3 * SLOT_BYTES);
+    }
+  }
+
+  /** Returns the value of the first slot with {@code key}, or {@code NULL}. */
+  long findFirstValue(long key) {
+    long slot = findFirst(key);
+    return slot == NULL ? NULL : getValue(slot);
   }
 
   /** Returns the first slot with {@code key}, or {@code NULL}. */

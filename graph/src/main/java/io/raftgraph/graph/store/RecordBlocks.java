@@ -21,6 +21,10 @@ final class RecordBlocks {
     return UnsafeApi.getInt(block + SIZE);
   }
 
+  static int getFreeBytes(long block) {
+    return UnsafeApi.getInt(block + CAPACITY) - getSize(block);
+  }
+
   static long getNext(long block) {
     return UnsafeApi.getLong(block + NEXT);
   }
@@ -31,14 +35,14 @@ final class RecordBlocks {
 
   /** Returns the address of the first record. */
   static long getContent(long block) {
-    return UnsafeApi.getLong(block + BUFFER) + UnsafeApi.getInt(block + CAPACITY) - getSize(block);
+    return UnsafeApi.getLong(block + BUFFER) + getFreeBytes(block);
   }
 
   /** Inserts a range of {@code source} before the content byte at {@code offset}. */
   static void insertBytes(
       OffHeapArena arena, long block, int offset, byte[] source, int sourceOffset, int length) {
     int size = getSize(block);
-    if (size + length > UnsafeApi.getInt(block + CAPACITY)) {
+    if (length > getFreeBytes(block)) {
       int capacity = OffHeapArena.getBufferCapacity(size + length);
       long buffer = arena.allocateBuffer(capacity);
       UnsafeApi.copyMemory(getContent(block), buffer + capacity - size, size);

@@ -80,6 +80,22 @@ final class RecordSets {
     return false;
   }
 
+  /** Adds the memory that {@link #insert} touches, except for a block that only the tree finds. */
+  void addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
+    if (precedesAll(set, record)) {
+      int freeBytes = Math.min(record.length(), RecordBlocks.getFreeBytes(set));
+      loader.addRange(
+          RecordBlocks.getContent(set) - freeBytes,
+          freeBytes < record.length() ? RecordBlocks.getSize(set) : freeBytes);
+    } else {
+      loader.addRange(
+          RecordBlocks.getContent(set), Math.min(RecordBlocks.getSize(set), MAX_BLOCK_BYTES));
+    }
+    if (identityIndex != null && hasTree(set)) {
+      identityIndex.addHomeSlot(getIdentityKey(set, record), loader);
+    }
+  }
+
   void insert(long set, EdgeRecord record) {
     boolean isFirst = precedesAll(set, record);
     while (true) {

@@ -57,6 +57,7 @@ public final class VertexCursor {
    */
   public boolean next() {
     view.checkOpen();
+    view.applyQueue();
     if (!scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id)) {
       return false;
     }
@@ -171,5 +172,6 @@ public final class VertexCursor {
     if (hash == VertexScanner.BEFORE_FIRST) {
       throw new IllegalStateException("the cursor is before the first vertex");
     }
+    view.applyQueueFor(hash);
   }
 }

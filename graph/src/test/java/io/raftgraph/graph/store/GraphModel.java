@@ -3,11 +3,8 @@ package io.raftgraph.graph.store;
 import static io.raftgraph.graph.store.StoreFixtures.encodeMessage;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Parser;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,35 +53,29 @@ final class GraphModel {
   final Map<VertexId, Row> vertices = new HashMap<>();
   private final Map<ListName, Map<Identity, Half>> lists = new LinkedHashMap<>();
 
-  static <T> T parseMessage(Slice bytes, Parser<T> parser) {
-    WireWriter delimited = new WireWriter();
-    bytes.writeDelimited(delimited);
-    return new WireReader(delimited.toByteArray()).readMessage(parser);
-  }
-
   static Half readHalf(ListName list, EdgeCursor cursor) {
     Identity identity =
         new Identity(
-            parseMessage(cursor.neighbor(), VertexId.parser()), cursor.key().toUtf8String());
+            cursor.neighbor().parseMessage(VertexId.parser()), cursor.key().toUtf8String());
     return new Half(
         list,
         identity,
         cursor.timestampMs(),
         cursor.version(),
-        parseMessage(cursor.properties(), PropertyMap.parser()));
+        cursor.properties().parseMessage(PropertyMap.parser()));
   }
 
   /** Returns a {@link Row} or a {@link Half}. */
   static Record readRow(RowCursor cursor) {
-    VertexId vertex = parseMessage(cursor.vertex(), VertexId.parser());
-    PropertyMap properties = parseMessage(cursor.properties(), PropertyMap.parser());
+    VertexId vertex = cursor.vertex().parseMessage(VertexId.parser());
+    PropertyMap properties = cursor.properties().parseMessage(PropertyMap.parser());
     if (cursor.isVertex()) {
       return new Row(vertex, cursor.version(), properties);
     }
     return new Half(
         new ListName(vertex, cursor.direction(), cursor.label().toUtf8String()),
         new Identity(
-            parseMessage(cursor.neighbor(), VertexId.parser()), cursor.key().toUtf8String()),
+            cursor.neighbor().parseMessage(VertexId.parser()), cursor.key().toUtf8String()),
         cursor.timestampMs(),
         cursor.version(),
         properties);

@@ -80,9 +80,26 @@ public final class GraphStoreBenchmark {
 
   private void insertEdge(Sample edge) {
     // An edge without a key may exist already.
-    if (edge.key.isEmpty()
-        && store.deleteEdge(edge.source, OUT, edge.label, edge.target, edge.key)) {
-      store.deleteEdge(edge.target, IN, edge.label, edge.source, edge.key);
+    if (edge.key.isEmpty()) {
+      store.putEdge(
+          edge.source,
+          OUT,
+          edge.label,
+          edge.target,
+          edge.key,
+          edge.timestampMs,
+          sequence,
+          edge.properties);
+      store.putEdge(
+          edge.target,
+          IN,
+          edge.label,
+          edge.source,
+          edge.key,
+          edge.timestampMs,
+          sequence,
+          edge.properties);
+      return;
     }
     store.insertEdge(
         edge.source,

@@ -69,7 +69,10 @@ class GraphStoreModelTest {
         checkWindow();
         checkScanAcrossChanges();
       }
-      checkLookups();
+      // Phases without reads let the mutation queue fill.
+      if (step % 200 < 130) {
+        checkLookups();
+      }
     }
     checkAllRows(store, model.getAllRows());
     assertThat(GraphDigest.compute(store)).isEqualTo(GraphDigest.compute(storeWithoutCheckpoints));
@@ -186,7 +189,7 @@ class GraphStoreModelTest {
             ? new Row(
                 vertex,
                 vertices.version(),
-                GraphModel.parseMessage(vertices.properties(), PropertyMap.parser()))
+                vertices.properties().parseMessage(PropertyMap.parser()))
             : null;
     assertThat(actual).isEqualTo(model.vertices.get(vertex));
   }
