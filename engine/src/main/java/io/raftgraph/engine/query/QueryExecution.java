@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.Errors;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * RaftGraphException}.
  */
 final class QueryExecution {
+
+  /** A request is large once it has used this fraction of the node's edge budget. */
+  private static final int LARGE_REQUEST_DIVISOR = 50;
 
   private final QueryResources resources;
   private final Consumer<QueryExecution> plan;
@@ -265,7 +269,19 @@ final class QueryExecution {
     }
     isFinished = true;
     budget.releaseAll();
-    context.fail(error);
+    context.fail(error.getCode() == ErrorCode.UNAVAILABLE && hasTimedOutWorking() ? createTimeLimitError() : error);
+  }
+
+  /** Returns whether the request's own size explains its timeout, so that a retry is pointless. */
+  private boolean hasTimedOutWorking() {
+    return resources.loop.getNowNs() >= deadlineNs
+        && budget.getExaminedEdgeCount() > resources.maxEdgeCount / LARGE_REQUEST_DIVISOR;
+  }
+
+  private ErrorDetail createTimeLimitError() {
+    return Errors.createDetail(
+        ErrorCode.LIMIT_EXCEEDED,
+        "the request examined " + budget.getExaminedEdgeCount() + " edges and did not finish within timeout_ms; raise it, or narrow the request");
   }
 
   private void runPlan() {

@@ -245,13 +245,19 @@ final class ShardReadHandler {
   }
 
   private void runReadyTasks() {
-    for (Task task : readyTasks) {
+    int begunCount = 0;
+    for (int addedCount = 1; addedCount <= readyTasks.size(); addedCount++) {
+      Task task = readyTasks.get(addedCount - 1);
       if (task.replica.isCurrent()) {
         prefetcher.addRequest(task.replica.getState().getGraph(), task.request);
       }
+      if (prefetcher.isBatchComplete() || addedCount == readyTasks.size()) {
+        prefetcher.loadLists();
+        while (begunCount < addedCount) {
+          readyTasks.get(begunCount++).beginRead();
+        }
+      }
     }
-    prefetcher.loadLists();
-    readyTasks.forEach(Task::beginRead);
     readyTasks.clear();
   }
 

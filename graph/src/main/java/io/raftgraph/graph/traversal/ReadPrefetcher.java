@@ -15,6 +15,7 @@ public final class ReadPrefetcher {
   private final WireReader request = new WireReader();
   private final WireReader parameters = new WireReader();
   private final Slice vertex = new Slice();
+ private int vertexCount;
 
   /**
    * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
@@ -33,10 +34,17 @@ public final class ReadPrefetcher {
       vertex.readDelimited(request);
       LocalRead.readArgument(request);
       addListsOfVertex(store);
+ vertexCount++;
     }
   }
 
+  /** Returns whether the lists of a further request might not fit the batch. */
+  public boolean isBatchComplete() {
+    return vertexCount >= EdgePrefetcher.MAX_LIST_COUNT / 2;
+  }
+
   public void loadLists() {
+    vertexCount = 0;
     lists.loadLists();
   }
 

@@ -1,5 +1,9 @@
 package io.raftgraph.testing.query;
 
+import java.util.HashSet;
+import io.raftgraph.protocol.RaftGraphException;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static io.raftgraph.testing.query.TestRequests.parseJson;
@@ -133,17 +137,17 @@ final class QueryLimitsTest {
   void timedOutAndCancelledReadsStopAndReleaseTheirMemory() {
     TraverseRequest slowRead =
         parseTraversal("'steps': [{}, {}, {}, {}, {}, {}, {}], 'result': 'EDGES'");
-    for (int count = 0; count < 50; count++) {
+    Set<ErrorCode> timeoutCodes = new HashSet<>();
+ for (int count = 0; count < 50; count++) {
       CompletableFuture<byte[]> cancelledRead = CLUSTER.send(1, slowRead);
-      assertFails(
-          () ->
-              CLUSTER.call(
-                  1, slowRead.toBuilder().setTimeoutMs(2).build(), TraverseResponse.parser()),
-          ErrorCode.UNAVAILABLE,
-          "");
+      assertThatThrownBy(() -> CLUSTER.call(1, slowRead.toBuilder().setTimeoutMs(2).build(), TraverseResponse.parser()))
+          .isInstanceOfSatisfying(RaftGraphException.class, e -> timeoutCodes.add(e.getCode()));
       assertThat(cancelledRead.cancel(false)).isTrue();
     }
     CLUSTER.runFor(Duration.ofSeconds(2));
+
+    // The code depends on how many edges a read has examined when it times out.
+    assertThat(timeoutCodes).containsOnly(ErrorCode.UNAVAILABLE, ErrorCode.LIMIT_EXCEEDED);
 
     assertThat(CLUSTER.call(1, ALL_EDGES, TraverseResponse.parser()).getEdgesCount())
         .isEqualTo(VERTEX_COUNT * VERTEX_COUNT);
