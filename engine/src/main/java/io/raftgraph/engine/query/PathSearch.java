@@ -62,12 +62,16 @@ final class PathSearch {
 
   static void start(QueryExecution execution, FindPathsRequest request) {
     QueryValidator.validate(request);
-    new PathSearch(execution, request).startHop();
+    if (BidirectionalSearch.canAnswer(request)) {
+      new BidirectionalSearch(execution, request).startHop();
+    } else {
+      new PathSearch(execution, request).startHop();
+    }
   }
 
   private void startHop() {
     if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
-      respond();
+      respond(execution, foundCount > 0);
       return;
     }
     boolean needsOnlyTarget =
@@ -227,9 +231,10 @@ final class PathSearch {
     foundCount++;
   }
 
-  private void respond() {
+  /** Adds the outcome to the paths that were written, and responds. */
+  static void respond(QueryExecution execution, boolean hasFoundPath) {
     FindPathsResponse.Outcome outcome = FindPathsResponse.Outcome.FOUND;
-    if (foundCount == 0) {
+    if (!hasFoundPath) {
       outcome =
           execution.isTruncated()
               ? FindPathsResponse.Outcome.UNKNOWN

@@ -85,4 +85,18 @@ final class PathTree {
     }
     vertices.get(path.vertexIndex()).writeField(output, GraphPath.VERTICES_FIELD_NUMBER);
   }
+
+  /**
+   * Continues a {@link GraphPath} that has reached the end of {@code path} to this tree's start.
+   */
+  void writeReturnPath(Node path, WireWriter output) {
+    Node parent = path.parent();
+    if (parent != null) {
+      Slice vertex = vertices.get(parent.vertexIndex());
+      edgeReader.openCopy(edges, path.edgeOffset());
+      edgeReader.writeEdgeField(vertex, GraphPath.EDGES_FIELD_NUMBER, output);
+      vertex.writeField(output, GraphPath.VERTICES_FIELD_NUMBER);
+      writeReturnPath(parent, output);
+    }
+  }
 }

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.Errors;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -9,6 +8,7 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Bookmark;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -269,7 +269,10 @@ final class QueryExecution {
     }
     isFinished = true;
     budget.releaseAll();
-    context.fail(error.getCode() == ErrorCode.UNAVAILABLE && hasTimedOutWorking() ? createTimeLimitError() : error);
+    context.fail(
+        error.getCode() == ErrorCode.UNAVAILABLE && hasTimedOutWorking()
+            ? createTimeLimitError()
+            : error);
   }
 
   /** Returns whether the request's own size explains its timeout, so that a retry is pointless. */
@@ -281,7 +284,9 @@ final class QueryExecution {
   private ErrorDetail createTimeLimitError() {
     return Errors.createDetail(
         ErrorCode.LIMIT_EXCEEDED,
-        "the request examined " + budget.getExaminedEdgeCount() + " edges and did not finish within timeout_ms; raise it, or narrow the request");
+        "the request examined "
+            + budget.getExaminedEdgeCount()
+            + " edges and did not finish within timeout_ms; raise it, or narrow the request");
   }
 
   private void runPlan() {

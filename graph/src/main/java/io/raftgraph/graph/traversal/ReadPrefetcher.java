@@ -15,7 +15,7 @@ public final class ReadPrefetcher {
   private final WireReader request = new WireReader();
   private final WireReader parameters = new WireReader();
   private final Slice vertex = new Slice();
- private int vertexCount;
+  private int vertexCount;
 
   /**
    * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
@@ -34,7 +34,7 @@ public final class ReadPrefetcher {
       vertex.readDelimited(request);
       LocalRead.readArgument(request);
       addListsOfVertex(store);
- vertexCount++;
+      vertexCount++;
     }
   }
 

@@ -1,18 +1,16 @@
 package io.raftgraph.testing.query;
 
-import java.util.HashSet;
-import io.raftgraph.protocol.RaftGraphException;
-import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static io.raftgraph.testing.query.TestRequests.parseJson;
 import static io.raftgraph.testing.query.TestRequests.parseTraversal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -23,8 +21,10 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,9 +138,12 @@ final class QueryLimitsTest {
     TraverseRequest slowRead =
         parseTraversal("'steps': [{}, {}, {}, {}, {}, {}, {}], 'result': 'EDGES'");
     Set<ErrorCode> timeoutCodes = new HashSet<>();
- for (int count = 0; count < 50; count++) {
+    for (int count = 0; count < 50; count++) {
       CompletableFuture<byte[]> cancelledRead = CLUSTER.send(1, slowRead);
-      assertThatThrownBy(() -> CLUSTER.call(1, slowRead.toBuilder().setTimeoutMs(2).build(), TraverseResponse.parser()))
+      assertThatThrownBy(
+              () ->
+                  CLUSTER.call(
+                      1, slowRead.toBuilder().setTimeoutMs(2).build(), TraverseResponse.parser()))
           .isInstanceOfSatisfying(RaftGraphException.class, e -> timeoutCodes.add(e.getCode()));
       assertThat(cancelledRead.cancel(false)).isTrue();
     }

@@ -58,6 +58,7 @@ final class QueryModelTest {
         for (int read = 0; read < READS_PER_ROUND; read++) {
           checkTraversal(cluster, random.createTraversal());
           checkPathSearch(cluster, random.createPathSearch());
+          checkPathSearch(cluster, random.createShortestPathSearch());
         }
         for (int read = 0; read < READS_PER_ROUND / 6; read++) {
           checkSubgraph(cluster, random.createSubgraphRequest());

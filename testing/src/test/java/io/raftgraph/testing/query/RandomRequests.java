@@ -169,6 +169,16 @@ final class RandomRequests {
     return request.build();
   }
 
+  /** Returns a search that can run from both ends. */
+  FindPathsRequest createShortestPathSearch() {
+    return FindPathsRequest.newBuilder()
+        .setStart(chooseVertex())
+        .setTarget(chooseVertex())
+        .setMaxHops(random.nextInt(1, 5))
+        .setStep(createStep().clearLimit().clearMaxDegree().clearVertexFilter().clearVertexLabels())
+        .build();
+  }
+
   SubgraphRequest createSubgraphRequest() {
     SubgraphRequest.Builder request =
         SubgraphRequest.newBuilder()
