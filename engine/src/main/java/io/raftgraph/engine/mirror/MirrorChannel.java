@@ -1,11 +1,14 @@
 package io.raftgraph.engine.mirror;
 
+import io.raftgraph.graph.log.ChangeView;
+import java.util.Set;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
-import io.raftgraph.graph.state.MirrorLink.Mirror;
+import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -34,8 +37,8 @@ final class MirrorChannel {
   private final MirrorLink link;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
-  private long sentVersion;
-  private long acknowledgedVersion;
+  private OutboxPosition sent;
+private OutboxPosition acknowledged;
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
 
@@ -45,16 +48,25 @@ final class MirrorChannel {
     this.loop = replica.getLoop();
     this.targetShard = targetShard;
     this.link = replica.getState().getLink(targetShard);
-    sentVersion = link.getTrimmedVersion();
-    acknowledgedVersion = sentVersion;
+    sent = link.getHead(); acknowledged = sent;
   }
 
   long getBacklogBytes() {
-    return link.getBytesAfter(acknowledgedVersion);
+    return link.getBytesAfter(acknowledged);
   }
 
-  List<Mirror> listBacklog() {
-    return link.listMirrorsAfter(acknowledgedVersion);
+  boolean hasUnsavedDelete(Set<Slice> sources) {
+    WireWriter backlog = new WireWriter();
+    link.writeMirrors(acknowledged, link.advancePosition(acknowledged, Long.MAX_VALUE, Long.MAX_VALUE), backlog);
+    WireReader input = new WireReader(backlog.array(), 0, backlog.size());
+    ChangeView change = new ChangeView();
+    while (input.hasRemaining()) {
+      input.readVarint();
+      if (!change.decode(new Slice().readDelimited(input)).isPut() && sources.contains(change.source)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns an index of the target's log that covers every acknowledged mirror. */
@@ -64,17 +76,17 @@ final class MirrorChannel {
 
   /** Notifies {@code barrier} when the present tail is acknowledged; false if it already is. */
   boolean awaitTail(MirrorBarrier barrier) {
-    return link.getTailVersion() > acknowledgedVersion
+    return link.getTailVersion() > acknowledged.version()
         && waits.add(new Wait(link.getTailVersion(), barrier));
   }
 
   void sendBatches() {
-    while (sentVersion < link.getTailVersion()
+    while (sent.version() < link.getTailVersion()
         && batches.size() < MAX_BATCHES_IN_FLIGHT
         && !isRetryScheduled) {
       Batch batch = new Batch();
       batches.add(batch);
-      sentVersion = batch.getLastVersion();
+      sent = batch.end;
       loop.getCalls()
           .callLeader(targetShard, Mirrors.MIRROR_BATCH, loop.getNowNs() + CALL_TIMEOUT_NS, batch);
     }
@@ -85,10 +97,10 @@ final class MirrorChannel {
     List<Wait> expired = waits.stream().filter(this::isExpired).toList();
     waits.removeIf(this::isExpired);
     expired.forEach(wait -> wait.barrier.abort());
-    if (acknowledgedVersion > link.getTrimmedVersion()) {
+    if (acknowledged.version() > link.getTrimmedVersion()) {
       replica
           .getEvaluator()
-          .recordMirrorProgress(targetShard, acknowledgedVersion, acknowledgedIndex);
+          .recordMirrorProgress(targetShard, acknowledged.version(), acknowledgedIndex);
     }
     return link.getTrimmedVersion() == link.getTailVersion();
   }
@@ -100,19 +112,25 @@ final class MirrorChannel {
   }
 
   private void acknowledge(long version, long index) {
-    // A deposed leader can learn of mirrors that its successor sent.
-    long knownVersion = Math.min(version, link.getTailVersion());
-    if (knownVersion <= acknowledgedVersion) {
+    if (version <= acknowledged.version()) {
       return;
     }
-    sender.onAcknowledged(getBacklogBytes() - link.getBytesAfter(knownVersion));
-    acknowledgedVersion = knownVersion;
-    acknowledgedIndex = Math.max(acknowledgedIndex, index);
-    sentVersion = Math.max(sentVersion, knownVersion);
-    while (!batches.isEmpty() && batches.getFirst().getLastVersion() <= knownVersion) {
+    OutboxPosition position = acknowledged;
+    while (!batches.isEmpty() && batches.getFirst().end.version() <= version) {
+      position = batches.getFirst().end;
       loop.getCalls().cancel(batches.removeFirst());
     }
-    while (!waits.isEmpty() && waits.getFirst().version <= knownVersion) {
+    // The target may also have mirrors from an earlier or a later leader of this shard.
+    if (position.version() < version) {
+      position = link.advancePosition(position, version, Long.MAX_VALUE);
+    }
+    sender.onAcknowledged(position.offset() - acknowledged.offset());
+    acknowledged = position;
+    acknowledgedIndex = Math.max(acknowledgedIndex, index);
+    if (batches.isEmpty()) {
+      sent = position;
+    }
+    while (!waits.isEmpty() && waits.getFirst().version <= position.version()) {
       waits.removeFirst().barrier.onTargetSaved();
     }
   }
@@ -124,46 +142,26 @@ final class MirrorChannel {
   private void rewind() {
     batches.forEach(loop.getCalls()::cancel);
     batches.clear();
-    sentVersion = acknowledgedVersion;
+    sent = acknowledged;
   }
 
   private final class Batch extends ShardCall {
-    private final long previousVersion = sentVersion;
-    private final List<Mirror> mirrors = new ArrayList<>(1);
-
-    Batch() {
-      int byteCount = 0;
-      for (Mirror mirror : link.listMirrorsAfter(previousVersion)) {
-        mirrors.add(mirror);
-        byteCount += mirror.change().length();
-        if (byteCount >= BATCH_BYTES) {
-          break;
-        }
-      }
-    }
-
-    long getLastVersion() {
-      return mirrors.getLast().version();
-    }
+    private final OutboxPosition start = sent;
+    private final OutboxPosition end = link.advancePosition(start, Long.MAX_VALUE, BATCH_BYTES);
 
     @Override
     protected void writeRequest(WireWriter output) {
-      new MirrorBatchHeader(
-              replica.getShard(),
-              HistoryEpochs.getEpoch(replica.getTerm()),
-              replica.getAppliedIndex(),
-              previousVersion,
-              previousVersion <= acknowledgedVersion)
-          .encode(output);
-      for (Mirror mirror : mirrors) {
-        mirror.change().writeDelimited(output);
-      }
+      // An acknowledged prefix may have been trimmed since the first attempt.
+      boolean isFirst = start.version() <= acknowledged.version();
+      OutboxPosition previous = isFirst ? acknowledged : start;
+      new MirrorBatchHeader(replica.getShard(), HistoryEpochs.getEpoch(replica.getTerm()), replica.getAppliedIndex(), previous.version(), isFirst).encode(output);
+      link.writeMirrors(previous, end, output);
     }
 
     @Override
     protected void onReply(WireReader reply) {
       acknowledge(reply.readVarint(), reply.readVarint());
-      if (acknowledgedVersion < getLastVersion()) {
+      if (acknowledged.version() < end.version()) {
         rewind();
       }
       sendBatches();

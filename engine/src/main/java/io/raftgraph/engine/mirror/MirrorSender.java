@@ -31,8 +31,8 @@ public final class MirrorSender {
     state.setOutboxListener(this::onMirrorsAdded);
     for (int target = 0; target < channels.length; target++) {
       MirrorLink link = state.findLink(target);
-      if (link != null && link.getBytesAfter(0) > 0) {
-        onMirrorsAdded(target, link.getBytesAfter(0));
+      if (link != null && link.getBytesAfter(link.getHead()) > 0) {
+        onMirrorsAdded(target, link.getBytesAfter(link.getHead()));
       }
     }
   }
@@ -72,15 +72,7 @@ public final class MirrorSender {
   /** Returns the shards that have yet to save the delete of an edge from one of {@code sources}. */
   public BitSet findUnsavedDeletes(Set<Slice> sources) {
     BitSet targets = new BitSet();
-    ChangeView change = new ChangeView();
-    for (int target : untrimmedTargets.stream().toArray()) {
-      for (MirrorLink.Mirror mirror : getChannel(target).listBacklog()) {
-        if (!change.decode(mirror.change()).isPut() && sources.contains(change.source)) {
-          targets.set(target);
-          break;
-        }
-      }
-    }
+untrimmedTargets.stream().filter(target -> getChannel(target).hasUnsavedDelete(sources)).forEach(targets::set);
     return targets;
   }
 

@@ -48,10 +48,11 @@ final class MirrorEvaluator {
     }
     boolean hasDelete = false;
     while (input.hasRemaining()) {
-      if (mirror.decode(encodedMirror.readDelimited(input)).edgeVersion
-          > position.receivedVersion) {
-        position.receivedVersion = mirror.edgeVersion;
-        hasDelete |= !mirror.isPut();
+      long version = input.readVarint();
+      encodedMirror.readDelimited(input);
+      if (version > position.receivedVersion) {
+        position.receivedVersion = version;
+        hasDelete |= !mirror.decode(encodedMirror).isPut();
         if (position.isDiverged) {
           readLocalBeforeImage();
         }

@@ -13,12 +13,14 @@ import java.util.List;
  * sequence of that change, so neither side logs a separate counter.
  */
 public final class MirrorLink {
+  private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 10;
+
   /**
-   * One element of the outbox.
+   * The end of one mirror in the outbox.
    *
-   * @param endOffset the total length of this link's mirrors through this one; not replicated
+   * @param offset the total length of this link's mirrors through that one; not replicated
    */
-  public record Mirror(long version, Slice change, long endOffset) {}
+  public record OutboxPosition(long version, long offset) {}
 
   /** A leader's copy of the receiving state, which includes its pending entries. */
   static final class Position {
@@ -29,8 +31,10 @@ public final class MirrorLink {
     boolean isDiverged;
   }
 
-  private ArrayList<Mirror> outbox = new ArrayList<>();
-  private long endOffset;
+  /** The untrimmed mirrors: each a varint version and a length-prefixed change. */
+private WireWriter outbox = new WireWriter(0);
+
+private long trimmedBytes;
   private long trimmedVersion;
   private long tailVersion;
   private long receivedVersion;
@@ -61,33 +65,36 @@ public final class MirrorLink {
     return peerIndex;
   }
 
-  /** Returns the mirrors after {@code version}, valid until the next entry is applied. */
-  public List<Mirror> listMirrorsAfter(long version) {
-    int low = 0;
-    int high = outbox.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (outbox.get(middle).version <= version) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return outbox.subList(low, outbox.size());
+  /** Returns the position before the first untrimmed mirror. */
+  public OutboxPosition getHead() {
+    return new OutboxPosition(trimmedVersion, trimmedBytes);
   }
 
-  public long getBytesAfter(long version) {
-    if (Math.max(version, trimmedVersion) >= tailVersion) {
-      return 0;
-    }
-    Mirror first = listMirrorsAfter(version).getFirst();
-    return endOffset - first.endOffset + first.change.length();
+  public long getBytesAfter(OutboxPosition position) {
+    return trimmedBytes + outbox.size() - position.offset;
   }
 
-  void append(long version, Slice change) {
-    endOffset += change.length();
-    tailVersion = version;
-    outbox.add(new Mirror(version, change.copy(), endOffset));
+  /** Passes mirrors until {@code lastVersion}, {@code byteCount} bytes or the tail is reached. */
+  public OutboxPosition advancePosition(OutboxPosition start, long lastVersion, long byteCount) {
+    if (lastVersion >= tailVersion && getBytesAfter(start) <= byteCount) {
+      return new OutboxPosition(tailVersion, trimmedBytes + outbox.size());
+    }
+    WireReader input = new WireReader(outbox.array(), getBufferOffset(start), (int) getBytesAfter(start));
+    long version = start.version;
+    while (input.hasRemaining() && version < lastVersion && input.position() - getBufferOffset(start) < byteCount) {
+      version = input.readVarint();
+      input.skip(input.readVarint32());
+    }
+    return new OutboxPosition(version, trimmedBytes + input.position());
+  }
+
+  /** Writes untrimmed mirrors in the format that {@link Evaluator#acceptMirrors} reads. */
+  public void writeMirrors(OutboxPosition start, OutboxPosition end, WireWriter output) {
+    output.writeRaw(outbox.array(), getBufferOffset(start), (int) (end.offset - start.offset));
+  }
+
+  /** Returns the number of bytes added to the outbox. */
+int append(long version, Slice change) { int start = outbox.size(); tailVersion = version; change.writeDelimited(outbox.writeVarint(version)); return outbox.size() - start;
   }
 
   void setReceivedVersion(long version) {
@@ -110,28 +117,33 @@ public final class MirrorLink {
   void recordProgress(long savedVersion, long index) {
     peerIndex = Math.max(peerIndex, index);
     if (savedVersion > trimmedVersion) {
-      trimmedVersion = savedVersion;
-      outbox = new ArrayList<>(listMirrorsAfter(savedVersion));
+      OutboxPosition head = advancePosition(getHead(), savedVersion, Long.MAX_VALUE);
+      Slice remaining = new Slice().wrap(outbox.array(), getBufferOffset(head), (int) getBytesAfter(head));
+      outbox = outbox.array().length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(MAX_RETAINED_BUFFER_BYTES) : outbox.clear();
+      remaining.writeTo(outbox);
+      trimmedVersion = head.version;
+      trimmedBytes = head.offset;
     }
   }
 
   void encode(WireWriter output) {
     output.writeVarint(trimmedVersion).writeVarint(receivedVersion).writeVarint(peerIndex);
-    output.writeVarint(peerEpoch).writeBoolean(isDiverged).writeVarint(outbox.size());
-    for (Mirror mirror : outbox) {
-      mirror.change.writeDelimited(output.writeVarint(mirror.version));
-    }
+    output.writeVarint(peerEpoch).writeBoolean(isDiverged);
+output.writeVarint(tailVersion).writeBytes(outbox.toByteArray());
   }
 
   void load(WireReader input) {
     trimmedVersion = input.readVarint();
-    tailVersion = trimmedVersion;
+    
     receivedVersion = input.readVarint();
     peerIndex = input.readVarint();
     peerEpoch = input.readVarint();
     isDiverged = input.readBoolean();
-    for (int count = input.readVarint32(); count > 0; count--) {
-      append(input.readVarint(), new Slice().readDelimited(input));
-    }
+tailVersion = input.readVarint();
+    outbox.writeRaw(input.readBytes());
+  }
+
+  private int getBufferOffset(OutboxPosition position) {
+    return (int) (position.offset - trimmedBytes);
   }
 }

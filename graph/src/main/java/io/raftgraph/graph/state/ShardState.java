@@ -292,9 +292,9 @@ public final class ShardState implements AutoCloseable {
       getLink(peerShard).setReceivedVersion(change.edgeVersion);
       return;
     }
-    getLink(peerShard).append(change.edgeVersion, encodedChange);
+    int byteCount = getLink(peerShard).append(change.edgeVersion, encodedChange);
     if (outboxListener != null) {
-      outboxListener.onMirrorAdded(peerShard, encodedChange.length());
+      outboxListener.onMirrorAdded(peerShard, byteCount);
     }
   }
 

@@ -69,7 +69,7 @@ class ShardStateModelTest {
       Slice vertex = new MutationValidator().validate(mutation, 0).vertex;
       shards.get(shards.getFirst().leader.getShardOf(vertex)).evaluate(List.of(mutation));
       TestShard source = shards.get(random.nextInt(3));
-      shipMirrors(source, shards.get(random.nextInt(3)), random.nextInt(3), random.nextInt(6));
+      shipMirrors(source, shards.get(random.nextInt(3)), 100 * random.nextInt(3), random.nextInt(1, 1000));
       advanceLog(source, random);
       if (random.nextInt(60) == 0) {
         source.restartLeader();
@@ -136,23 +136,16 @@ class ShardStateModelTest {
     }
   }
 
-  private static void shipMirrors(TestShard source, TestShard target, int skipCount, int maxCount) {
+  private static void shipMirrors(TestShard source, TestShard target, int skippedBytes, int batchBytes) {
     int sourceShard = source.leader.getShard();
     int targetShard = target.leader.getShard();
     MirrorLink link = source.leader.getLink(targetShard);
-    List<MirrorLink.Mirror> outbox = link.listMirrorsAfter(0);
-    if (skipCount >= outbox.size()) {
-      return;
-    }
+    var start = link.advancePosition(link.getHead(), Long.MAX_VALUE, skippedBytes);
+    var end = link.advancePosition(start, Long.MAX_VALUE, batchBytes);
     WireWriter batch = new WireWriter();
-    outbox.stream()
-        .skip(skipCount)
-        .limit(maxCount)
-        .forEach(mirror -> mirror.change().writeDelimited(batch));
-    long previousVersion =
-        skipCount == 0 ? link.getTrimmedVersion() : outbox.get(skipCount - 1).version();
+    link.writeMirrors(start, end, batch);
     target.evaluator.acceptMirrors(
-        new MirrorBatchHeader(sourceShard, source.epoch, 1, previousVersion, skipCount == 0),
+        new MirrorBatchHeader(sourceShard, source.epoch, 1, start.version(), skippedBytes == 0),
         new WireReader(batch.toByteArray()));
     source.evaluator.recordMirrorProgress(
         targetShard, target.leader.getLink(sourceShard).getReceivedVersion(), 1);
