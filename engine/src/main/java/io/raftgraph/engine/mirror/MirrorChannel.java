@@ -1,21 +1,20 @@
 package io.raftgraph.engine.mirror;
 
-import io.raftgraph.graph.log.ChangeView;
-import java.util.Set;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,7 +37,7 @@ final class MirrorChannel {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
   private OutboxPosition sent;
-private OutboxPosition acknowledged;
+  private OutboxPosition acknowledged;
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
 
@@ -48,7 +47,8 @@ private OutboxPosition acknowledged;
     this.loop = replica.getLoop();
     this.targetShard = targetShard;
     this.link = replica.getState().getLink(targetShard);
-    sent = link.getHead(); acknowledged = sent;
+    sent = link.getHead();
+    acknowledged = sent;
   }
 
   long getBacklogBytes() {
@@ -57,12 +57,14 @@ private OutboxPosition acknowledged;
 
   boolean hasUnsavedDelete(Set<Slice> sources) {
     WireWriter backlog = new WireWriter();
-    link.writeMirrors(acknowledged, link.advancePosition(acknowledged, Long.MAX_VALUE, Long.MAX_VALUE), backlog);
+    link.writeMirrors(
+        acknowledged, link.advancePosition(acknowledged, Long.MAX_VALUE, Long.MAX_VALUE), backlog);
     WireReader input = new WireReader(backlog.array(), 0, backlog.size());
     ChangeView change = new ChangeView();
     while (input.hasRemaining()) {
       input.readVarint();
-      if (!change.decode(new Slice().readDelimited(input)).isPut() && sources.contains(change.source)) {
+      if (!change.decode(new Slice().readDelimited(input)).isPut()
+          && sources.contains(change.source)) {
         return true;
       }
     }
@@ -154,7 +156,13 @@ private OutboxPosition acknowledged;
       // An acknowledged prefix may have been trimmed since the first attempt.
       boolean isFirst = start.version() <= acknowledged.version();
       OutboxPosition previous = isFirst ? acknowledged : start;
-      new MirrorBatchHeader(replica.getShard(), HistoryEpochs.getEpoch(replica.getTerm()), replica.getAppliedIndex(), previous.version(), isFirst).encode(output);
+      new MirrorBatchHeader(
+              replica.getShard(),
+              HistoryEpochs.getEpoch(replica.getTerm()),
+              replica.getAppliedIndex(),
+              previous.version(),
+              isFirst)
+          .encode(output);
       link.writeMirrors(previous, end, output);
     }
 

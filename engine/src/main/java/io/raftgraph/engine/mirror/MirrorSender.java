@@ -2,7 +2,6 @@ package io.raftgraph.engine.mirror;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Slice;
@@ -72,7 +71,9 @@ public final class MirrorSender {
   /** Returns the shards that have yet to save the delete of an edge from one of {@code sources}. */
   public BitSet findUnsavedDeletes(Set<Slice> sources) {
     BitSet targets = new BitSet();
-untrimmedTargets.stream().filter(target -> getChannel(target).hasUnsavedDelete(sources)).forEach(targets::set);
+    untrimmedTargets.stream()
+        .filter(target -> getChannel(target).hasUnsavedDelete(sources))
+        .forEach(targets::set);
     return targets;
   }
 

@@ -47,6 +47,10 @@ final class IndexPartition {
     }
   }
 
+  long readHomeSlot(RequestKey key) {
+    return slots.buffer.getLong(getHomeIndex(getTag(key)) * Long.BYTES);
+  }
+
   void add(RequestKey key, long position) {
     if (usedCount >= capacity - capacity / 4) {
       rebuild();

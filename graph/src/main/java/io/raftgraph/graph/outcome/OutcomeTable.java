@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeTable implements AutoCloseable {
   private static final int PARTITION_COUNT = 256;
+  private static final int INDEX_BATCH_SIZE = 16;
   private static final int GROUP_INTERVAL_MS = 1000;
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
 
@@ -38,7 +39,16 @@ public final class OutcomeTable implements AutoCloseable {
   private final ArrayDeque<Group> groups = new ArrayDeque<>();
   private final WireWriter lengthWriter = new WireWriter(Integer.BYTES);
   private final WireReader keyReader = new WireReader();
+
+  /** Key high, key low and position of the latest outcomes, which are not yet in the index. */
+  private final long[] unindexed = new long[3 * INDEX_BATCH_SIZE];
+
+  private int unindexedLength;
   private long indexBytes;
+
+  /** Keeps the compiler from removing the loads that prefetch index slots. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSlots;
 
   /** Loads what {@link Frozen#writeTo} wrote. */
   public static OutcomeTable load(MemorySegment section) {
@@ -64,7 +74,12 @@ public final class OutcomeTable implements AutoCloseable {
     long position = records.getTail();
     records.append(outcome.array(), outcome.offset(), outcome.length());
     keyReader.wrap(outcome.array(), outcome.offset(), outcome.length());
-    addToIndex(RequestKey.decode(keyReader), position);
+    unindexed[unindexedLength++] = keyReader.readLong();
+    unindexed[unindexedLength++] = keyReader.readLong();
+    unindexed[unindexedLength++] = position;
+    if (unindexedLength == unindexed.length) {
+      indexBatch();
+    }
 
     Group last = groups.peekLast();
     if (last != null && last.lastTimeMs / GROUP_INTERVAL_MS == loggedTimeMs / GROUP_INTERVAL_MS) {
@@ -74,8 +89,7 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   public @Nullable RequestOutcome find(RequestKey key) {
-    IndexPartition partition = partitions[getPartitionIndex(key)];
-    long position = partition == null ? IndexPartition.NOT_FOUND : partition.find(key);
+    long position = findPosition(key);
     if (position == IndexPartition.NOT_FOUND) {
       return null;
     }
@@ -128,16 +142,46 @@ public final class OutcomeTable implements AutoCloseable {
     releaseIndex();
   }
 
-  private void addToIndex(RequestKey key, long position) {
+  private long findPosition(RequestKey key) {
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      if (getUnindexedKey(offset).equals(key) && unindexed[offset + 2] >= records.getHead()) {
+        return unindexed[offset + 2];
+      }
+    }
+    IndexPartition partition = partitions[getPartitionIndex(key)];
+    return partition == null ? IndexPartition.NOT_FOUND : partition.find(key);
+  }
+
+  /** The first loop's loads are independent, so their cache misses overlap. */
+  private void indexBatch() {
+    long slots = 0;
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      RequestKey key = getUnindexedKey(offset);
+      slots |= getPartition(key).readHomeSlot(key);
+    }
+    prefetchedSlots = slots;
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      RequestKey key = getUnindexedKey(offset);
+      IndexPartition partition = getPartition(key);
+      indexBytes -= partition.getMemoryBytes();
+      partition.add(key, unindexed[offset + 2]);
+      indexBytes += partition.getMemoryBytes();
+    }
+    unindexedLength = 0;
+  }
+
+  private RequestKey getUnindexedKey(int offset) {
+    return new RequestKey(unindexed[offset], unindexed[offset + 1]);
+  }
+
+  private IndexPartition getPartition(RequestKey key) {
     IndexPartition partition = partitions[getPartitionIndex(key)];
     if (partition == null) {
       partition = new IndexPartition(records);
       partitions[getPartitionIndex(key)] = partition;
-    } else {
-      indexBytes -= partition.getMemoryBytes();
+      indexBytes += partition.getMemoryBytes();
     }
-    partition.add(key, position);
-    indexBytes += partition.getMemoryBytes();
+    return partition;
   }
 
   private void releaseIndex() {

@@ -3,8 +3,6 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The replicated state of the mirroring between this shard and one peer shard, in both directions.
@@ -32,9 +30,9 @@ public final class MirrorLink {
   }
 
   /** The untrimmed mirrors: each a varint version and a length-prefixed change. */
-private WireWriter outbox = new WireWriter(0);
+  private WireWriter outbox = new WireWriter(0);
 
-private long trimmedBytes;
+  private long trimmedBytes;
   private long trimmedVersion;
   private long tailVersion;
   private long receivedVersion;
@@ -79,9 +77,12 @@ private long trimmedBytes;
     if (lastVersion >= tailVersion && getBytesAfter(start) <= byteCount) {
       return new OutboxPosition(tailVersion, trimmedBytes + outbox.size());
     }
-    WireReader input = new WireReader(outbox.array(), getBufferOffset(start), (int) getBytesAfter(start));
+    WireReader input =
+        new WireReader(outbox.array(), getBufferOffset(start), (int) getBytesAfter(start));
     long version = start.version;
-    while (input.hasRemaining() && version < lastVersion && input.position() - getBufferOffset(start) < byteCount) {
+    while (input.hasRemaining()
+        && version < lastVersion
+        && input.position() - getBufferOffset(start) < byteCount) {
       version = input.readVarint();
       input.skip(input.readVarint32());
     }
@@ -94,7 +95,11 @@ private long trimmedBytes;
   }
 
   /** Returns the number of bytes added to the outbox. */
-int append(long version, Slice change) { int start = outbox.size(); tailVersion = version; change.writeDelimited(outbox.writeVarint(version)); return outbox.size() - start;
+  int append(long version, Slice change) {
+    int start = outbox.size();
+    tailVersion = version;
+    change.writeDelimited(outbox.writeVarint(version));
+    return outbox.size() - start;
   }
 
   void setReceivedVersion(long version) {
@@ -118,8 +123,12 @@ int append(long version, Slice change) { int start = outbox.size(); tailVersion 
     peerIndex = Math.max(peerIndex, index);
     if (savedVersion > trimmedVersion) {
       OutboxPosition head = advancePosition(getHead(), savedVersion, Long.MAX_VALUE);
-      Slice remaining = new Slice().wrap(outbox.array(), getBufferOffset(head), (int) getBytesAfter(head));
-      outbox = outbox.array().length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(MAX_RETAINED_BUFFER_BYTES) : outbox.clear();
+      Slice remaining =
+          new Slice().wrap(outbox.array(), getBufferOffset(head), (int) getBytesAfter(head));
+      outbox =
+          outbox.array().length > MAX_RETAINED_BUFFER_BYTES
+              ? new WireWriter(MAX_RETAINED_BUFFER_BYTES)
+              : outbox.clear();
       remaining.writeTo(outbox);
       trimmedVersion = head.version;
       trimmedBytes = head.offset;
@@ -129,17 +138,17 @@ int append(long version, Slice change) { int start = outbox.size(); tailVersion 
   void encode(WireWriter output) {
     output.writeVarint(trimmedVersion).writeVarint(receivedVersion).writeVarint(peerIndex);
     output.writeVarint(peerEpoch).writeBoolean(isDiverged);
-output.writeVarint(tailVersion).writeBytes(outbox.toByteArray());
+    output.writeVarint(tailVersion).writeBytes(outbox.toByteArray());
   }
 
   void load(WireReader input) {
     trimmedVersion = input.readVarint();
-    
+
     receivedVersion = input.readVarint();
     peerIndex = input.readVarint();
     peerEpoch = input.readVarint();
     isDiverged = input.readBoolean();
-tailVersion = input.readVarint();
+    tailVersion = input.readVarint();
     outbox.writeRaw(input.readBytes());
   }
 

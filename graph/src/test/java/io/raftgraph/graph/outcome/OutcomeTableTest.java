@@ -52,6 +52,15 @@ class OutcomeTableTest {
   }
 
   @Test
+  void latestOutcomeIsFoundUntilItExpires() {
+    addOutcomes(0, 1);
+    assertContainsOnly(table, 0, 1);
+
+    table.expireThrough(0);
+    assertContainsOnly(table, 0, 0);
+  }
+
+  @Test
   void principalsDoNotShareRequestIds() {
     assertThat(RequestKey.of("ab", "c".getBytes(UTF_8)))
         .isNotEqualTo(RequestKey.of("a", "bc".getBytes(UTF_8)));

@@ -69,7 +69,8 @@ class ShardStateModelTest {
       Slice vertex = new MutationValidator().validate(mutation, 0).vertex;
       shards.get(shards.getFirst().leader.getShardOf(vertex)).evaluate(List.of(mutation));
       TestShard source = shards.get(random.nextInt(3));
-      shipMirrors(source, shards.get(random.nextInt(3)), 100 * random.nextInt(3), random.nextInt(1, 1000));
+      shipMirrors(
+          source, shards.get(random.nextInt(3)), 100 * random.nextInt(3), random.nextInt(1, 1000));
       advanceLog(source, random);
       if (random.nextInt(60) == 0) {
         source.restartLeader();
@@ -136,7 +137,8 @@ class ShardStateModelTest {
     }
   }
 
-  private static void shipMirrors(TestShard source, TestShard target, int skippedBytes, int batchBytes) {
+  private static void shipMirrors(
+      TestShard source, TestShard target, int skippedBytes, int batchBytes) {
     int sourceShard = source.leader.getShard();
     int targetShard = target.leader.getShard();
     MirrorLink link = source.leader.getLink(targetShard);
