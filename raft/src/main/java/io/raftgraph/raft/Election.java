@@ -63,9 +63,9 @@ final class Election {
     deadlineNs = state.uptimeNs() + timeoutNs;
   }
 
-  /** Returns whether this replica has campaigned since it last knew a leader. */
-  boolean hasCampaigned() {
-    return attemptCount > 0 || isCampaigning();
+  /** Returns the number of pre-votes since this replica last knew a leader. */
+  int attemptCount() {
+    return attemptCount;
   }
 
   void startPreVote() {

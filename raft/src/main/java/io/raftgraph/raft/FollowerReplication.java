@@ -22,6 +22,9 @@ final class FollowerReplication {
   /** This replica's read round whose request is in flight, unless it is confirmed. */
   private long sentReadRound;
 
+  /** When the connection to the leader closed, or 0 if the leader has been alive since. */
+  private long disconnectTimeNs;
+
   FollowerReplication(ReplicaState state, int leaderId) {
     this.state = state;
     this.log = state.log;
@@ -38,6 +41,21 @@ final class FollowerReplication {
 
   long getDurableMatchIndex() {
     return Math.min(getMatchIndex(), log.durableIndex());
+  }
+
+  void suspectLeader() {
+    disconnectTimeNs = state.uptimeNs();
+  }
+
+  /**
+   * A dead leader's last messages can arrive after its connection closed, and must not cancel the
+   * election. Only the echo of a later time shows that it lives.
+   */
+  boolean provesLeaderAlive(Message message) {
+    if (message instanceof Message.Append append && append.echoedTimeNs() > disconnectTimeNs) {
+      disconnectTimeNs = 0;
+    }
+    return disconnectTimeNs == 0;
   }
 
   void onAppend(Message.Append append, boolean repairing) {

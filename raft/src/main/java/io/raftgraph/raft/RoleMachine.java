@@ -151,7 +151,8 @@ final class RoleMachine {
   void onPeerDisconnected(int nodeId) {
     if (leader != null) {
       leader.onPeerDisconnected(nodeId);
-    } else if (nodeId == getLeaderId()) {
+    } else if (follower != null && nodeId == getLeaderId()) {
+      follower.suspectLeader();
       leaderContactTimeNs = 0;
       startCampaign();
     }
@@ -205,18 +206,22 @@ final class RoleMachine {
   }
 
   private void onVoteRequest(Envelope envelope, Message.VoteRequest request) {
-    if (!request.preVote()) {
-      election.onVoteRequest(envelope, request);
-      return;
-    }
+
     if (envelope.senderId() == getLeaderId() && envelope.term() == state.term()) {
       // The leader has restarted or stepped down.
       leaderContactTimeNs = 0;
     }
-    election.onPreVoteRequest(envelope, request, hasLiveLeader());
-    if (envelope.term() == state.term()
-        && election.compareLogs(request) < 0
-        && !election.hasCampaigned()) {
+    if (request.preVote()) {
+      election.onPreVoteRequest(envelope, request, hasLiveLeader());
+    } else {
+      election.onVoteRequest(envelope, request);
+    }
+    // A candidate with an older log may need this vote, so waiting for a timeout gains nothing.
+    // After a vote request this applies only to a withdrawn first attempt, or two replicas would
+    // depose each other forever.
+    boolean mayCompete =
+        !election.isCampaigning() && election.attemptCount() == (request.preVote() ? 0 : 1);
+    if (envelope.term() == state.term() && election.compareLogs(request) < 0 && mayCompete) {
       startCampaign();
     }
   }
@@ -235,8 +240,10 @@ final class RoleMachine {
       follower = new FollowerReplication(state, envelope.senderId());
       state.requestFlush();
     }
-    leaderContactTimeNs = state.uptimeNs();
-    election.onLeaderKnown();
+    if (follower.provesLeaderAlive(envelope.message())) {
+      leaderContactTimeNs = state.uptimeNs();
+      election.onLeaderKnown();
+    }
     return follower;
   }
 

@@ -111,4 +111,37 @@ class ElectionTest {
     assertThat(cluster.getNode(1).canPropose()).isTrue();
     assertThat(cluster.getNode(1).transferLeadership(3)).isFalse();
   }
+
+  @Test
+  void lateAppendsOfCrashedLeaderDoNotDelayElection() {
+    for (int seed = 0; seed < 500; seed++) {
+      TestCluster cluster = new TestCluster(3, RaftOptions.DEFAULTS, seed);
+      cluster.getNode(1).campaign();
+      cluster.runUntilIdle();
+      for (int i = 0; i < 2; i++) {
+        cluster.getNode(1).propose(new byte[1]);
+        cluster.getNode(1).flush();
+      }
+      cluster.crashReplica(1);
+      cluster.getNode(2).onPeerDisconnected(1);
+      cluster.getNode(3).onPeerDisconnected(1);
+      while (!cluster.packets.isEmpty()) {
+        cluster.deliverPacket(
+            cluster.packets.remove(cluster.random.nextInt(cluster.packets.size())));
+      }
+      cluster.runUntilIdle();
+
+      assertThat(cluster.getLeaderIds()).as("the leaders of seed %d", seed).hasSize(1);
+    }
+  }
+
+  @Test
+  void followerReturnsToLeaderThatSurvivedClosedConnection() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.getNode(2).onPeerDisconnected(1);
+    cluster.runFor(200);
+
+    assertThat(cluster.getNode(2).leaderId()).isOne();
+    assertThat(cluster.getNode(2).term()).isOne();
+  }
 }
