@@ -36,7 +36,7 @@ public final class RepairBenchmark {
   /**
    * What to measure.
    *
-   * @param steadyTime the warm-up of the live load, and its measured time before the restart
+   * @param steadyTime the live load before the restart; its last third is the baseline
    * @param missedWrites per shard; null selects a tenth of a shard's edges
    */
   public record Plan(
@@ -116,7 +116,7 @@ public final class RepairBenchmark {
     session.getControl().killNodes(nodeIds);
     missedWrites.write(missedWritesPerShard * shardCount);
 
-    Schedule schedule = new Schedule(plan.rate(), plan.steadyTime(), MAX_RUN_TIME);
+    Schedule schedule = new Schedule(plan.rate(), plan.steadyTime().dividedBy(5), MAX_RUN_TIME);
     PaymentRun run = session.startRun(schedule);
     run.waitUntil(plan.steadyTime());
     session.getControl().restartNodes(nodeIds);
@@ -133,8 +133,8 @@ public final class RepairBenchmark {
     run.stopLoad();
     PaymentRun.Result result = run.finish();
 
-    PaymentsReport.Period before =
-        PaymentsReport.Period.summarize(result, 0, (int) plan.steadyTime().toSeconds());
+    int restartSecond = (int) plan.steadyTime().toSeconds();
+    PaymentsReport.Period before = PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
     PaymentsReport.Period during =
         PaymentsReport.Period.summarize(result, (int) loadedTime.toSeconds(), endSecond);
     ToDoubleFunction<String> sumOverReceivers =

@@ -83,7 +83,7 @@ final class RepairCommand implements Callable<Integer> {
             new TreeSet<>(scenarios),
             new TreeSet<>(methods),
             liveRate,
-            profile.getProfile().warmUp.dividedBy(5),
+            profile.getProfile().warmUp,
             missedWrites);
     try (var session =
         new BenchmarkSession(profile.createSessionOptions(output), output::printProgress)) {
