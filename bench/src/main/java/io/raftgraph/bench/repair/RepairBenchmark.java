@@ -78,7 +78,7 @@ public final class RepairBenchmark {
     return new RepairReport(
         peers == null || replay == null
             ? null
-            : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
+            : (double) replay.catchUpMs() / Math.max(1, peers.catchUpMs()),
         peers == null ? null : peers.leaderByteShare(),
         peers == null ? null : peers.liveP99Ratio(),
         trials.stream().mapToLong(RepairReport.Trial::violationCount).sum()
@@ -134,9 +134,10 @@ public final class RepairBenchmark {
     PaymentRun.Result result = run.finish();
 
     int restartSecond = (int) plan.steadyTime().toSeconds();
-    PaymentsReport.Period before = PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
+    PaymentsReport.Period before =
+        PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
     PaymentsReport.Period during =
-        PaymentsReport.Period.summarize(result, (int) loadedTime.toSeconds(), endSecond);
+        PaymentsReport.Period.summarize(result, restartSecond, endSecond);
     ToDoubleFunction<String> sumOverReceivers =
         name ->
             finalStatus.getNodesList().stream()
@@ -146,14 +147,14 @@ public final class RepairBenchmark {
     double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
     double leaderBytes =
         result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
-    long repairMs = repairedTime.minus(loadedTime).toMillis();
-    session.reportProgress("Caught up in %,d ms".formatted(repairMs));
+    long catchUpMs = repairedTime.minus(plan.steadyTime()).toMillis();
+    session.reportProgress("Caught up in %,d ms".formatted(catchUpMs));
     return new RepairReport.Trial(
         scenario,
         method,
         RepairScenario.listReplicas(initialStatus, nodeIds).size(),
         loadedTime.minus(plan.steadyTime()).toMillis(),
-        repairMs,
+        catchUpMs,
         (long) sentBytes,
         (long) sumOverReceivers.applyAsDouble("raftgraph.repair.snapshots"),
         (long) (1000 * sumOverReceivers.applyAsDouble("raftgraph.repair.apply.seconds")),

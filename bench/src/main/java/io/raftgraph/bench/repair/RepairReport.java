@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The result of {@code raftgraph bench repair}. The first three figures describe the method {@code
  * PEERS} in the largest scenario, and are null if the trials that they need were not selected.
  *
- * @param speedup the repair time of {@code REPLAY} divided by that of {@code PEERS}
+ * @param speedup the catch-up time of {@code REPLAY} divided by that of {@code PEERS}
  */
 public record RepairReport(
     @Nullable Double speedup,
@@ -24,8 +24,8 @@ public record RepairReport(
   /**
    * One failure and catch-up.
    *
-   * @param restartMs from launching the nodes until their first replica has loaded its own files
-   * @param repairMs from then until all replicas follow the live log
+   * @param firstOpenMs from launching the nodes until their first replica is open
+   * @param catchUpMs from launching the nodes until all replicas follow the live log
    * @param copiedBytes the file bytes that peers sent; 0 for {@code REPLAY}
    * @param applyMs the event loop time spent on applying copied entries, summed over the replicas
    * @param liveP99Ratio the p99 during the repair over the p99 before it; the worse of writes and
@@ -35,8 +35,8 @@ public record RepairReport(
       RepairScenario scenario,
       RepairMethod method,
       int replicaCount,
-      long restartMs,
-      long repairMs,
+      long firstOpenMs,
+      long catchUpMs,
       long copiedBytes,
       long snapshotCount,
       long applyMs,

@@ -2,8 +2,6 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +25,8 @@ final class ManifestQuery {
   }
 
   static void start(
-      Replica replica, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
-    EngineLoop loop = replica.getLoop();
+      Receiver receiver, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
+    EngineLoop loop = receiver.loop();
     ManifestQuery query = new ManifestQuery(peers.size(), onResult);
     if (peers.isEmpty()) {
       loop.runNextCycle(query::finish);
@@ -37,14 +35,11 @@ final class ManifestQuery {
       loop.getCalls()
           .callNode(
               peer,
-              replica.getShard(),
+              receiver.shard(),
               RepairSource.GET_MANIFEST,
               loop.getNowNs() + TIMEOUT_NS,
               ShardCall.of(
-                  request ->
-                      request
-                          .writeVarint(HistoryEpochs.getEpoch(replica.getTerm()))
-                          .writeVarint(index),
+                  request -> request.writeVarint(receiver.epoch()).writeVarint(index),
                   reply -> {
                     query.manifests.add(Manifest.read(reply));
                     if (query.manifests.getLast().isLeader()) {

@@ -2,14 +2,18 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Repairer;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.storage.ShardLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
@@ -51,10 +55,9 @@ public final class RepairService implements Repairer {
     List<Integer> peers =
         loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER
             ? List.of(leaderId)
-            : Stream.concat(configuration.members().stream(), Stream.of(leaderId))
-                .distinct()
-                .filter(nodeId -> nodeId != loop.getNodeId())
-                .toList();
+            : Receiver.of(replica)
+                .selectPeers(
+                    Stream.concat(configuration.members().stream(), Stream.of(leaderId)).toList());
     RepairSession session =
         new RepairSession(
             replica,
@@ -67,6 +70,12 @@ public final class RepairService implements Repairer {
     session.publishProgress();
     waiting.add(session);
     loop.runNextCycle(this::startWaitingRepairs);
+  }
+
+  @Override
+  public void repairBeforeOpening(
+      int shard, ShardLog log, Consumer<Optional<AppliedState>> onFinished) {
+    StartupRepair.start(loop, shard, log, budgets.receiving, onFinished);
   }
 
   private void startWaitingRepairs() {

@@ -43,7 +43,7 @@ final class RepairSession {
     this.peers = peers;
     this.budgets = budgets;
     this.onFinished = onFinished;
-    this.sources = new SourceSet(replica, List.of(), budgets.receiving);
+    this.sources = new SourceSet(Receiver.of(replica), List.of(), budgets.receiving);
   }
 
   /**
@@ -75,38 +75,37 @@ final class RepairSession {
   }
 
   private void startRound() {
-    ManifestQuery.start(replica, peers, replica.getAppliedIndex(), this::executePlan);
+    ManifestQuery.start(Receiver.of(replica), peers, replica.getAppliedIndex(), this::executePlan);
   }
 
   private void executePlan(List<Manifest> manifests) {
-    RepairPlan plan = RepairPlan.choose(manifests, replica.getAppliedIndex(), hasInstalledSnapshot);
+    RepairPlan plan =
+        RepairPlan.choose(manifests, replica.getAppliedIndex(), 0, hasInstalledSnapshot);
     if (plan == null || replica.isClosed()) {
       syncAndFinish();
       return;
     }
     budgets.setPeerWriteRate(manifests.stream().mapToLong(Manifest::writeRate).max().orElse(0));
     earlierRoundBytes += sources.getReceivedBytes();
-    sources = new SourceSet(replica, manifests, budgets.receiving);
+    sources = new SourceSet(Receiver.of(replica), manifests, budgets.receiving);
     totalBytes += plan.getSnapshotBytes() + plan.logBytes();
     if (plan.snapshot() == null) {
       copyLog(plan);
       return;
     }
     new SnapshotTransfer(
-            replica,
+            Receiver.of(replica),
             sources,
             plan.snapshot(),
-            isInstalled -> {
-              if (isInstalled) {
-                hasInstalledSnapshot = true;
-                LOG.info(
-                    "Installed a snapshot of shard {}: {} bytes after {} ms",
-                    replica.getShard(),
-                    plan.getSnapshotBytes(),
-                    TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
-                copyLog(plan);
-              } else {
+            replica::cancelCheckpoint,
+            state -> {
+              if (state.isEmpty() || replica.isClosed()) {
+                state.ifPresent(AppliedState::close);
                 syncAndFinish();
+              } else {
+                replica.replaceState(state.get());
+                hasInstalledSnapshot = true;
+                copyLog(plan);
               }
             })
         .start(

@@ -34,6 +34,11 @@ public final class RepairSettings {
           "repair.sources",
           SourcePolicy.ALL,
           "The replicas that a repair copies from: all or leader.");
+  public static final Setting<Boolean> AT_START =
+      Setting.ofBoolean(
+          "repair.at_start",
+          true,
+          "Whether a starting node copies a peer's snapshot if that is cheaper than applying its own log.");
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofSize(
           "scrub.rate",
@@ -43,7 +48,7 @@ public final class RepairSettings {
       Setting.ofDuration("scrub.interval", "30s", "The pause between two passes of the scrub.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, SCRUB_RATE, SCRUB_INTERVAL);
+      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, AT_START, SCRUB_RATE, SCRUB_INTERVAL);
 
   private RepairSettings() {}
 }

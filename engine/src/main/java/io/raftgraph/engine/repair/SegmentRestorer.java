@@ -207,11 +207,12 @@ final class SegmentRestorer implements ReplicaListener {
   }
 
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
-    List<Integer> peers =
-        replica.getRaft().configuration().members().stream()
-            .filter(nodeId -> nodeId != loop.getNodeId())
-            .toList();
-    ManifestQuery.start(replica, peers, index, onResult);
+    Receiver receiver = Receiver.of(replica);
+    ManifestQuery.start(
+        receiver,
+        receiver.selectPeers(replica.getRaft().configuration().members()),
+        index,
+        onResult);
   }
 
   private void copySegment(
@@ -229,7 +230,7 @@ final class SegmentRestorer implements ReplicaListener {
                       _ -> onFinished.accept(false));
           new RecordTransfer(
                   replica,
-                  new SourceSet(replica, manifests, budget),
+                  new SourceSet(Receiver.of(replica), manifests, budget),
                   range.start().index() + 1,
                   range.end().index(),
                   (transfer, records, onConsumed) ->

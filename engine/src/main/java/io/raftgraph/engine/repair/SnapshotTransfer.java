@@ -2,17 +2,19 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
-import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies a snapshot and makes it the state of a replica. Owned by the replica's loop.
+ * Copies a snapshot and restarts the log at it. Owned by the shard's loop.
  *
  * <p>Renaming the file is the commit point: after a crash, recovery restarts the log at the latest
  * snapshot. Term and vote are in the WAL and stay as they are.
@@ -20,38 +22,48 @@ import org.slf4j.LoggerFactory;
 final class SnapshotTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfer.class);
 
-  private final Replica replica;
+  private final Receiver receiver;
+  private final Executor afterCheckpoint;
+  private final long startNs;
   private final Platform platform;
   private final SourceSet sources;
   private final Manifest.SnapshotOffer snapshot;
   private final PartialSnapshot file;
-  private final Consumer<Boolean> onFinished;
+  private final Consumer<Optional<AppliedState>> onFinished;
   private final ArrayDeque<SnapshotChunk> missingChunks = new ArrayDeque<>();
   private int pendingCount;
   private boolean hasFailed;
 
-  /** {@code onFinished} is told whether the snapshot was installed. */
+  /**
+   * Prepares the transfer.
+   *
+   * @param afterCheckpoint runs a task once no checkpoint writes to the shard's directory
+   * @param onFinished receives the state of the installed snapshot, or nothing after a failure
+   */
   SnapshotTransfer(
-      Replica replica,
+      Receiver receiver,
       SourceSet sources,
       Manifest.SnapshotOffer snapshot,
-      Consumer<Boolean> onFinished) {
-    this.replica = replica;
-    this.platform = replica.getLoop().getNode().getPlatform();
+      Executor afterCheckpoint,
+      Consumer<Optional<AppliedState>> onFinished) {
+    this.receiver = receiver;
+    this.afterCheckpoint = afterCheckpoint;
+    this.startNs = receiver.loop().getNowNs();
+    this.platform = receiver.loop().getNode().getPlatform();
     this.sources = sources;
     this.snapshot = snapshot;
     this.file =
         new PartialSnapshot(
             platform.getFileSystem(),
-            replica.getShardLog().getSnapshots().getPath(snapshot.getId()),
+            receiver.log().getSnapshots().getPath(snapshot.getId()),
             snapshot);
     this.onFinished = onFinished;
   }
 
   /** {@code onResumed} is told the bytes that an earlier attempt has already copied. */
   void start(LongConsumer onResumed) {
-    replica
-        .getFileTasks()
+    receiver
+        .tasks()
         .run(
             file::findMissingChunks,
             chunks -> {
@@ -73,14 +85,11 @@ final class SnapshotTransfer {
       return;
     }
     if (hasFailed) {
-      onFinished.accept(false);
+      onFinished.accept(Optional.empty());
     } else {
-      int shardCount = replica.getLoop().getTopology().getShardCount();
-      replica.cancelCheckpoint(
-          () ->
-              replica
-                  .getFileTasks()
-                  .run(() -> installFiles(shardCount), this::installState, this::fail));
+      int shardCount = receiver.loop().getTopology().getShardCount();
+      afterCheckpoint.execute(
+          () -> receiver.tasks().run(() -> installFiles(shardCount), this::finish, this::fail));
     }
   }
 
@@ -98,8 +107,8 @@ final class SnapshotTransfer {
               return content;
             },
             content ->
-                replica
-                    .getFileTasks()
+                receiver
+                    .tasks()
                     .execute(
                         () -> file.writeChunk(chunk, content),
                         () -> finishChunk(true),
@@ -114,13 +123,12 @@ final class SnapshotTransfer {
   }
 
   private AppliedState installFiles(int shardCount) {
-    ShardLog log = replica.getShardLog();
+    ShardLog log = receiver.log();
     AppliedState state;
     try {
       file.commit();
       state =
-          AppliedState.openSnapshot(
-              platform, log, snapshot.getId(), replica.getShard(), shardCount);
+          AppliedState.openSnapshot(platform, log, snapshot.getId(), receiver.shard(), shardCount);
     } catch (RuntimeException e) {
       log.getSnapshots().delete(snapshot.getId());
       throw e;
@@ -137,18 +145,18 @@ final class SnapshotTransfer {
     return state;
   }
 
-  private void installState(AppliedState state) {
-    if (replica.isClosed()) {
-      state.close();
-    } else {
-      replica.replaceState(state);
-      replica.getLoop().getMeterRegistry().counter("raftgraph.repair.snapshots").increment();
-    }
-    onFinished.accept(!replica.isClosed());
+  private void finish(AppliedState state) {
+    LOG.info(
+        "Installed a snapshot of shard {}: {} bytes in {} ms",
+        receiver.shard(),
+        snapshot.table().getContentLength(),
+        TimeUnit.NANOSECONDS.toMillis(receiver.loop().getNowNs() - startNs));
+    receiver.loop().getMeterRegistry().counter("raftgraph.repair.snapshots").increment();
+    onFinished.accept(Optional.of(state));
   }
 
   private void fail(Exception cause) {
-    LOG.warn("Cannot install a snapshot of shard {}: {}", replica.getShard(), cause.toString());
-    onFinished.accept(false);
+    LOG.warn("Cannot install a snapshot of shard {}: {}", receiver.shard(), cause.toString());
+    onFinished.accept(Optional.empty());
   }
 }

@@ -3,7 +3,7 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -46,6 +46,7 @@ final class SourceSet {
 
   private static final class Source {
     final int nodeId;
+    final boolean wasLeader;
 
     int inFlightCount;
     long backoffUntilNs;
@@ -53,18 +54,19 @@ final class SourceSet {
 
     Source(Manifest manifest) {
       nodeId = manifest.nodeId();
+      wasLeader = manifest.isLeader();
     }
   }
 
-  private final Replica replica;
+  private final Receiver receiver;
   private final EngineLoop loop;
   private final ByteBudget budget;
   private final List<Source> sources;
   private int requestsSinceLeaderRequest;
 
-  SourceSet(Replica replica, List<Manifest> manifests, ByteBudget budget) {
-    this.replica = replica;
-    this.loop = replica.getLoop();
+  SourceSet(Receiver receiver, List<Manifest> manifests, ByteBudget budget) {
+    this.receiver = receiver;
+    this.loop = receiver.loop();
     this.budget = budget;
     this.sources = manifests.stream().map(Source::new).toList();
   }
@@ -86,7 +88,7 @@ final class SourceSet {
   }
 
   private <T> void send(Request<T> request, List<Source> candidates) {
-    if (candidates.isEmpty() || replica.isClosed()) {
+    if (candidates.isEmpty() || receiver.tasks().isClosed()) {
       loop.runNextCycle(request.onUnavailable());
       return;
     }
@@ -105,7 +107,7 @@ final class SourceSet {
     loop.getCalls()
         .callNode(
             source.nodeId,
-            replica.getShard(),
+            receiver.shard(),
             request.type(),
             loop.getNowNs() + REQUEST_TIMEOUT_NS,
             ShardCall.of(
@@ -146,7 +148,8 @@ final class SourceSet {
   }
 
   private boolean isLeader(Source source) {
-    return source.nodeId == replica.getRaft().leaderId();
+    int leader = loop.getTopology().getLeader(receiver.shard());
+    return leader == Topology.NO_NODE ? source.wasLeader : source.nodeId == leader;
   }
 
   /** Returns the order of preference of {@code source}; the lowest is asked. */

@@ -17,8 +17,12 @@ public final class FileTasks {
   private int runningCount;
   private @Nullable Runnable onStopped;
 
-  FileTasks(EngineLoop loop) {
+  public FileTasks(EngineLoop loop) {
     this.loop = loop;
+  }
+
+  public boolean isClosed() {
+    return onStopped != null;
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -176,9 +177,17 @@ public final class Replicas implements Topology.Listener {
   private void load(int shard) {
     busyShards.set(shard);
     ShardLog log = storage.getShard(shard);
+    loop.getServices()
+        .get(Repairer.class)
+        .repairBeforeOpening(shard, log, repaired -> load(shard, log, repaired));
+  }
+
+  private void load(int shard, ShardLog log, Optional<AppliedState> repaired) {
     loop.runInBackground(
         Platform.Pool.BULK,
-        () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
+        () ->
+            repaired.orElseGet(
+                () -> AppliedState.load(platform, log, shard, topology.getShardCount())),
         applied -> {
           open(applied);
           finishBackgroundWork(shard);
