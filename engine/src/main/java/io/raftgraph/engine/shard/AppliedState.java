@@ -63,7 +63,8 @@ public final class AppliedState implements AutoCloseable {
             ? createEmpty(shard, shardCount)
             : openSnapshot(platform, log, snapshotId, shard, shardCount);
     try {
-      while (applied.index < log.getSegments().getLastIndex()) {
+applied.restoreStartTime(log.getSegments());
+while (applied.index < log.getSegments().getLastIndex()) {
         List<LogEntry> entries =
             log.getSegments().readEntries(applied.index + 1, REPLAY_BATCH_BYTES);
         if (entries.isEmpty()) {
@@ -162,6 +163,17 @@ public final class AppliedState implements AutoCloseable {
   public void close() {
     discardPendingCheckpoint();
     state.close();
+  }
+
+  /**
+   * If recovery restarted the log at this snapshot, it could not know the logged time there.
+   * Retention would take a time of 0 for expired, along with everything before it.
+   */
+  private void restoreStartTime(SegmentLog segments) {
+    LogPosition end = segments.getEnd();
+    if (end.index() == index && end.timeMs() < state.getLoggedTimeMs()) {
+      segments.reset(new LogPosition(index, term, state.getLoggedTimeMs(), end.offset()));
+    }
   }
 
   private void freeze() {

@@ -81,6 +81,32 @@ class BadDiskIT {
   }
 
   @Test
+  void replicaThatLostItsSegmentsExpiresNoHistoryWhenItLeads() throws IOException {
+    try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=128KiB")) {
+      TestCluster cluster = fixture.cluster;
+      fixture.writeVertices(80);
+      fixture.awaitCounter(2, "checkpoints");
+      fixture.assertAllReplicasHoldAllWrites();
+      cluster.killNodes(2);
+      for (Path segment : fixture.listFiles(2, "shards/0", ".segment")) {
+        flipBit(segment, 10);
+      }
+      cluster.startNodes(2);
+      cluster.runCommand("admin", "transfer-leader", "--shard=0", "--node=2").requireSuccess();
+      waitUntil("the history is backfilled", () -> !fixture.listFiles(2, "shards/0", "00001.segment").isEmpty());
+      fixture.assertAllReplicasHoldAllWrites();
+
+      for (Path segment : fixture.listFiles(2, "shards/0", ".segment")) {
+        LogPosition start = LogPosition.decode(segment.toString(), Buffers.wrap(Files.readAllBytes(segment)).limit(LogPosition.ENCODED_SIZE));
+        assertThat(start.index() == 0 || start.timeMs() > 0).as("%s has a time", start).isTrue();
+      }
+      for (int nodeId : List.of(1, 2, 3)) {
+        assertThat(cluster.sendGet(nodeId, "/v1/shards/0/changes?from=earliest&follow=false").body().lines()).filteredOn(line -> line.contains("PUT_VERTEX")).hasSize(80);
+      }
+    }
+  }
+
+  @Test
   void overrideRevivesAShardWithoutAMajorityInANewHistory() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
