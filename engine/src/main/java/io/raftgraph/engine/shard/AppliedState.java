@@ -12,6 +12,8 @@ import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -63,8 +65,8 @@ public final class AppliedState implements AutoCloseable {
             ? createEmpty(shard, shardCount)
             : openSnapshot(platform, log, snapshotId, shard, shardCount);
     try {
-applied.restoreStartTime(log.getSegments());
-while (applied.index < log.getSegments().getLastIndex()) {
+      applied.restoreStartTime(log.getSegments());
+      while (applied.index < log.getSegments().getLastIndex()) {
         List<LogEntry> entries =
             log.getSegments().readEntries(applied.index + 1, REPLAY_BATCH_BYTES);
         if (entries.isEmpty()) {

@@ -8,6 +8,8 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.segment.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,15 +95,26 @@ class BadDiskIT {
       }
       cluster.startNodes(2);
       cluster.runCommand("admin", "transfer-leader", "--shard=0", "--node=2").requireSuccess();
-      waitUntil("the history is backfilled", () -> !fixture.listFiles(2, "shards/0", "00001.segment").isEmpty());
+      waitUntil(
+          "the history is backfilled",
+          () -> !fixture.listFiles(2, "shards/0", "00001.segment").isEmpty());
       fixture.assertAllReplicasHoldAllWrites();
 
       for (Path segment : fixture.listFiles(2, "shards/0", ".segment")) {
-        LogPosition start = LogPosition.decode(segment.toString(), Buffers.wrap(Files.readAllBytes(segment)).limit(LogPosition.ENCODED_SIZE));
+        LogPosition start =
+            LogPosition.decode(
+                segment.toString(),
+                Buffers.wrap(Files.readAllBytes(segment)).limit(LogPosition.ENCODED_SIZE));
         assertThat(start.index() == 0 || start.timeMs() > 0).as("%s has a time", start).isTrue();
       }
       for (int nodeId : List.of(1, 2, 3)) {
-        assertThat(cluster.sendGet(nodeId, "/v1/shards/0/changes?from=earliest&follow=false").body().lines()).filteredOn(line -> line.contains("PUT_VERTEX")).hasSize(80);
+        assertThat(
+                cluster
+                    .sendGet(nodeId, "/v1/shards/0/changes?from=earliest&follow=false")
+                    .body()
+                    .lines())
+            .filteredOn(line -> line.contains("PUT_VERTEX"))
+            .hasSize(80);
       }
     }
   }
