@@ -5,6 +5,7 @@ import io.raftgraph.cli.CommandException;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,9 @@ public final class NodeLayout {
    */
   static void requireFreePorts(int basePort, int nodeId) {
     for (int port = getGrpcPort(basePort, nodeId); port <= getPeerPort(basePort, nodeId); port++) {
+      // A killed process can release its directory lock before its sockets.
+      int awaitedPort = port;
+      Polling.waitUntil(Duration.ofSeconds(2), () -> isPortFree(awaitedPort));
       try {
         PortRange.bindPort(port).close();
       } catch (IOException e) {
@@ -85,6 +89,15 @@ public final class NodeLayout {
             "node %d cannot use port %d (%s); free it, or create the cluster with another --base-port"
                 .formatted(nodeId, port, e.getMessage()));
       }
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try {
+      PortRange.bindPort(port).close();
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -25,15 +25,19 @@ final class MoveExecutor {
   private static final String PLACEMENT_KEY = "placement";
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private MoveExecutor() {}
+  private final HistoryCheck historyCheck;
+
+  private MoveExecutor(EngineLoop loop) {
+    historyCheck = new HistoryCheck(loop);
+  }
 
   static void install(EngineLoop loop) {
     Replicas replicas = loop.getServices().get(Replicas.class);
-    loop.scheduleRepeating(
-        STEP_INTERVAL_NS, () -> replicas.getAll().forEach(MoveExecutor::runStep));
+    MoveExecutor executor = new MoveExecutor(loop);
+    loop.scheduleRepeating(STEP_INTERVAL_NS, () -> replicas.getAll().forEach(executor::runStep));
   }
 
-  private static void runStep(Replica replica) {
+  private void runStep(Replica replica) {
     EngineLoop loop = replica.getLoop();
     Topology topology = loop.getTopology();
     ShardPlacement placement = topology.getPlacement(replica.getShard());
@@ -48,7 +52,7 @@ final class MoveExecutor {
               PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
     }
     if (placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
-        && reconcileMembers(replica, MapEditor.getTargetNodes(placement))
+        && reconcileMembers(replica, placement)
         && placement.getJoiningNode() != Topology.NO_NODE) {
       for (int nodeId : topology.getReplicaNodes(topology.getMetadataShard())) {
         loop.getMessenger()
@@ -59,11 +63,9 @@ final class MoveExecutor {
     }
   }
 
-  /**
-   * Takes the next step, and returns whether the committed members are exactly the voters {@code
-   * targetNodes}.
-   */
-  private static boolean reconcileMembers(Replica replica, List<Integer> targetNodes) {
+  /** Takes the next step, and returns whether the committed members satisfy {@code placement}. */
+  private boolean reconcileMembers(Replica replica, ShardPlacement placement) {
+    List<Integer> targetNodes = MapEditor.getTargetNodes(placement);
     RaftNode raft = replica.getRaft();
     // Waiters know the index of the open entry, so a configuration entry must not take it.
     replica.proposeOpenEntry();
@@ -74,7 +76,13 @@ final class MoveExecutor {
                   || raft.addLearner(nodeId) == MembershipResult.DONE)
               && raft.promoteLearner(nodeId) == MembershipResult.DONE;
     }
-    return hasAllVoters
+    boolean isMoving = placement.getJoiningNode() != Topology.NO_NODE;
+    // Undoing a move must not wait for the earlier member, which may be dead.
+    boolean isUndoing = isMoving && placement.getJoiningNode() == placement.getLeavingNode();
+    boolean mayRemove =
+        isUndoing
+            || (hasAllVoters && (!isMoving || historyCheck.pollDestination(replica, placement)));
+    return mayRemove
         && raft.committedConfiguration().members().stream()
             .allMatch(
                 nodeId ->

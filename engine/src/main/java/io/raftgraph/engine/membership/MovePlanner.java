@@ -45,8 +45,8 @@ final class MovePlanner {
   }
 
   /**
-   * The shard's leader then restores the earlier members. A destination that responds finishes its
-   * move, because it may already vote.
+   * The destination becomes the leaving node, and the shard's leader restores the earlier members.
+   * It keeps its replica until then, because it may already vote.
    */
   private void abandonStuckMove(int shard) {
     ShardPlacement placement = map.getPlacements().get(shard);
@@ -54,7 +54,7 @@ final class MovePlanner {
     if (joiningNode != Topology.NO_NODE
         && mustEvacuate(joiningNode)
         && !isResponsive.test(joiningNode)) {
-      map.setPlacement(shard, placement.toBuilder().clearJoiningNode().clearLeavingNode());
+      map.setPlacement(shard, placement.toBuilder().setLeavingNode(joiningNode));
     }
   }
 

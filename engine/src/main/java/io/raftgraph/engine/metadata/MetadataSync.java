@@ -11,6 +11,8 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class MetadataSync {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataSync.class);
   private static final MessageType FETCH = new MessageType(30);
+  private static final MessageType CACHED_VERSION = new MessageType(34);
   private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int EPOCH_SHIFT = 48;
 
@@ -43,7 +46,10 @@ final class MetadataSync {
   MetadataSync(EngineLoop loop, MetadataImage image) {
     this.loop = loop;
     this.image = image;
-    loop.getServices().get(Replicas.class).registerCallHandler(FETCH, MetadataSync::onFetch);
+    loop.getCalls().register(FETCH, this::onFetch);
+    loop.getMessenger()
+        .register(
+            CACHED_VERSION, (nodeId, _, _, body) -> onVersionAnnounced(nodeId, body.readLong()));
   }
 
   /**
@@ -59,6 +65,17 @@ final class MetadataSync {
     announcedVersion = version;
     announcingNode = nodeId;
     fetchIfOutdated();
+  }
+
+  /**
+   * Offers this node's cache to the members of the metadata group. A member with an old map may not
+   * know that it is one, and the group may be unable to elect a leader without it.
+   */
+  void announceCachedVersion() {
+    int shard = loop.getTopology().getMetadataShard();
+    for (int nodeId : loop.getTopology().getReplicaNodes(shard)) {
+      loop.getMessenger().sendToShard(nodeId, shard, CACHED_VERSION).writeLong(image.version());
+    }
   }
 
   private void fetchIfOutdated() {
@@ -84,23 +101,27 @@ final class MetadataSync {
    * Answers with the values that the caller lacks, followed by the keys of its values that still
    * hold.
    */
-  private static void onFetch(Replica replica, Caller caller, WireReader request) {
-    boolean isSameEpoch = request.readLong() >>> EPOCH_SHIFT == getVersion(replica) >>> EPOCH_SHIFT;
+  private void onFetch(Caller caller, WireReader request) {
+    Replica replica = loop.getServices().get(Replicas.class).get(caller.getShard());
+    long version = image.version();
+    Map<String, SystemValue> values = image.values();
+    if (replica != null && getVersion(replica) > version) {
+      version = getVersion(replica);
+      values = replica.getState().listSystemValues("");
+    }
+    boolean isSameEpoch = request.readLong() >>> EPOCH_SHIFT == version >>> EPOCH_SHIFT;
     long knownValueVersion = isSameEpoch ? request.readLong() : 0;
     Map<String, SystemValue> changedValues = new TreeMap<>();
     List<String> unchangedKeys = new ArrayList<>();
-    replica
-        .getState()
-        .listSystemValues("")
-        .forEach(
-            (key, value) -> {
-              if (value.version() > knownValueVersion) {
-                changedValues.put(key, value);
-              } else {
-                unchangedKeys.add(key);
-              }
-            });
-    WireWriter reply = caller.reply().writeLong(getVersion(replica));
+    values.forEach(
+        (key, value) -> {
+          if (value.version() > knownValueVersion) {
+            changedValues.put(key, value);
+          } else {
+            unchangedKeys.add(key);
+          }
+        });
+    WireWriter reply = caller.reply().writeLong(version);
     SystemValueCalls.writeValues(changedValues, reply);
     unchangedKeys.forEach(reply::writeString);
   }
@@ -130,8 +151,25 @@ final class MetadataSync {
         this::publish,
         failure -> {
           LOG.warn("Cannot store the metadata cache: {}", failure.getMessage());
-          publish(newImage);
+          if (assignsNewReplica(newImage.clusterMap())) {
+            isUpdating = false;
+          } else {
+            publish(newImage);
+          }
         });
+  }
+
+  private boolean assignsNewReplica(ClusterMap map) {
+    int nodeId = loop.getNodeId();
+    for (int shard = 0; shard <= map.getShardsCount(); shard++) {
+      ShardPlacement placement =
+          shard < map.getShardsCount() ? map.getShards(shard) : map.getMetadataGroup();
+      if ((placement.getJoiningNode() == nodeId || placement.getNodesList().contains(nodeId))
+          && !loop.getTopology().getReplicaNodes(shard).contains(nodeId)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void publish(MetadataImage newImage) {

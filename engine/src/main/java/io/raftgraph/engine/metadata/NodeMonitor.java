@@ -26,6 +26,7 @@ public final class NodeMonitor implements ReplicaListener {
   private final EngineLoop loop;
   private final Map<Integer, Long> lastAnswerNsByNode = new HashMap<>();
   private @Nullable Replica leaderReplica;
+  private long lastPingNs;
 
   NodeMonitor(EngineLoop loop, MetadataSync sync) {
     this.loop = loop;
@@ -33,12 +34,20 @@ public final class NodeMonitor implements ReplicaListener {
         .register(
             PING,
             (leader, _, shard, body) -> {
+              lastPingNs = loop.getNowNs();
               sync.onVersionAnnounced(leader, body.readLong());
               loop.getMessenger().sendToShard(leader, shard, PONG);
             });
     loop.getMessenger()
         .register(PONG, (nodeId, _, _, _) -> lastAnswerNsByNode.replace(nodeId, loop.getNowNs()));
     loop.scheduleRepeating(PING_INTERVAL_NS, this::sendPings);
+    loop.scheduleRepeating(
+        PING_INTERVAL_NS,
+        () -> {
+          if (loop.getNowNs() - lastPingNs > 2 * PING_INTERVAL_NS) {
+            sync.announceCachedVersion();
+          }
+        });
     loop.getServices().get(Replicas.class).addListener(this);
   }
 

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.FileTasks;
@@ -33,6 +34,8 @@ final class SegmentRestorer implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRestorer.class);
   private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final int MAX_MISS_COUNT = 10;
+
   private final EngineLoop loop;
   private final Replicas replicas;
   private final ByteBudget budget;
@@ -46,6 +49,9 @@ final class SegmentRestorer implements ReplicaListener {
    * Per shard, the last index at which a checkpoint was requested to supersede a damaged segment.
    */
   private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
+
+  /** Per shard, the consecutive queries in which no peer had the requested entry. */
+  private final Map<Integer, Integer> missCounts = new HashMap<>();
 
   SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
     this.loop = loop;
@@ -208,11 +214,34 @@ final class SegmentRestorer implements ReplicaListener {
 
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
     Receiver receiver = Receiver.of(replica);
+    List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
     ManifestQuery.start(
         receiver,
-        receiver.selectPeers(replica.getRaft().configuration().members()),
+        peers,
         index,
-        onResult);
+        manifests -> {
+          countMiss(
+              replica,
+              index,
+              manifests.size() == peers.size()
+                  && manifests.stream().allMatch(manifest -> manifest.segmentStart() == null));
+          onResult.accept(manifests);
+        });
+  }
+
+  /** Gives up an entry that every peer has repeatedly answered that it lacks. */
+  private void countMiss(Replica replica, long index, boolean isMissingEverywhere) {
+    if (!isMissingEverywhere || !replica.isLeader()) {
+      missCounts.remove(replica.getShard());
+    } else if (missCounts.merge(replica.getShard(), 1, Integer::sum) == MAX_MISS_COUNT) {
+      missCounts.remove(replica.getShard());
+      LOG.warn(
+          "No replica of shard {} holds entry {}; tokens before it expire",
+          replica.getShard(),
+          index);
+      loop.getMeterRegistry().counter("raftgraph.retention.history.losses").increment();
+      loop.getServices().get(RetentionService.class).expireLostEntries(replica, index);
+    }
   }
 
   private void copySegment(

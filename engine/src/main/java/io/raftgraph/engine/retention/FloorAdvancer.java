@@ -19,9 +19,16 @@ final class FloorAdvancer {
   private final SegmentLog log;
   private boolean isSearching;
 
+  /** The last entry that no replica holds any more. */
+  private long lostIndex;
+
   FloorAdvancer(Replica replica) {
     this.replica = replica;
     this.log = replica.getLog();
+  }
+
+  void markLost(long index) {
+    lostIndex = Math.max(lostIndex, index);
   }
 
   /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
@@ -50,11 +57,13 @@ final class FloorAdvancer {
     RetentionFloor highestFloor =
         new RetentionFloor(end.index() + 1, replica.getState().getNextSequence());
     long indexLimit = Math.min(highestFloor.index(), getPinnedIndex(timeMs));
+    long lostIndex = this.lostIndex;
     Predicate<LogPosition> isExpired =
         position ->
-            position.index() < indexLimit
-                && (timeMs - position.timeMs() >= retentionMs
-                    || end.offset() - position.offset() >= sizeBytes);
+            position.index() <= lostIndex
+                || (position.index() < indexLimit
+                    && (timeMs - position.timeMs() >= retentionMs
+                        || end.offset() - position.offset() >= sizeBytes));
     RetentionFloor currentFloor = RetentionFloor.read(replica.getState());
     replica
         .getFileTasks()
@@ -63,7 +72,7 @@ final class FloorAdvancer {
             floor -> {
               isSearching = false;
               if (replica.isWritable()
-                  && floor.index() <= getPinnedIndex(timeMs)
+                  && floor.index() <= Math.max(lostIndex + 1, getPinnedIndex(timeMs))
                   && isWorthLogging(floor)) {
                 replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
               }

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.retention;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.repair.RepairSource;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -44,11 +46,20 @@ public final class RetentionService implements ReplicaListener, Topology.Listene
     for (EngineLoop loop : node.getLoops()) {
       RetentionService service = new RetentionService(loop, diskSpace);
       service.onMapChanged();
+      loop.getServices().add(RetentionService.class, service);
       loop.getServices().add(RetentionPolicies.class, service.policies);
       loop.getServices().get(Replicas.class).addListener(service);
       loop.getTopology().addListener(service);
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
+  }
+
+  /**
+   * Raises the floor past {@code index}, an entry that no replica holds, so that streams from
+   * before it get {@code TOKEN_EXPIRED} instead of retrying forever.
+   */
+  public void expireLostEntries(Replica leader, long index) {
+    requireNonNull(retentionByShard.get(leader.getShard())).advancer().markLost(index);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.GraphDigest;
@@ -57,6 +58,14 @@ final class Convergence {
             || !replica.getRaft().configuration().isVoter(nodeId)
             || replica.getAppliedIndex() != cluster.observer.getLastIndex(shard)) {
           obstacles.add(describeReplica(replica));
+        } else if (replica.getLog().getFirstIndex()
+            > RetentionFloor.read(replica.getState()).index()) {
+          obstacles.add(
+              "the log starts at %d, after %s, in %s"
+                  .formatted(
+                      replica.getLog().getFirstIndex(),
+                      RetentionFloor.read(replica.getState()),
+                      describeReplica(replica)));
         }
       }
     }

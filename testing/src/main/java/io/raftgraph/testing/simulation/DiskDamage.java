@@ -26,6 +26,10 @@ final class DiskDamage {
     scheduler = cluster.scheduler;
   }
 
+  boolean hasDamagedDisk() {
+    return damagedMachine != null;
+  }
+
   boolean flipBit(Machine machine) {
     List<String> paths = machine.disk.getFilePaths();
     if (paths.isEmpty() || !reserveDamage(machine)) {

@@ -56,6 +56,13 @@ final class Simulation implements AutoCloseable {
     awaitSettlement();
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
+    for (SimulatedProcess process : cluster.getProcesses()) {
+      if (!faults.damage.hasDamagedDisk()
+          && process.getMeterRegistry().counter("raftgraph.retention.history.losses").count() > 0) {
+        throw new PromiseViolation(
+            "P4", process.machine, "lost retained changes without disk damage");
+      }
+    }
   }
 
   private void awaitSettlement() {
