@@ -4,9 +4,6 @@ import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +30,7 @@ final class RecordSets {
   private final SymbolTable labels;
   private final @Nullable OffHeapHashTable identityIndex;
 
-  /** Each tree maps the lower bound of a block to its descriptor. */
-  private final List<TreeMap<EdgeRecord, Long>> trees = new ArrayList<>();
+  private final List<BlockTree> trees = new ArrayList<>();
 
   private final DeltaRecordReader mutationReader = new DeltaRecordReader();
 
@@ -53,8 +49,8 @@ final class RecordSets {
     if (position == null || !hasTree(set)) {
       return set;
     }
-    Map.Entry<EdgeRecord, Long> entry = getTree(set).floorEntry(position);
-    return entry == null ? set : entry.getValue();
+    long block = getTree(set).findFloor(position);
+    return block == NULL ? set : block;
   }
 
   /** Moves {@code reader} to the record at {@code position}, if there is one. */
@@ -130,7 +126,7 @@ final class RecordSets {
       identityIndex.remove(getIdentityKey(set, position), position.timestampMs);
     }
     if (block != set && RecordBlocks.getSize(block) == 0) {
-      getTree(set).remove(getTree(set).floorKey(position));
+      getTree(set).removeFloor(position);
       RecordBlocks.setNext(findBlock(set, position), RecordBlocks.getNext(block));
       RecordBlocks.recycleBuffer(arena, block);
     }
@@ -181,11 +177,11 @@ final class RecordSets {
     }
     RecordBlocks.setNext(newBlock, RecordBlocks.getNext(block));
     RecordBlocks.setNext(block, newBlock);
-    getTree(set).put((appends ? inserted : boundary).copySortKey(), newBlock);
+    getTree(set).addBlock(appends ? inserted : boundary, newBlock);
   }
 
   private void createTree(long set) {
-    trees.add(new TreeMap<>((left, right) -> left.compare(right, labels)));
+    trees.add(new BlockTree(labels));
     UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
     mutationReader.open(set);
     while (mutationReader.next()) {
@@ -208,7 +204,7 @@ final class RecordSets {
     return UnsafeApi.getInt(set + TREE_NUMBER) != 0;
   }
 
-  private NavigableMap<EdgeRecord, Long> getTree(long set) {
+  private BlockTree getTree(long set) {
     return trees.get(UnsafeApi.getInt(set + TREE_NUMBER) - 1);
   }
 }

@@ -1,0 +1,52 @@
+package io.raftgraph.graph.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlockTreeTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void floorEqualsThatOfATreeMapWhileTheTreeGrowsAndEmpties(int timestampMode) {
+    Random random = new Random(timestampMode);
+    GraphGenerator generator = new GraphGenerator(random, timestampMode);
+    EdgeRecordEncoder encoder = new EdgeRecordEncoder();
+    try (GraphStore store = new GraphStore()) {
+      BlockTree tree = new BlockTree(store.labels);
+      NavigableMap<EdgeRecord, Long> expected =
+          new TreeMap<>((left, right) -> left.compare(right, store.labels));
+      List<EdgeRecord> positions = new ArrayList<>();
+      for (long step = 1; step < 12_000; step++) {
+        Slice neighbor = StoreFixtures.encodeMessage(generator.nextVertex());
+        positions.add(
+            encoder
+                .encodeRecord(
+                    store,
+                    generator.nextTimestamp(),
+                    neighbor,
+                    Slice.of("k" + step),
+                    1,
+                    new Slice())
+                .copySortKey());
+        EdgeRecord probe = generator.pickElement(positions);
+        Map.Entry<EdgeRecord, Long> floor = expected.floorEntry(probe);
+        assertThat(tree.findFloor(probe))
+            .isEqualTo(floor == null ? OffHeapArena.NULL : floor.getValue());
+        if (random.nextInt(100) < (step / 3000 % 2 == 0 ? 85 : 5)) {
+          tree.addBlock(positions.getLast(), step);
+          expected.put(positions.getLast(), step);
+        } else if (floor != null) {
+          tree.removeFloor(probe);
+          expected.remove(floor.getKey());
+        }
+      }
+    }
+  }
+}
