@@ -11,6 +11,9 @@ The options were compared by estimate; only the chosen ones were built.
 - A `put_vertex` during a conditional deletion would be acknowledged and then discarded, although the condition never
   saw it. Checking again at the end is no better, because `CONDITION_FAILED` would follow deleted edges. The put waits.
 
+A vertex with 2M edges, half of them incoming, was deleted in 37 s (one run; 3 nodes and 64 shards on an 8-core VM).
+Steps of 512 edges run one after another, so commit latency sets that rate. The slowest concurrent write took 64 ms.
+
 ## Expiry
 
 An index by time would cost memory and a write for every edge. Lists are already sorted by time, so a pass costs one

@@ -36,8 +36,28 @@ average of 45, so the times are high.
 | Payload bytes, source + target | 216 + 183 | 163 + 162 |
 | Outcome bytes in memory | 44 | 1 |
 
-That is 14-15 µs per payment without Raft, disk and network. Evaluation is the largest single step, and has not been
-profiled further. Batching saves little here: its gain is in messages and entries.
+That is 14-15 µs per payment without Raft, disk and network. Evaluation is the largest single step.
+Batching saves little here: its gain is in messages and entries.
+
+## In a running cluster
+
+That loop keeps its state in cache, and a node does not. In a quarter of the `box` profile (8-core VM, 3 nodes, 16 shards,
+12,000 payments/s offered, which overloaded at least one run), the write path without the graph store's apply took
+about 9% of a node's CPU samples, or 27-38 µs per payment. The profile is flat: no method exceeds 0.8%.
+
+Two changes were measured together, alternating three times; their own frames separate them. Figures are % of samples.
+
+| | Before | After |
+|---|---|---|
+| Outcome index, filled in batches of 16 so that cache misses overlap: the slot access | 0.70, 0.67, 0.66 | 0.35, 0.29, 0.36 |
+| Outbox as one buffer per pair instead of three objects per mirror: the append | 0.35, 0.45, 0.49 | 0.21, 0.31, 0.29 |
+| The same: handling an acknowledgement | 0.30, 0.42, 0.33 | 0.21, 0.23, 0.22 |
+| Whole write path | 8.81, 9.80, 9.54 | 7.44, 8.84, 9.44 |
+| Server µs per payment | 436, 375, 287 | 388, 299, 330 |
+
+The gain is about 2-3 µs per payment, far below the noise of the total. The expected drop in garbage collection did not
+show (1,155, 1,061 and 777 samples before; 1,995, 451 and 785 after). The largest remaining item is parsing and
+validation: 1.5% of the main job, and 7.5% of a bulk load.
 
 ## Wrong first guesses
 
@@ -45,6 +65,9 @@ profiled further. Batching saves little here: its gain is in messages and entrie
   that the client sent once as a duplicate. The outcome therefore stores a random id of the submission.
 - A limit on the request does not bound the entry: twenty increments of a 1 MiB element log 40 MiB of images. Hence
   the limit of 16 MiB per shard and request.
+- Refusing puts at `memory.limit` is not enough. Checkpoints follow the log's growth, so the refusal would have been
+  permanent. A node near the limit now requests checkpoints. The test of that recovery then found that an empty outcome
+  table kept its last block.
 
 ## Known gap
 

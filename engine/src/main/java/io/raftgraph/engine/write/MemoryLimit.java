@@ -45,7 +45,8 @@ final class MemoryLimit {
       nodeServices.add(MemoryLimit.class, new MemoryLimit(loop));
     }
     MemoryLimit limit = nodeServices.get(MemoryLimit.class);
-    loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> limit.sampleLoop(loop));
+    MemoryReclaimer reclaimer = new MemoryReclaimer(loop);
+    loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> limit.sampleLoop(loop, reclaimer));
     return limit;
   }
 
@@ -59,11 +60,17 @@ final class MemoryLimit {
         : Setting.parseSize(text);
   }
 
-  private void sampleLoop(EngineLoop loop) {
+  private void sampleLoop(EngineLoop loop, MemoryReclaimer reclaimer) {
     List<Replica> replicas = loop.getServices().get(Replicas.class).getAll();
-    bytesByLoop.set(
-        loop.getIndex(),
-        replicas.stream().mapToLong(replica -> replica.getState().getMemoryBytes()).sum());
+    long deltaBytes = replicas.stream().mapToLong(MemoryReclaimer::getDeltaBytes).sum();
+    long outcomeBytes =
+        replicas.stream().mapToLong(replica -> replica.getState().getOutcomeBytes()).sum();
+    bytesByLoop.set(loop.getIndex(), deltaBytes + outcomeBytes);
     usedBytes = IntStream.range(0, bytesByLoop.length()).mapToLong(bytesByLoop::get).sum();
+    // Checkpoints cannot help if outcomes or other loops hold nearly all of the memory.
+    if (usedBytes > limitBytes - limitBytes / 4
+        && deltaBytes > limitBytes / 8 / bytesByLoop.length()) {
+      reclaimer.requestCheckpoint(replicas);
+    }
   }
 }

@@ -54,6 +54,11 @@ final class ByteQueue implements AutoCloseable {
 
   void discardBefore(long position) {
     head = position;
+    if (head == tail) {
+      // An empty queue skips the rest of its last block, so that it holds no memory.
+      tail = firstBlockPosition + getMemoryBytes();
+      head = tail;
+    }
     releaseBlocks((int) ((head - firstBlockPosition) / BLOCK_BYTES));
   }
 

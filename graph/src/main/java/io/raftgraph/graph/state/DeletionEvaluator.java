@@ -97,8 +97,13 @@ final class DeletionEvaluator {
     if (stagedDeletions.isEmpty()) {
       return;
     }
-    for (int index = 0; index < stagedDeletions.size(); index++) {
-      evaluator.setSystemValue(Deletion.getKeyPrefix(request) + index, stagedDeletions.get(index));
+    String prefix = Deletion.getKeyPrefix(request);
+    int suffix = 0;
+    for (byte[] deletion : stagedDeletions) {
+      // A deletion can outlast its request's outcome, and the request id may then be used again.
+      while (!evaluator.compareAndSetSystemValue(prefix + suffix, 0, deletion)) {
+        suffix++;
+      }
     }
     verticesBeingDeleted.addAll(stagedVertices);
     runningBytes += stagedBytes;

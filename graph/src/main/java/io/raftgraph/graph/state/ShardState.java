@@ -157,7 +157,7 @@ public final class ShardState implements AutoCloseable {
     return loggedTimeMs;
   }
 
-  /** Returns the off-heap bytes in use, without the mapped snapshot. */
+  /** Returns the off-heap bytes in use, including the mapped snapshot. */
   public long getMemoryBytes() {
     return graph.getMemoryBytes() + outcomes.getMemoryBytes();
   }

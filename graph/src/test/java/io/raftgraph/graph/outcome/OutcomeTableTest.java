@@ -58,6 +58,10 @@ class OutcomeTableTest {
 
     table.expireThrough(0);
     assertContainsOnly(table, 0, 0);
+    assertThat(table.getMemoryBytes()).isZero();
+
+    addOutcomes(1, 40);
+    assertContainsOnly(table, 1, 40);
   }
 
   @Test

@@ -121,6 +121,20 @@ class EvaluatorTest {
   }
 
   @Test
+  void requestIdRepeatedAfterExpiryDoesNotOverwriteItsRunningDeletion() throws IOException {
+    shard.write("put_edge {" + EDGE_A_B + "}", "delete_vertex {vertex <a>}");
+    shard.commitAll();
+    shard.evaluator.expireOutcomes(shard.timeMs);
+    shard.commitAll();
+
+    shard.requestCount = 0;
+    shard.write("delete_edges {vertex <a>}");
+    shard.commitAll();
+
+    assertThat(shard.leader.listSystemValues(Deletion.KEY_PREFIX)).hasSize(2);
+  }
+
+  @Test
   void systemValueVersionsAreNotReusedAfterRemovalAndRestart() throws IOException {
     long version = shard.evaluator.setSystemValue("key", new byte[] {1});
     assertThat(shard.evaluator.compareAndSetSystemValue("key", 0, null)).isFalse();

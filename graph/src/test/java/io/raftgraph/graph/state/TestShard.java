@@ -34,10 +34,10 @@ final class TestShard implements AutoCloseable {
   Evaluator evaluator;
   long timeMs = 1_000;
   long epoch;
+  int requestCount;
 
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
   private long appliedIndex;
-  private int requestCount;
 
   TestShard(int shard, int shardCount) {
     leader = new ShardState(shard, shardCount);

@@ -164,7 +164,8 @@ class WriteIT {
   }
 
   @Test
-  void nodeAtItsMemoryLimitRefusesPutsAndServesDeletes(@TempDir Path directory) {
+  void nodeAtItsMemoryLimitServesDeletesAndAcceptsPutsAgainAfterReclaiming(
+      @TempDir Path directory) {
     try (TestCluster small =
         TestCluster.start(
             directory,
@@ -173,7 +174,10 @@ class WriteIT {
                     .setNodeCount(1)
                     .setRackCount(1)
                     .setReplicaCount(1)
-                    .putSetting("memory.limit", "256KiB"))) {
+                    .setShardCount(1)
+                    .putSetting("memory.limit", "48KiB")
+                    .putSetting("write.deduplication.window", "5s"))) {
+      // The first block of outcomes and the delta each exceed the limit alone.
       VertexId account = createAccount("large");
       small.getClient().write(Mutations.putVertex(account, Map.of("p", "x".repeat(512 << 10))));
       String request = formatRequest("", formatPut(createAccount("other"), "'replace': true"));
@@ -184,6 +188,9 @@ class WriteIT {
       small.getClient().write(Mutations.deleteVertex(account));
 
       assertThat(small.getClient().get(account).getFound()).isFalse();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> small.sendPost(1, "/v1/write", request).statusCode() == 200);
     }
   }
 
