@@ -67,7 +67,7 @@ final class ShardPart extends ShardCall {
       }
       return;
     }
-    operation.readReplyHeader(reply);
+    operation.readReplyHeader(this, reply);
     results = new ResultReader(new WireReader(reply.readRaw(reply.remaining())));
     Rejection rejection = results.rejection();
     if (rejection != null) {

@@ -88,8 +88,10 @@ final class WriteOperation {
     output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
   }
 
-  void readReplyHeader(WireReader reply) {
-    isDuplicate |= reply.readBoolean();
+  void readReplyHeader(ShardPart part, WireReader reply) {
+    // Shards order concurrent copies of a request differently. One shard decides, so that exactly
+    // one copy is not a duplicate.
+    isDuplicate |= reply.readBoolean() && part.getShard() == parts.getFirst().getShard();
     for (int count = reply.readVarint32(); count > 0; count--) {
       bookmark.addIndex(reply.readVarint32(), reply.readVarint());
     }
