@@ -43,6 +43,9 @@ final class ShardReadHandler {
 
   private static final long MAX_SERVING_FOLLOWER_LAG_MS = 100;
 
+  /** Admission control bounds the number of smaller replies, and so their memory. */
+  private static final int MIN_RESERVED_REPLY_BYTES = 16 << 10;
+
   /** One attempt of a call, from its arrival to its answer. */
   private final class Task implements Waiter {
     private final Replica replica;
@@ -82,6 +85,10 @@ final class ShardReadHandler {
 
     @Override
     public void onReady() {
+      if (!isLeaderRead) {
+        // After a stall within this cycle, the cached time can precede the request itself.
+        loop.refreshClock();
+      }
       lagEntries = isLeaderRead ? 0 : replica.getLagEntries();
       lagMs = isLeaderRead ? 0 : replica.getLagMs();
       if (!replica.isCurrent()) {
@@ -160,6 +167,8 @@ final class ShardReadHandler {
           resources.scheduler.scheduleSlice(() -> resumeRead(read, store));
           return;
         }
+        // Capped, so that a read that runs alone gets LIMIT_EXCEEDED, which is not retried.
+        reserveReplyMemory(Math.min(read.getOutput().size(), resources.maxQueryBytes));
         sendReply(read);
       } catch (RaftGraphException e) {
         caller.fail(e.getDetail());
@@ -201,6 +210,9 @@ final class ShardReadHandler {
   private final EngineLoop loop;
   private final Replicas replicas;
 
+  /** Separate from that of running reads, so that a read does not compete with its own reply. */
+  private final QueryMemory replyMemory;
+
   /** The reads that may start. They run in batches, so that their cache misses overlap. */
   private final List<Task> readyTasks = new ArrayList<>();
 
@@ -212,6 +224,7 @@ final class ShardReadHandler {
   ShardReadHandler(QueryResources resources) {
     this.resources = resources;
     this.loop = resources.loop;
+    this.replyMemory = new QueryMemory(loop.getSettings().get(Queries.LOOP_MEMORY));
     this.replicas = loop.getServices().get(Replicas.class);
   }
 
@@ -242,6 +255,14 @@ final class ShardReadHandler {
         && !replica.isLeader()
         && loop.getTopology().getPlacement(replica.getShard()).getNodes(0) == loop.getNodeId()
         && replica.getLagMs() <= MAX_SERVING_FOLLOWER_LAG_MS;
+  }
+
+  /** Reserves the memory of a large reply until this cycle's messages are sent. */
+  private void reserveReplyMemory(int replyBytes) {
+    if (replyBytes >= MIN_RESERVED_REPLY_BYTES) {
+      replyMemory.resizeReservation(0, replyBytes);
+      loop.runNextCycle(() -> replyMemory.resizeReservation(replyBytes, 0));
+    }
   }
 
   private void runReadyTasks() {

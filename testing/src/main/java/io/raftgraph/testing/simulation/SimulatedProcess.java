@@ -40,7 +40,7 @@ final class SimulatedProcess implements Platform {
   private final Set<Runnable> exitListeners = new LinkedHashSet<>();
   private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
-  private final long monotonicOffsetNs;
+  private long monotonicOffsetNs;
   private @Nullable Engine engine;
   private @Nullable Throwable haltCause;
   private boolean exited;
@@ -106,6 +106,11 @@ final class SimulatedProcess implements Platform {
 
   void pause(long durationNs) {
     pausedUntilNs = Math.max(pausedUntilNs, scheduler.getNowNs() + durationNs);
+  }
+
+  /** Advances the monotonic clock at once, as a stall within a loop's cycle does. */
+  void advanceClock(long durationNs) {
+    monotonicOffsetNs += durationNs;
   }
 
   /** Runs engine code now, after the pause in progress, or never if the process has ended. */

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.query;
 
+import java.io.IOException;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +81,19 @@ final class ReadConsistencyTest {
           () -> readRisk(cluster, follower, FOLLOWER_READ.toBuilder().setMaxLagMs(1000).build()),
           ErrorCode.REPLICA_TOO_STALE,
           "max_lag_ms");
+    }
+  }
+
+  @Test
+  void reportedLagIncludesAStallWithinTheCycleThatServesTheRead() throws IOException {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(1));
+      int follower = cluster.findLeader(SHARD).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+
+      var response = cluster.sendAfterStall(follower, SHARD, Duration.ofSeconds(5), FOLLOWER_READ);
+      cluster.runUntil(response::isDone);
+
+      assertThat(GetResponse.parseFrom(response.join()).getShards(0).getLagMs()).isBetween(5000L, 6000L);
     }
   }
 

@@ -124,6 +124,18 @@ public final class BlockingCluster implements AutoCloseable {
     return context.future();
   }
 
+  /** Starts {@code request} on the loop of {@code shard}, in a cycle that has run for {@code stall}. */
+  public CompletableFuture<byte[]> sendAfterStall(int nodeId, int shard, Duration stall, MessageLite request) {
+    FutureContext context = new FutureContext(new CompletableFuture<>());
+    SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
+    EngineLoop loop = process.getEngine().getNode().getShardLoop(shard);
+    loop.execute(() -> {
+      process.advanceClock(stall.toNanos());
+      loop.getEndpoints().handle(request, context);
+    });
+    return context.future();
+  }
+
   /** Returns the response of {@code nodeId}, or throws its {@link RaftGraphException}. */
   public <T> T call(int nodeId, MessageLite request, Parser<T> parser) {
     CompletableFuture<byte[]> response = send(nodeId, request);
