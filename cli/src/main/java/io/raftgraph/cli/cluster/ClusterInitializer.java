@@ -42,6 +42,11 @@ public final class ClusterInitializer {
       throw new CommandException(
           "the nodes must have the same cluster.name, but have " + clusterNames);
     }
+    if (replicaCount > nodes.size()) {
+      throw new CommandException(
+          "--replicas is %d, but --address lists only %d of the new cluster's nodes; list all of them, or lower --replicas"
+              .formatted(replicaCount, nodes.size()));
+    }
     ClusterMap map =
         Placement.createMap(
             nodes.stream().map(DescribeNodeResponse::getNode).toList(),

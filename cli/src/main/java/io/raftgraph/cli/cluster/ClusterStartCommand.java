@@ -124,6 +124,9 @@ final class ClusterStartCommand implements Runnable {
       }
     }
     cluster.startNodes(nodeIds);
+    if (!cluster.isClusterMapAvailable()) {
+      output.getErrorWriter().println("warning: all running nodes have an empty data directory; they refuse requests until a node with data starts");
+    }
     return cluster;
   }
 

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.cluster;
 
+import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.cli.ClientCredentials;
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.client.ClientBuilder;
@@ -128,13 +130,28 @@ public final class LocalCluster {
   /** Starts those of {@code nodeIds} that are stopped, and returns when all of them answer. */
   public void startNodes(Collection<Integer> nodeIds) {
     launchNodes(nodeIds);
-    nodeIds.forEach(id -> awaitNode(id, "answer", ClusterReadiness::isEngineStarted));
+    for (int id : nodeIds) {
+      awaitNode(
+          id,
+          "answer",
+          (client, address) ->
+              ClusterReadiness.isEngineStarted(client, address)
+                  || (!isClusterMapAvailable() && ClusterReadiness.isListening(client, address)));
+    }
+  }
+
+  /** Returns whether a running node has the cluster map, without which an empty node waits. */
+  boolean isClusterMapAvailable() {
+    return getNodes().stream()
+        .anyMatch(node -> isRunning(node.id()) && MetadataImage.load(new LocalFileSystem(Path.of(node.dataDirectory())), node.id()).isPresent());
   }
 
   /** Starts the processes of those of {@code nodeIds} that are stopped, and does not wait. */
   public synchronized void launchNodes(Collection<Integer> nodeIds) {
     List<Integer> stoppedIds = nodeIds.stream().distinct().filter(id -> !isRunning(id)).toList();
     for (int id : stoppedIds) {
+      // Keeps cluster.json current if the directory was moved or the configuration edited.
+      registerNode(id, ConfigFile.read(getConfigFile(id)), getNode(id).cpuList());
       getProcess(id).awaitExit();
       NodeLayout.requireFreePorts(file.basePort(), id);
     }
@@ -242,6 +259,16 @@ public final class LocalCluster {
   /** Validates {@code settings}, and writes them as the configuration of {@code nodeId}. */
   private synchronized void configureNode(
       int nodeId, Map<String, String> settings, String cpuList) {
+    registerNode(nodeId, settings, cpuList);
+    try {
+      Files.createDirectories(NodeProcess.getNodeDirectory(directory, nodeId));
+      ConfigFile.write(getConfigFile(nodeId), settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void registerNode(int nodeId, Map<String, String> settings, String cpuList) {
     Path nodeDirectory = NodeProcess.getNodeDirectory(directory, nodeId);
     ServerConfig config = ServerConfig.create(settings, nodeDirectory, false);
     NodeInfo info = config.createNodeInfo();
@@ -257,12 +284,6 @@ public final class LocalCluster {
                 info.getPeerAddress(),
                 config.getDataDirectory().toString(),
                 cpuList));
-    try {
-      Files.createDirectories(nodeDirectory);
-      ConfigFile.write(getConfigFile(nodeId), settings);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void awaitNode(

@@ -1,5 +1,14 @@
 package io.raftgraph.server.config;
 
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.LocalFileSystem;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.storage.file.SmallFiles;
+import io.raftgraph.storage.file.FileSystem;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -21,8 +30,9 @@ import java.util.UUID;
 
 /** The locked data directory of a running node, and its witness directory. */
 public final class NodeDirectories implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeDirectories.class);
   private static final String LOCK_FILE = "node.lock";
-  private static final String IDENTITY_FILE = "node.properties";
+  private static final String IDENTITY_FILE = "node.identity";
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final Path dataDirectory;
@@ -99,23 +109,20 @@ public final class NodeDirectories implements Closeable {
   }
 
   private static void verifyIdentity(ServerConfig config) throws IOException {
-    Path file = config.getDataDirectory().resolve(IDENTITY_FILE);
+    FileSystem fileSystem = new LocalFileSystem(config.getDataDirectory());
     Properties expected = new Properties();
     expected.setProperty("format.version", "1");
     expected.setProperty(ServerSettings.CLUSTER_NAME.key(), config.getClusterName());
     expected.setProperty(ServerSettings.NODE_ID.key(), Integer.toString(config.getNodeId()));
-    if (!Files.exists(file)) {
-      Path temporaryFile = file.resolveSibling(IDENTITY_FILE + ".new");
-      try (var output = new FileOutputStream(temporaryFile.toFile())) {
-        expected.store(output, "The owner of this directory. Do not edit.");
-        output.getFD().sync();
-      }
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    byte[] content = readIdentity(fileSystem);
+    if (content == null) {
+      var output = new ByteArrayOutputStream();
+      expected.store(output, null);
+      SmallFiles.write(fileSystem, IDENTITY_FILE, output.toByteArray());
+      return;
     }
     Properties actual = new Properties();
-    try (Reader reader = Files.newBufferedReader(file)) {
-      actual.load(reader);
-    }
+    actual.load(new ByteArrayInputStream(content));
     for (String key : expected.stringPropertyNames()) {
       if (!expected.getProperty(key).equals(actual.getProperty(key))) {
         throw new ConfigurationException(
@@ -126,6 +133,17 @@ public final class NodeDirectories implements Closeable {
                     actual.getProperty(key),
                     expected.getProperty(key)));
       }
+    }
+  }
+
+  /** Returns null if the file is missing or damaged. */
+  private static byte @Nullable [] readIdentity(FileSystem fileSystem) {
+    try {
+      return SmallFiles.read(fileSystem, IDENTITY_FILE);
+    } catch (CorruptFileException e) {
+      // The engine still checks the node id, and the peers check the cluster id.
+      LOG.warn("Replacing a damaged identity file: {}", e.getMessage());
+      return null;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -133,6 +134,63 @@ class OperationsIT {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("already in a cluster");
+  }
+
+  @Test
+  void initWithTooFewAddressesNamesTheOptions() {
+    String address = cluster.getLauncher().getNode(1).grpcAddress();
+
+    assertThat(CommandResult.run("admin", "init", "--timeout=60s", "--address", address).errorOutput())
+        .contains("--replicas is 3, but --address lists only 1");
+  }
+
+  @Test
+  void commandWithAnHttpAddressAsksForTheGrpcAddress() {
+    String address = cluster.getLauncher().getNode(1).httpAddress();
+
+    assertThat(CommandResult.run("status", "--address", address).errorOutput()).contains("not its HTTP address");
+  }
+
+  @Test
+  void nodeWithADamagedIdentityFileStarts() throws IOException {
+    cluster.killNodes(1);
+    Path file = Path.of(cluster.getLauncher().getNode(1).dataDirectory(), "node.identity");
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("node.id=1", "node.id=3"), ISO_8859_1);
+    cluster.startNodes(1);
+
+    awaitReadiness(1, 200);
+    assertThat(Files.readString(cluster.getLauncher().getLogFile(1))).contains("damaged identity file");
+  }
+
+  @Test
+  void startOfAnEmptiedNodeReturnsWhileAllOtherNodesAreDown() {
+    cluster.awaitComplete();
+    cluster.killNodes(1, 2, 3);
+    cluster.getDisk(1).wipe();
+    try {
+      CommandResult result = runClusterCommand("start", 1);
+
+      result.requireSuccess();
+      assertThat(result.errorOutput()).contains("until a node with data starts");
+      assertThat(cluster.sendGet(1, "/v1/status").statusCode()).isEqualTo(503);
+    } finally {
+      // The fixture does not know the process that the command started.
+      runClusterCommand("stop", 1);
+      cluster.startNodes(1, 2, 3);
+    }
+  }
+
+  @Test
+  void startNamesAMissingConfigurationFile() throws IOException {
+    Path nodeDirectory = cluster.getLauncher().getConfigFile(2).getParent();
+    cluster.killNodes(2);
+    Path movedDirectory = Files.move(nodeDirectory, directory.resolve("moved"));
+    try {
+      assertThat(runClusterCommand("start", 2).errorOutput()).contains("cannot read the configuration");
+    } finally {
+      Files.move(movedDirectory, nodeDirectory);
+      cluster.startNodes(2);
+    }
   }
 
   @Test
