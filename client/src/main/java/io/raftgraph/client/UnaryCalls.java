@@ -55,7 +55,10 @@ public final class UnaryCalls {
     Throwable cause = status.getCause();
     String reason = cause == null ? status.getDescription() : cause.getMessage();
     // gRPC reports a peer that does not speak HTTP/2 as INTERNAL.
-    String advice = status.getCode() == Status.Code.INTERNAL ? "; check that this is a node's gRPC address, not its HTTP address" : "";
+    String advice =
+        status.getCode() == Status.Code.INTERNAL
+            ? "; check that this is a node's gRPC address, not its HTTP address"
+            : "";
     return Errors.createDetail(transportCode, "no answer from " + address + ": " + reason + advice);
   }
 }

@@ -11,6 +11,7 @@ import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.RequestMetrics;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
@@ -48,6 +49,11 @@ public final class NodeServer {
   private static final int RECEIVE_BUDGET_DIVISOR = 16;
 
   private static final long MIN_RECEIVE_BUDGET_BYTES = 16 << 20;
+
+  /** Unread responses take at most this fraction of the heap size. */
+  private static final int SEND_BUDGET_DIVISOR = 4;
+
+  private static final long MAX_SEND_BUDGET_BYTES = 512 << 20;
 
   private final ServerConfig config;
   private final NodeDirectories directories;
@@ -94,6 +100,9 @@ public final class NodeServer {
                 Math.max(
                     MIN_RECEIVE_BUDGET_BYTES,
                     Runtime.getRuntime().maxMemory() / RECEIVE_BUDGET_DIVISOR)),
+            new SendBudget(
+                Math.min(
+                    MAX_SEND_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / SEND_BUDGET_DIVISOR)),
             tls);
     grpcServer =
         new GrpcServer(

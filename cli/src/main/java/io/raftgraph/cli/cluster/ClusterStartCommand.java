@@ -125,7 +125,10 @@ final class ClusterStartCommand implements Runnable {
     }
     cluster.startNodes(nodeIds);
     if (!cluster.isClusterMapAvailable()) {
-      output.getErrorWriter().println("warning: all running nodes have an empty data directory; they refuse requests until a node with data starts");
+      output
+          .getErrorWriter()
+          .println(
+              "warning: all running nodes have an empty data directory; they refuse requests until a node with data starts");
     }
     return cluster;
   }

@@ -1,14 +1,14 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.storage.file.LocalFileSystem;
-import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.cli.ClientCredentials;
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -143,7 +143,12 @@ public final class LocalCluster {
   /** Returns whether a running node has the cluster map, without which an empty node waits. */
   boolean isClusterMapAvailable() {
     return getNodes().stream()
-        .anyMatch(node -> isRunning(node.id()) && MetadataImage.load(new LocalFileSystem(Path.of(node.dataDirectory())), node.id()).isPresent());
+        .anyMatch(
+            node ->
+                isRunning(node.id())
+                    && MetadataImage.load(
+                            new LocalFileSystem(Path.of(node.dataDirectory())), node.id())
+                        .isPresent());
   }
 
   /** Starts the processes of those of {@code nodeIds} that are stopped, and does not wait. */

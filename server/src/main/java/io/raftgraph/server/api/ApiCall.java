@@ -1,12 +1,20 @@
 package io.raftgraph.server.api;
 
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** One unary request from its arrival to its answer. Subclasses deliver the answer. */
 public abstract class ApiCall implements RequestContext {
+  private static final ErrorDetail UNREAD_RESPONSES =
+      Errors.createDetail(
+          ErrorCode.OVERLOADED,
+          "unread responses exceed the limit of this connection or node; read them, then retry");
+
   final ApiMethod method;
   final Principal principal;
   private final RequestDispatcher dispatcher;
@@ -30,6 +38,9 @@ public abstract class ApiCall implements RequestContext {
 
   protected abstract void sendError(ErrorDetail error);
 
+  /** Returns the budget that the subclass charges for its unsent responses. */
+  protected abstract SendBudget getSendBudget();
+
   @Override
   public final String getPrincipal() {
     return principal.getName();
@@ -37,7 +48,12 @@ public abstract class ApiCall implements RequestContext {
 
   @Override
   public final void respond(byte[] encodedResponse, int offset, int length) {
-    if (complete(null)) {
+    // Only a read has no effect, so only a read can be refused after it has run.
+    if (length > SendBudget.FREE_BYTES_PER_RESPONSE
+        && method.role() == AccessRole.ROLE_READ
+        && getSendBudget().isExhausted()) {
+      fail(UNREAD_RESPONSES);
+    } else if (complete(null)) {
       sendResponse(encodedResponse, offset, length);
     }
   }

@@ -15,6 +15,7 @@ public record ApiContext(
     List<RequestDispatcher> dispatchers,
     Authenticator authenticator,
     ReceiveBudget receiveBudget,
+    SendBudget sendBudget,
     @Nullable TlsContexts tls) {
 
   /** Returns the dispatcher of the calling loop thread. */

@@ -1,32 +1,29 @@
 package io.raftgraph.server.config;
 
-import io.raftgraph.storage.file.CorruptFileException;
-import io.raftgraph.storage.file.LocalFileSystem;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.storage.file.SmallFiles;
-import io.raftgraph.storage.file.FileSystem;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.file.SmallFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The locked data directory of a running node, and its witness directory. */
 public final class NodeDirectories implements Closeable {

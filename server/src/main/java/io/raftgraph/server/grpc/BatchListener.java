@@ -10,6 +10,7 @@ import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.LoopThread;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -36,19 +37,26 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final ApiContext api;
   private final ServerCall<byte[], byte[]> stream;
   private final LoopThread thread = LoopThread.getCurrent();
+  private final SendBudget budget;
   private final BatchWorker[] workers;
   private final IntArrayList[] callOffsetsByLoop;
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Runnable flushTask = this::flushResponse;
   private WireWriter response = new WireWriter();
+
+  /** The part of the budget held by responses sent since the stream was last ready. */
+  private long reservedBytes;
+
   private int unansweredCount;
   private boolean isMessageRequested;
   private boolean isHalfClosed;
+  private boolean isEnded;
 
   BatchListener(ApiContext api, ServerCall<byte[], byte[]> stream) {
     this.api = api;
     this.stream = stream;
+    this.budget = api.sendBudget().createConnectionBudget();
     this.workers = new BatchWorker[api.loops().size()];
     this.callOffsetsByLoop = new IntArrayList[workers.length];
     Arrays.setAll(workers, this::createWorker);
@@ -92,7 +100,19 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   @Override
   public void onReady() {
+    releaseBudget();
     requestMessage();
+  }
+
+  @Override
+  public void onComplete() {
+    isEnded = true;
+    releaseBudget();
+  }
+
+  @Override
+  public void onCancel() {
+    onComplete();
   }
 
   @Override
@@ -103,11 +123,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   private BatchWorker createWorker(int loopIndex) {
     BatchWorker.ResultSink sink =
-        loopIndex == thread.getIndex()
-            ? this::addResults
-            : (results, count) -> thread.getIoLoop().execute(() -> addResults(results, count));
+        loopIndex == thread.getIndex() ? this::addResults : this::forwardResults;
     return new BatchWorker(
-        api.loops().get(loopIndex), api.dispatchers().get(loopIndex), stream, sink);
+        api.loops().get(loopIndex), api.dispatchers().get(loopIndex), stream, budget, sink);
   }
 
   private void assignCalls(byte[] batch) {
@@ -160,6 +178,18 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     stream.request(1);
   }
 
+  /** Passes results from the calling loop to that of the connection. */
+  private void forwardResults(byte[] results, int resultCount) {
+    int queuedResultBytes = budget.reserve(results.length);
+    thread
+        .getIoLoop()
+        .execute(
+            () -> {
+              addResults(results, resultCount);
+              budget.release(queuedResultBytes);
+            });
+  }
+
   private void addResults(byte[] results, int resultCount) {
     if (response.size() == 0) {
       thread.runAfterCycle(flushTask);
@@ -190,7 +220,15 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     byte[] encoded = response.toByteArray();
     response = encoded.length > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {
+      if (!isEnded && !stream.isReady()) {
+        reservedBytes += budget.reserve(encoded.length);
+      }
       stream.sendMessage(encoded);
     }
+  }
+
+  private void releaseBudget() {
+    budget.release(reservedBytes);
+    reservedBytes = 0;
   }
 }

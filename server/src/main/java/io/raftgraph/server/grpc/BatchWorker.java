@@ -11,6 +11,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.security.Principal;
 
@@ -38,6 +39,7 @@ final class BatchWorker {
   private final RequestDispatcher dispatcher;
   private final ServerCall<?, ?> stream;
   private final Principal principal;
+  private final SendBudget budget;
   private final ResultSink sink;
 
   private final Runnable flushTask = this::flushResults;
@@ -45,11 +47,16 @@ final class BatchWorker {
   private int resultCount;
 
   BatchWorker(
-      LoopThread thread, RequestDispatcher dispatcher, ServerCall<?, ?> stream, ResultSink sink) {
+      LoopThread thread,
+      RequestDispatcher dispatcher,
+      ServerCall<?, ?> stream,
+      SendBudget budget,
+      ResultSink sink) {
     this.thread = thread;
     this.dispatcher = dispatcher;
     this.stream = stream;
     this.principal = GuardedCall.getPrincipal(stream);
+    this.budget = budget;
     this.sink = sink;
   }
 
@@ -118,6 +125,11 @@ final class BatchWorker {
     @Override
     public boolean isCancelled() {
       return stream.isCancelled();
+    }
+
+    @Override
+    protected SendBudget getSendBudget() {
+      return budget;
     }
 
     @Override

@@ -1,11 +1,15 @@
 package io.raftgraph.server.grpc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServerTransportFilter;
 import io.grpc.ServiceDescriptor;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
@@ -16,6 +20,7 @@ import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
@@ -37,6 +42,8 @@ public final class GrpcServer {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final long KEEPALIVE_SECONDS = 60;
+  private static final Attributes.Key<SendBudget> SEND_BUDGET =
+      Attributes.Key.create("send-budget");
 
   private final ApiContext api;
   private final HealthStatusManager health = new HealthStatusManager();
@@ -57,7 +64,12 @@ public final class GrpcServer {
       if (method.isUnary()) {
         handlers.put(
             method.grpcMethod().getFullMethodName(),
-            (call, _) -> new UnaryListener(api.getCurrentDispatcher(), method, call));
+            (call, _) ->
+                new UnaryListener(
+                    api.getCurrentDispatcher(),
+                    method,
+                    call,
+                    requireNonNull(call.getAttributes().get(SEND_BUDGET))));
       }
     }
     NettyServerBuilder builder = createBuilder(api);
@@ -107,6 +119,15 @@ public final class GrpcServer {
         .permitKeepAliveTime(1, TimeUnit.SECONDS)
         .permitKeepAliveWithoutCalls(true)
         .intercept(new GuardInterceptor(api.authenticator()))
+        .addTransportFilter(
+            new ServerTransportFilter() {
+              @Override
+              public Attributes transportReady(Attributes attributes) {
+                return attributes.toBuilder()
+                    .set(SEND_BUDGET, api.sendBudget().createConnectionBudget())
+                    .build();
+              }
+            })
         .addStreamTracerFactory(
             new ServerStreamTracer.Factory() {
               @Override

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import java.util.Arrays;
 
 /** Passes the request of a unary call to the loop of its connection, and sends the answer. */
@@ -16,18 +17,24 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   private final RequestDispatcher dispatcher;
   private final ApiMethod method;
   private final ServerCall<byte[], byte[]> call;
+  private final SendBudget budget;
+  private int reservedBytes;
   private boolean hasRequest;
 
-  UnaryListener(RequestDispatcher dispatcher, ApiMethod method, ServerCall<byte[], byte[]> call) {
+  UnaryListener(
+      RequestDispatcher dispatcher,
+      ApiMethod method,
+      ServerCall<byte[], byte[]> call,
+      SendBudget budget) {
     this.dispatcher = dispatcher;
     this.method = method;
     this.call = call;
+    this.budget = budget;
     call.request(1);
   }
 
   @Override
   public void onMessage(byte[] request) {
-
     hasRequest = true;
     dispatcher.dispatchSingle(
         new ApiCall(dispatcher, method, GuardedCall.getPrincipal(call)) {
@@ -37,8 +44,14 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           }
 
           @Override
+          protected SendBudget getSendBudget() {
+            return budget;
+          }
+
+          @Override
           protected void sendResponse(byte[] encodedResponse, int offset, int length) {
             if (!isCancelled()) {
+              reservedBytes = budget.reserve(length);
               call.sendHeaders(new Metadata());
               call.sendMessage(Arrays.copyOfRange(encodedResponse, offset, offset + length));
               call.close(Status.OK, new Metadata());
@@ -51,6 +64,17 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           }
         },
         request);
+  }
+
+  /** Called once the trailers, which follow the response, are written to the socket. */
+  @Override
+  public void onComplete() {
+    budget.release(reservedBytes);
+  }
+
+  @Override
+  public void onCancel() {
+    budget.release(reservedBytes);
   }
 
   @Override

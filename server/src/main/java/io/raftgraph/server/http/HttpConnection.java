@@ -22,8 +22,10 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +55,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           "the request body exceeds the limit of " + MAX_BODY_BYTES + " bytes; split the request");
 
   private final HttpRouter router;
-  private final ReceiveBudget budget;
+  private final ReceiveBudget receiveBudget;
+  private final SendBudget sendBudget;
   private final Channel channel;
   private final ArrayDeque<HttpObject> unprocessedInput = new ArrayDeque<>();
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -61,9 +64,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable ErrorDetail refusal;
   private boolean isResponding;
 
-  HttpConnection(HttpRouter router, ReceiveBudget budget, Channel channel) {
+  HttpConnection(HttpRouter router, ApiContext api, Channel channel) {
     this.router = router;
-    this.budget = budget;
+    this.receiveBudget = api.receiveBudget();
+    this.sendBudget = api.sendBudget();
     this.channel = channel;
   }
 
@@ -138,7 +142,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (refusal == null) {
       int oldSize = body.size();
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
-      if (!budget.reserve(oldSize, body.size()) || body.size() > MAX_BODY_BYTES) {
+      if (!receiveBudget.reserve(oldSize, body.size()) || body.size() > MAX_BODY_BYTES) {
         refusal = body.size() > MAX_BODY_BYTES ? BODY_TOO_LARGE : RequestDispatcher.OVERLOADED;
         discardBody();
       }
@@ -158,10 +162,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void sendResponse(FullHttpResponse response) {
     discardBody();
+    int reservedBytes = sendBudget.reserve(response.content().readableBytes());
     channel
         .writeAndFlush(response)
         .addListener(
             _ -> {
+              sendBudget.release(reservedBytes);
               isResponding = false;
               processInput();
             });
@@ -176,7 +182,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void discardBody() {
-    budget.release(body.size());
+    receiveBudget.release(body.size());
     body = new ByteArrayOutputStream();
   }
 

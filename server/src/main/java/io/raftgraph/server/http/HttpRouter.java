@@ -73,6 +73,7 @@ final class HttpRouter {
               method.authorize(
                   api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION)),
               channel,
+              api.sendBudget(),
               backgroundExecutor)
           ::start;
     }
@@ -80,7 +81,8 @@ final class HttpRouter {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);
       return _ -> openStream(channel, uri, principal);
     }
-    return switch (isGet ? path : "") {
+    // Load balancers probe with HEAD, for which the codec omits the body.
+    return switch (isGet || request.method().equals(HttpMethod.HEAD) ? path : "") {
       case "/health/live" -> _ -> reportHealth(true);
       case "/health/ready" -> _ -> reportHealth(sources.isReady().getAsBoolean());
       case "/metrics" -> {

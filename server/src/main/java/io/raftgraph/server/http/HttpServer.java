@@ -53,7 +53,7 @@ public final class HttpServer {
                           .setMaxInitialLineLength(MAX_LINE_BYTES)
                           .setMaxChunkSize(MAX_CHUNK_BYTES)),
                   new HttpServerKeepAliveHandler(),
-                  new HttpConnection(router, api.receiveBudget(), channel));
+                  new HttpConnection(router, api, channel));
         });
   }
 }

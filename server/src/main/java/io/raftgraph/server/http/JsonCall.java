@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.server.security.Principal;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ final class JsonCall extends ApiCall {
   private final RequestDispatcher dispatcher;
   private final ApiMethod method;
   private final Channel channel;
+  private final SendBudget budget;
   private final Executor backgroundExecutor;
   private final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
 
@@ -35,11 +37,13 @@ final class JsonCall extends ApiCall {
       ApiMethod method,
       Principal principal,
       Channel channel,
+      SendBudget budget,
       Executor backgroundExecutor) {
     super(dispatcher, method, principal);
     this.dispatcher = dispatcher;
     this.method = method;
     this.channel = channel;
+    this.budget = budget;
     this.backgroundExecutor = backgroundExecutor;
   }
 
@@ -63,8 +67,16 @@ final class JsonCall extends ApiCall {
   }
 
   @Override
+  protected SendBudget getSendBudget() {
+    return budget;
+  }
+
+  @Override
   protected void sendResponse(byte[] encodedResponse, int offset, int length) {
     byte[] encoded = Arrays.copyOfRange(encodedResponse, offset, offset + length);
+    // After the conversion, the connection charges the budget for the JSON instead.
+    int reservedBytes = budget.reserve(length);
+    response.whenComplete((_, _) -> budget.release(reservedBytes));
     convertMessage(
         length,
         () -> toJson(encoded),

@@ -1,6 +1,5 @@
 package io.raftgraph.testing.query;
 
-import java.io.IOException;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,8 @@ final class ReadConsistencyTest {
       var response = cluster.sendAfterStall(follower, SHARD, Duration.ofSeconds(5), FOLLOWER_READ);
       cluster.runUntil(response::isDone);
 
-      assertThat(GetResponse.parseFrom(response.join()).getShards(0).getLagMs()).isBetween(5000L, 6000L);
+      assertThat(GetResponse.parseFrom(response.join()).getShards(0).getLagMs())
+          .isBetween(5000L, 6000L);
     }
   }
 

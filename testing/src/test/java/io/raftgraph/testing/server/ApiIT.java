@@ -300,6 +300,17 @@ class ApiIT {
   }
 
   @Test
+  void healthCheckAnswersHeadWithoutABody() throws IOException {
+    try (Socket socket = connectHttp()) {
+      socket.getOutputStream().write("HEAD /health/live HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 200")
+          .endsWith("\r\n\r\n");
+    }
+  }
+
+  @Test
   void alertRulesUseOnlyExportedMetricsAndHaveARunbookSection() throws IOException {
     cluster.sendPost(1, "/v1/get", "{}");
     try (var consumer =

@@ -140,7 +140,8 @@ class OperationsIT {
   void initWithTooFewAddressesNamesTheOptions() {
     String address = cluster.getLauncher().getNode(1).grpcAddress();
 
-    assertThat(CommandResult.run("admin", "init", "--timeout=60s", "--address", address).errorOutput())
+    assertThat(
+            CommandResult.run("admin", "init", "--timeout=60s", "--address", address).errorOutput())
         .contains("--replicas is 3, but --address lists only 1");
   }
 
@@ -148,18 +149,21 @@ class OperationsIT {
   void commandWithAnHttpAddressAsksForTheGrpcAddress() {
     String address = cluster.getLauncher().getNode(1).httpAddress();
 
-    assertThat(CommandResult.run("status", "--address", address).errorOutput()).contains("not its HTTP address");
+    assertThat(CommandResult.run("status", "--address", address).errorOutput())
+        .contains("not its HTTP address");
   }
 
   @Test
   void nodeWithADamagedIdentityFileStarts() throws IOException {
     cluster.killNodes(1);
     Path file = Path.of(cluster.getLauncher().getNode(1).dataDirectory(), "node.identity");
-    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("node.id=1", "node.id=3"), ISO_8859_1);
+    Files.writeString(
+        file, Files.readString(file, ISO_8859_1).replace("node.id=1", "node.id=3"), ISO_8859_1);
     cluster.startNodes(1);
 
     awaitReadiness(1, 200);
-    assertThat(Files.readString(cluster.getLauncher().getLogFile(1))).contains("damaged identity file");
+    assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
+        .contains("damaged identity file");
   }
 
   @Test
@@ -186,7 +190,8 @@ class OperationsIT {
     cluster.killNodes(2);
     Path movedDirectory = Files.move(nodeDirectory, directory.resolve("moved"));
     try {
-      assertThat(runClusterCommand("start", 2).errorOutput()).contains("cannot read the configuration");
+      assertThat(runClusterCommand("start", 2).errorOutput())
+          .contains("cannot read the configuration");
     } finally {
       Files.move(movedDirectory, nodeDirectory);
       cluster.startNodes(2);

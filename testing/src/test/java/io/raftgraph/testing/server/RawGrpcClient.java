@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
@@ -28,6 +28,9 @@ import java.util.stream.LongStream;
 
 /** A plain gRPC connection to one node, without the Java client's validation and retries. */
 final class RawGrpcClient implements AutoCloseable {
+  /** Fixed, so that a response that the test does not read stays on the node. */
+  private static final int WINDOW_BYTES = 64 << 10;
+
   final ManagedChannel channel;
 
   RawGrpcClient(String address, ChannelCredentials credentials, String token) {
@@ -37,7 +40,8 @@ final class RawGrpcClient implements AutoCloseable {
           Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
     }
     channel =
-        Grpc.newChannelBuilder(address, credentials)
+        NettyChannelBuilder.forTarget(address, credentials)
+            .flowControlWindow(WINDOW_BYTES)
             .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
             .build();
   }

@@ -124,15 +124,19 @@ public final class BlockingCluster implements AutoCloseable {
     return context.future();
   }
 
-  /** Starts {@code request} on the loop of {@code shard}, in a cycle that has run for {@code stall}. */
-  public CompletableFuture<byte[]> sendAfterStall(int nodeId, int shard, Duration stall, MessageLite request) {
+  /**
+   * Starts {@code request} on the loop of {@code shard}, in a cycle that has run for {@code stall}.
+   */
+  public CompletableFuture<byte[]> sendAfterStall(
+      int nodeId, int shard, Duration stall, MessageLite request) {
     FutureContext context = new FutureContext(new CompletableFuture<>());
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getEngine().getNode().getShardLoop(shard);
-    loop.execute(() -> {
-      process.advanceClock(stall.toNanos());
-      loop.getEndpoints().handle(request, context);
-    });
+    loop.execute(
+        () -> {
+          process.advanceClock(stall.toNanos());
+          loop.getEndpoints().handle(request, context);
+        });
     return context.future();
   }
 

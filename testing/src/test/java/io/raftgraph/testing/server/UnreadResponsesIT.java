@@ -1,0 +1,180 @@
+package io.raftgraph.testing.server;
+
+import static io.raftgraph.client.Elements.createVertexId;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.BatchCall;
+import io.raftgraph.protocol.v1.BatchRequest;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that a node bounds the bytes of responses that its clients do not read. */
+class UnreadResponsesIT {
+  /** The responses of this many calls exceed the node's budget of 64 MiB several times. */
+  private static final int MAX_CALL_COUNT = 200;
+
+  private static final String REFUSAL = "unread responses exceed";
+  private static final String TEXT = "x".repeat(1 << 20);
+  private static final GetRequest LARGE_GET =
+      GetRequest.newBuilder().setVertex(createVertexId("account", "large")).build();
+  private static final String HTTP_GET = "{\"vertex\":{\"label\":\"account\",\"key\":\"escaped\"}}";
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startNode() {
+    cluster =
+        TestCluster.start(
+            directory, options -> options.setNodeCount(1).addJvmOptions(List.of("-Xmx256m")));
+    // JSON escapes make the second vertex 6 MiB, which exceeds the kernel's socket buffers.
+    cluster
+        .getClient()
+        .write(
+            Mutations.createRequest(
+                Mutations.putVertex(LARGE_GET.getVertex(), Map.of("text", TEXT)),
+                Mutations.putVertex(
+                    createVertexId("account", "escaped"),
+                    Map.of("text", TEXT.replace('x', '\1')))));
+  }
+
+  @AfterAll
+  static void stopNode() {
+    cluster.close();
+  }
+
+  @Test
+  void unreadUnaryResponsesOverloadOnlyTheirConnectionUntilTheyAreRead() {
+    try (RawGrpcClient grpc = connectGrpc()) {
+      List<ClientCall<GetRequest, GetResponse>> calls = new ArrayList<>();
+      Status status = Status.OK;
+      while (status.isOk() && calls.size() < MAX_CALL_COUNT) {
+        calls.add(
+            grpc.channel.newCall(
+                GraphServiceGrpc.getGetMethod(),
+                CallOptions.DEFAULT.withDeadlineAfter(TestCluster.TIMEOUT)));
+        status = sendWithoutReading(calls.getLast());
+      }
+
+      assertThat(status.getDescription()).contains("OVERLOADED", REFUSAL);
+      assertThat(cluster.getClient().get(LARGE_GET).getFound()).isTrue();
+      calls.forEach(call -> call.request(1));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  grpc.sendRequest(GraphServiceGrpc.getGetMethod(), LARGE_GET.toByteArray())
+                      .equals("OK"));
+    }
+  }
+
+  @Test
+  void unreadBatchResultsOverloadTheirStreamUntilTheyAreRead() throws Exception {
+    try (RawGrpcClient grpc = connectGrpc()) {
+      var stream = grpc.openStream(GraphServiceGrpc.getBatchMethod());
+      BatchCall call = BatchCall.newBuilder().setGet(LARGE_GET).build();
+      stream.write(
+          BatchRequest.newBuilder().addAllCalls(Collections.nCopies(MAX_CALL_COUNT, call)).build());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster
+                      .sendGet(1, "/metrics")
+                      .body()
+                      .contains("code=\"OVERLOADED\",method=\"get\""));
+
+      List<String> errorMessages = new ArrayList<>();
+      while (errorMessages.size() < MAX_CALL_COUNT) {
+        stream
+            .read()
+            .getResultsList()
+            .forEach(result -> errorMessages.add(result.getError().getMessage()));
+      }
+      assertThat(errorMessages).anyMatch(message -> message.contains(REFUSAL));
+      assertThat(RawGrpcClient.sendBatch(stream, List.of(call.toBuilder())).getFirst().hasGet())
+          .isTrue();
+    }
+  }
+
+  @Test
+  void unreadHttpResponsesOverloadTheNodeUntilTheirConnectionsClose() throws IOException {
+    byte[] request =
+        "POST /v1/get HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(HTTP_GET.length(), HTTP_GET)
+            .getBytes(UTF_8);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      String statusLine = "HTTP/1.1 200";
+      while (statusLine.endsWith("200") && sockets.size() < MAX_CALL_COUNT) {
+        Socket socket =
+            new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpUri(1, "").getPort());
+        sockets.add(socket);
+        socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        socket.getOutputStream().write(request);
+        statusLine = new String(socket.getInputStream().readNBytes(statusLine.length()), UTF_8);
+      }
+
+      assertThat(statusLine).endsWith("429");
+      assertThat(
+              cluster.sendPost(1, "/v1/get", HTTP_GET.replace("escaped", "missing")).statusCode())
+          .isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.sendPost(1, "/v1/get", HTTP_GET).statusCode() == 200);
+  }
+
+  private static RawGrpcClient connectGrpc() {
+    return new RawGrpcClient(
+        cluster.getLauncher().getNode(1).grpcAddress(), InsecureChannelCredentials.create(), null);
+  }
+
+  /** Returns OK once the response has begun, or else the status of the refusal. */
+  private static Status sendWithoutReading(ClientCall<GetRequest, GetResponse> call) {
+    CompletableFuture<Status> firstStatus = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onHeaders(Metadata headers) {
+            firstStatus.complete(Status.OK);
+          }
+
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            firstStatus.complete(status);
+          }
+        },
+        new Metadata());
+    call.sendMessage(LARGE_GET);
+    call.halfClose();
+    return firstStatus.join();
+  }
+}
