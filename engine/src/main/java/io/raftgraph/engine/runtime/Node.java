@@ -14,6 +14,7 @@ public final class Node {
   private final Services services = new Services();
   private final List<EngineLoop> loops = new ArrayList<>();
   private final int[] loopIndexByShard;
+  private final Routes routes;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
     this.config = config;
@@ -22,6 +23,8 @@ public final class Node {
     for (int index = 0; index < config.loopCount(); index++) {
       loops.add(new EngineLoop(this, index, new Topology(clusterMap)));
     }
+    routes = new Routes(platform);
+    new LinkMonitor(loops.getFirst(), routes).start();
   }
 
   /**
@@ -86,5 +89,9 @@ public final class Node {
 
   int getShardLoopIndex(int shard) {
     return loopIndexByShard[shard];
+  }
+
+  Routes getRoutes() {
+    return routes;
   }
 }

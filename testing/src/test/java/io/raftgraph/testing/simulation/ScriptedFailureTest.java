@@ -168,6 +168,16 @@ class ScriptedFailureTest {
     assertThat(((WriteResponse) callNode(follower, write)).getDuplicate()).isTrue();
   }
 
+  @Test
+  void requestsAreRelayedAroundOneBrokenLink() {
+    Runnable restoreLink = cluster.network.cutLink(leader.nodeId, follower.nodeId);
+    scheduler.runFor(10 * SECOND_NS);
+    Message result = callNode(follower, createWrite());
+    restoreLink.run();
+
+    assertThat(result).isInstanceOf(WriteResponse.class);
+  }
+
   private Message createWrite() {
     return simulation.clients.workload.createWritesOfAllVertices().getFirst();
   }
