@@ -6,11 +6,14 @@ import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /** One run: load under faults, a healed phase that must make progress, and the checks. */
 final class Simulation implements AutoCloseable {
   private static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
   private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
+  private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
+  private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
 
   final SimulatedCluster cluster;
   final Clients clients;
@@ -56,21 +59,33 @@ final class Simulation implements AutoCloseable {
     awaitSettlement();
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
-    for (SimulatedProcess process : cluster.getProcesses()) {
-      if (!faults.damage.hasDamagedDisk()
-          && process.getMeterRegistry().counter("raftgraph.retention.history.losses").count() > 0) {
-        throw new PromiseViolation(
-            "P4", process.machine, "lost retained changes without disk damage");
-      }
+    if (!faults.damage.hasDamagedDisk() && sumCounters("raftgraph.retention.history.losses") > 0) {
+      throw new PromiseViolation("P4", "retained changes were lost without disk damage");
     }
   }
 
   private void awaitSettlement() {
-    if (!scheduler.runUntil(
-        () -> clients.getPendingCount() == 0 && findObstacles().isEmpty(), PROGRESS_TIMEOUT_NS)) {
+    BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && findObstacles().isEmpty();
+    boolean settled = scheduler.runUntil(isSettled, PROGRESS_TIMEOUT_NS);
+    // Only a backfill may take longer: its duration grows with the number of segments.
+    boolean isBackfilling =
+        clients.getPendingCount() == 0
+            && consumers.stream().allMatch(SimulatedConsumer::hasCaughtUp);
+    while (!settled && isBackfilling) {
+      double segmentCount = sumCounters(BACKFILL_COUNTER);
+      settled = scheduler.runUntil(isSettled, BACKFILL_STEP_TIMEOUT_NS);
+      isBackfilling = sumCounters(BACKFILL_COUNTER) > segmentCount;
+    }
+    if (!settled) {
       throw new PromiseViolation(
           "progress", clients.getPendingCount(), "requests are pending, and", findObstacles());
     }
+  }
+
+  private double sumCounters(String name) {
+    return cluster.getProcesses().stream()
+        .mapToDouble(process -> process.getMeterRegistry().counter(name).count())
+        .sum();
   }
 
   private List<String> findObstacles() {
