@@ -37,7 +37,11 @@ public final class Queries {
   enum LeaderConfirmation {
     /** Each leader runs a ReadIndex round before it answers. */
     READ_INDEX,
-    /** See {@link TermCollector}. */
+    /**
+     * See {@link TermCollector}. It saves a round trip per hop. It is off because its probes cost
+     * up to 5% more CPU; turn it on where latency matters more than peak load, above all on a
+     * network with slow round trips (journal/leader-confirmation.md).
+     */
     COORDINATOR
   }
 

@@ -27,6 +27,7 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,7 +51,11 @@ final class QueryModelTest {
     RandomRequests random = new RandomRequests(seed);
     // Small slices and a small memory limit make most reads suspend and continue in further calls.
     Map<String, String> settings =
-        seed % 3 == 0 ? Map.of() : Map.of("query.slice_edges", "18", "query.max_memory", "512KiB");
+        new HashMap<>(
+            seed % 3 == 0
+                ? Map.of()
+                : Map.of("query.slice_edges", "18", "query.max_memory", "512KiB"));
+    settings.put("query.leader_confirmation", seed % 2 == 0 ? "coordinator" : "read_index");
     try (BlockingCluster cluster = new BlockingCluster(seed, settings)) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         writeVertices(cluster, random);
