@@ -10,12 +10,17 @@ final class ByteBudget {
   private long bytesPerSecond;
   private long spentUntilNs;
 
+
   ByteBudget(long bytesPerSecond) {
     setRate(bytesPerSecond);
   }
 
   synchronized long getRate() {
     return bytesPerSecond;
+  }
+
+  synchronized boolean isIdleSince(long timeNs) {
+    return spentUntilNs <= timeNs;
   }
 
   synchronized void setRate(long bytesPerSecond) {
@@ -32,6 +37,7 @@ final class ByteBudget {
    */
   synchronized long reserve(long byteCount, long nowNs) {
     long delayNs = getDelayNs(nowNs);
+
     spentUntilNs =
         Math.max(spentUntilNs, nowNs - BURST_NS)
             + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;

@@ -57,7 +57,7 @@ final class RepairBudgets {
           addSample(counter.byteCount, loop.getNowNs() % PERIOD_NS);
           counter.byteCount = 0;
           if (loop.getIndex() == 0) {
-            adjustRates();
+            adjustRates(loop.getNowNs());
           }
         });
   }
@@ -77,12 +77,12 @@ final class RepairBudgets {
     isCongested |= loopDelayNs > MAX_LOOP_DELAY_NS;
   }
 
-  synchronized void adjustRates() {
+  synchronized void adjustRates(long nowNs) {
     writeRate = (3 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 4;
     long step = configuredRate / RATE_STEP_COUNT;
-    long rate =
-        Math.clamp(
-            isCongested ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
+    // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
+    boolean slowsDown = isCongested || sending.isIdleSince(nowNs - PERIOD_NS);
+    long rate = Math.clamp(slowsDown ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
     sending.setRate(Math.max(rate, 2 * writeRate));
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate));
     writtenBytes = 0;

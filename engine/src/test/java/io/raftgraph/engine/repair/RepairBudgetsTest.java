@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.Settings;
@@ -26,6 +27,12 @@ class RepairBudgetsTest {
   }
 
   @Test
+  void sendingStartsSlowlyAfterAnIdlePeriod() {
+    for (int second = 1; second <= 4; second++) {budgets.adjustRates(TimeUnit.SECONDS.toNanos(second));}
+assertThat(budgets.sending.getRate()).isEqualTo(1000);
+  }
+
+  @Test
   void sendingStaysAboveTheWriteRate() {
     runPeriods(5000, 10_000_000);
     assertThat(budgets.sending.getRate()).isBetween(95_000L, 100_000L);
@@ -34,7 +41,8 @@ class RepairBudgetsTest {
   private void runPeriods(long bytesPerPeriod, long loopDelayNs) {
     for (int period = 0; period < 20; period++) {
       budgets.addSample(bytesPerPeriod, loopDelayNs);
-      budgets.adjustRates();
+      budgets.sending.reserve(budgets.sending.getRate() / 10, 0);
+budgets.adjustRates(0);
     }
   }
 }
