@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, long logBytes) {
   /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
-  private static final int LOG_BYTE_COST = 6;
+  private static final int LOG_BYTE_COST = 4;
 
   /**
    * Replicas write a snapshot at different times; one that only the leader has loads the leader.

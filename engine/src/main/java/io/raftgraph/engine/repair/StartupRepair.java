@@ -1,5 +1,7 @@
 package io.raftgraph.engine.repair;
 
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
@@ -21,6 +23,9 @@ import java.util.function.Consumer;
  * <p>The result equals that of a crash after a running replica installed the snapshot.
  */
 final class StartupRepair {
+  private static final long CONNECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CONNECT_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final Receiver receiver;
   private final EngineLoop loop;
   private final ByteBudget budget;
@@ -54,7 +59,7 @@ final class StartupRepair {
     loop.runInBackground(
         Platform.Pool.IO,
         () -> measureUnappliedBytes(log),
-        repair::queryPeers,
+        byteCount -> repair.queryPeers(byteCount, loop.getNowNs() + CONNECT_TIMEOUT_NS),
         _ -> onFinished.accept(Optional.empty()));
   }
 
@@ -67,15 +72,19 @@ final class StartupRepair {
     return start == null ? 0 : log.getSegments().getEnd().offset() - start.offset();
   }
 
-  private void queryPeers(long unappliedBytes) {
+  private void queryPeers(long unappliedBytes, long connectDeadlineNs) {
     if (unappliedBytes <= loop.getSettings().get(ShardSettings.TAIL_SIZE)) {
       onFinished.accept(Optional.empty());
       return;
     }
+    List<Integer> peers = receiver.selectPeers(loop.getTopology().getReplicaNodes(receiver.shard()));
+    if (loop.getNowNs() < connectDeadlineNs && !peers.stream().allMatch(loop.getTopology()::isConnected)) {
+      loop.schedule(CONNECT_POLL_NS, () -> queryPeers(unappliedBytes, connectDeadlineNs));
+      return;
+    }
     long lastIndex = receiver.log().getSegments().getLastIndex();
     ManifestQuery.start(
-        receiver,
-        receiver.selectPeers(loop.getTopology().getReplicaNodes(receiver.shard())),
+        receiver, peers,
         lastIndex,
         manifests -> {
           RepairPlan plan = RepairPlan.choose(manifests, lastIndex, unappliedBytes, false);
