@@ -10,7 +10,6 @@ final class ByteBudget {
   private long bytesPerSecond;
   private long spentUntilNs;
 
-
   ByteBudget(long bytesPerSecond) {
     setRate(bytesPerSecond);
   }

@@ -9,8 +9,11 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +25,7 @@ final class LeaderOverride {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderOverride.class);
   private static final MessageType FORCE_LEADER = new MessageType(123);
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private LeaderOverride() {}
 
@@ -48,21 +52,44 @@ final class LeaderOverride {
           ErrorCode.INVALID_ARGUMENT,
           "accept_data_loss must be true: the override can lose saved writes");
     } else {
-      loop.getCalls()
-          .callNode(
-              request.getNode(),
-              shard,
-              FORCE_LEADER,
-              loop.getNowNs() + TIMEOUT_NS,
-              ShardCall.of(
-                  _ -> {},
-                  reply ->
-                      context.respond(
-                          ForceLeaderResponse.newBuilder()
-                              .setLastIndex(reply.readVarint())
-                              .build()),
-                  context::fail));
+      callReplica(loop, request, context, loop.getNowNs() + TIMEOUT_NS);
     }
+  }
+
+  /**
+   * Repeats an attempt that had no effect, because a node that just started opens its replicas
+   * later.
+   */
+  private static void callReplica(
+      EngineLoop loop, ForceLeaderRequest request, RequestContext context, long deadlineNs) {
+    loop.getCalls()
+        .callNode(
+            request.getNode(),
+            request.getShard(),
+            FORCE_LEADER,
+            deadlineNs,
+            new ShardCall() {
+              @Override
+              protected void writeRequest(WireWriter output) {}
+
+              @Override
+              protected void onReply(WireReader reply) {
+                context.respond(
+                    ForceLeaderResponse.newBuilder().setLastIndex(reply.readVarint()).build());
+              }
+
+              @Override
+              protected void onFailure(ErrorDetail error) {
+                if (error.getCode() == ErrorCode.UNAVAILABLE
+                    && !hasAmbiguousAttempt()
+                    && loop.getNowNs() + RETRY_DELAY_NS < deadlineNs) {
+                  loop.schedule(
+                      RETRY_DELAY_NS, () -> callReplica(loop, request, context, deadlineNs));
+                } else {
+                  context.fail(error);
+                }
+              }
+            });
   }
 
   private static void forceLeadership(Replica replica, Caller caller) {

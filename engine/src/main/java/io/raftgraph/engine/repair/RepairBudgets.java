@@ -82,7 +82,9 @@ final class RepairBudgets {
     long step = configuredRate / RATE_STEP_COUNT;
     // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
     boolean slowsDown = isCongested || sending.isIdleSince(nowNs - PERIOD_NS);
-    long rate = Math.clamp(slowsDown ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
+    long rate =
+        Math.clamp(
+            slowsDown ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
     sending.setRate(Math.max(rate, 2 * writeRate));
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate));
     writtenBytes = 0;

@@ -1,7 +1,5 @@
 package io.raftgraph.engine.repair;
 
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
@@ -13,7 +11,9 @@ import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.segment.LogPosition;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -77,14 +77,17 @@ final class StartupRepair {
       onFinished.accept(Optional.empty());
       return;
     }
-    List<Integer> peers = receiver.selectPeers(loop.getTopology().getReplicaNodes(receiver.shard()));
-    if (loop.getNowNs() < connectDeadlineNs && !peers.stream().allMatch(loop.getTopology()::isConnected)) {
+    List<Integer> peers =
+        receiver.selectPeers(loop.getTopology().getReplicaNodes(receiver.shard()));
+    if (loop.getNowNs() < connectDeadlineNs
+        && !peers.stream().allMatch(loop.getTopology()::isConnected)) {
       loop.schedule(CONNECT_POLL_NS, () -> queryPeers(unappliedBytes, connectDeadlineNs));
       return;
     }
     long lastIndex = receiver.log().getSegments().getLastIndex();
     ManifestQuery.start(
-        receiver, peers,
+        receiver,
+        peers,
         lastIndex,
         manifests -> {
           RepairPlan plan = RepairPlan.choose(manifests, lastIndex, unappliedBytes, false);

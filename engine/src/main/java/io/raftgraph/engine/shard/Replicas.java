@@ -71,6 +71,12 @@ public final class Replicas implements Topology.Listener {
     return openReplicas;
   }
 
+  /** Returns whether a replica of this loop is loading its files or being repaired. */
+  boolean isCatchingUp() {
+    return !busyShards.isEmpty()
+        || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
+  }
+
   public void addListener(ReplicaListener listener) {
     listeners.add(listener);
   }

@@ -1,10 +1,10 @@
 package io.raftgraph.engine.repair;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.Settings;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RepairBudgetsTest {
@@ -28,8 +28,10 @@ class RepairBudgetsTest {
 
   @Test
   void sendingStartsSlowlyAfterAnIdlePeriod() {
-    for (int second = 1; second <= 4; second++) {budgets.adjustRates(TimeUnit.SECONDS.toNanos(second));}
-assertThat(budgets.sending.getRate()).isEqualTo(1000);
+    for (int second = 1; second <= 4; second++) {
+      budgets.adjustRates(TimeUnit.SECONDS.toNanos(second));
+    }
+    assertThat(budgets.sending.getRate()).isEqualTo(1000);
   }
 
   @Test
@@ -42,7 +44,7 @@ assertThat(budgets.sending.getRate()).isEqualTo(1000);
     for (int period = 0; period < 20; period++) {
       budgets.addSample(bytesPerPeriod, loopDelayNs);
       budgets.sending.reserve(budgets.sending.getRate() / 10, 0);
-budgets.adjustRates(0);
+      budgets.adjustRates(0);
     }
   }
 }
