@@ -1,0 +1,74 @@
+# Independent check of the promises
+
+The project's own checkers share their authors' assumptions. So a model that wrote none of the checked code tested the
+product from outside, over HTTP/JSON and the command line, with a throwaway recorder and checker of its own.
+
+## Method
+
+48 writers, 40 readers and one consumer per shard used random nodes of a `cluster start` cluster, on 600 vertices with
+12 hot ones. Each put carried a unique id and an increment. Failed writes were retried with their `request_id`, or
+abandoned with a probability of 20%. The graph was rebuilt from the delivered changes, and each answer compared with it.
+
+| Promise | Check |
+|---|---|
+| P1 | Each acknowledged put and edge delete is in the stream at its shard and version, in real-time order. A refused one is absent |
+| P2, P11 | A leader read equals the whole vertex or edge list at a sequence no older than any known to be saved at its start |
+| P3 | A follower read equals a saved state, within its `lag_ms`, `max_lag_ms` and bookmark |
+| P4 | Sequences are dense across reconnects, all nodes send equal changes, and `before` equals the previous `after` |
+| P5, P10 | No write or leader read succeeds with two nodes down, or with only a wiped or restored node and a lagging one |
+| P6 | A random old token continues without a gap, or expires; with default retention it never expires |
+| P7 | All replicas catch up within 60 s of each fault, and `verify` passes. Sources and live latency were not checked |
+| P8 | Both halves of an edge have equal histories, and an acknowledged edge is read from its target |
+| P9 | Each id appears once per half, and a repeated request returns `duplicate` with the same results |
+| Docs | Conditions, atomicity in a shard, snapshot handover, and no key or value in a log, metric or error |
+
+The read check is sensitive: 27-44% of the recorded reads fail it if they are dated 500 ms later.
+
+## Runs
+
+Faults: SIGKILL of one, two and all nodes; SIGSTOP of one and two; SIGTERM; loss of all witnesses; wiped and restored
+disks; flipped bits in each file type; truncated and deleted files; drain and rebalance during those. The machine was
+shared, and the load was 150-350 acknowledged writes/s including outages. Network cuts and power loss were not tested.
+
+| Build | Cluster | Scenarios | Acknowledged writes | Checked reads | Changes | Violations |
+|---|---|--:|--:|--:|--:|---|
+| `b86ee15` | default | 14 | 57,390 | 79,699 | 146,156 | findings 1 and 2 |
+| `b86ee15` | 16 shards, 128 KiB retention | 10 | 47,150 | 63,982 | 120,496 | none |
+| before fixes 1 and 2 | 5 nodes, moves | 5 | 58,972 | 75,500 | 148,503 | none |
+| before fixes 1 and 2 | 8 shards, 100 short pauses | 1 | 10,617 | 19,016 | 25,875 | none |
+| with all fixes | default | 14 | 76,243 | 100,273 | 192,386 | none |
+| `d49c1c6` | default | 8 | 37,554 | 51,711 | 94,887 | none |
+| `d49c1c6` | 16 shards, 128 KiB retention | 7 | 46,240 | 59,957 | 116,757 | none |
+| `d49c1c6` | 5 nodes, moves | 3 | 25,965 | 36,960 | 64,528 | none |
+
+Four membership commands in the runs with moves exited with `UNAVAILABLE` while all five nodes were killed. Two earlier
+runs were discarded, because the recorder used a stale pid and so did not kill the intended node.
+
+The interface check sent about 200 boundary and malformed requests, 4,000 randomly altered ones, and about 110 commands.
+On AMLSim, the known answers and 1,500 traversals, aggregates, shortest paths and cycle searches equalled a computation
+from the CSV file. A backup, restored into another shard count, gave an equal export.
+
+## Fixed findings
+
+| | Symptom | Cause |
+|---|---|---|
+| 1 | One flipped bit on one replica expired two-minute-old tokens on all replicas | A log that restarted at its snapshot had logged time 0, so as leader it advanced the retention floor |
+| 2 | One follower read in 39,396 was staler than its `lag_ms` | The lag used the time cached at the start of the loop's cycle. Pauses did not reproduce it; a simulated stall within a cycle does |
+| 3 | Unread responses were not bounded by bytes | Admission ends with the answer. `SendBudget` now covers unary calls, batches and HTTP |
+| 4 | One batch of 200 gets of a 1 MiB vertex ended a node with a 256 MiB heap, even with fix 3 | Replies of reads that finish in one slice were not counted |
+| 5 | All 30 concurrent copies of a multi-shard write returned `duplicate: true` | The flag was the OR over shards; now the first mutation's shard decides |
+| 6 | `cluster start` of a wiped node hung while its peers were down | It waited for the engine, which needs a peer's cluster map |
+| 7 | A flipped bit in the identity file could stop a node's start (found by reading the code) | The file had no checksum |
+| 8 | `HEAD /health/live` got 404. Unclear errors for an HTTP port in `--address`, too few addresses in `admin init`, and a deleted node directory | |
+
+A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
+that the application has not read. The test now uses a fixed window.
+
+## Open findings
+
+- A `request_id` that is reused with mutations of other shards is applied there, without `REQUEST_ID_REUSED`.
+  Outcomes are kept per shard; a cluster-wide check would add a round trip to each write.
+- A Neptune edge file needs its vertex file in the same import, or `--vertex-label`, even if the vertices are in the cluster.
+- An HTTP client that half-closes its connection gets no response. An oversized body without `Expect: 100-continue` is
+  refused only after it has been read.
+- `delete_vertex` of a vertex with edges, and `delete_edges`, return version 0.
