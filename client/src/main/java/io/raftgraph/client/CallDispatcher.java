@@ -26,7 +26,13 @@ final class CallDispatcher {
       Errors.createDetail(ErrorCode.UNAVAILABLE, "the client is closed");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CallDispatcher.class);
-  private static final long STALL_CHECK_INTERVAL_MS = 50;
+  private static final long STALL_CHECK_INTERVAL_MS = 10;
+
+  /**
+   * About a hundred small calls. With fewer in flight, warm-up calls would be a noticeable share.
+   */
+  private static final long MIN_WARM_UP_IN_FLIGHT_BYTES = 32 << 10;
+
   private static final int MAX_CALLS_PER_DISPATCH = 4096;
   private static final ErrorDetail NO_NODE_ERROR =
       Errors.createDetail(ErrorCode.UNAVAILABLE, "no node of the cluster is reachable");
@@ -176,6 +182,15 @@ final class CallDispatcher {
     }
     call.attemptTimeMs = nowMs;
     call.attemptLeader = topology.getLeader(shard);
+    NodeConnection nextLeader =
+        call.attemptNode == 0 && inFlightBytes.get() >= MIN_WARM_UP_IN_FLIGHT_BYTES
+            ? router.selectWarmUpConnection(topology, shard, nowMs)
+            : null;
+    if (nextLeader != null) {
+      connection = nextLeader;
+      // If this attempt stalls, the actual leader counts as new and gets the next one.
+      call.attemptLeader = 0;
+    }
     call.attemptNode = connection.nodeId;
     connection.enqueueCall(call);
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the node for each attempt of a call. Owned by the client's loop. */
 final class CallRouter {
+  private static final int MAX_WARM_UP_CALLS = 3;
+
   private final Function<NodeInfo, NodeConnection> connectionFactory;
   private final Map<Integer, NodeConnection> connections = new LinkedHashMap<>();
   private ClusterMap clusterMap = ClusterMap.getDefaultInstance();
@@ -75,6 +77,19 @@ final class CallRouter {
       selected = findAvailable(topology.getNodes().get(i).getId(), avoidedNode, nowMs);
     }
     return selected != null ? selected : findAvailable(avoidedNode, 0, nowMs);
+  }
+
+  /**
+   * Returns the connection to the node that is about to take over {@code shard}, if it has few
+   * unanswered calls. A restarted node compiles its request path on these calls before it gets a
+   * shard's whole load, and while it is slow it gets few of them.
+   */
+  @Nullable NodeConnection selectWarmUpConnection(Topology topology, int shard, long nowMs) {
+    NodeConnection preferred =
+        findAvailable(topology.getReplicas(shard).get(0), topology.getLeader(shard), nowMs);
+    return preferred != null && preferred.getUnansweredCount() < MAX_WARM_UP_CALLS
+        ? preferred
+        : null;
   }
 
   private @Nullable NodeConnection findAvailable(int nodeId, int avoidedNode, long nowMs) {

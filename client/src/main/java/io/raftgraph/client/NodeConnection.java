@@ -17,6 +17,9 @@ final class NodeConnection implements BatchStream.Listener {
   /** An attempt of this age is stalled. Also the time that a reply may take after its deadline. */
   private static final long STALL_THRESHOLD_MS = 200;
 
+  /** After this long without a response, attempts move to a new leader whatever their age. */
+  private static final long SILENCE_THRESHOLD_MS = 30;
+
   private static final long PROBE_TIMEOUT_MS = 800;
   private static final long RECONNECT_INTERVAL_MS = 100;
   private static final long RECONNECT_TIMEOUT_MS = 5000;
@@ -76,6 +79,10 @@ final class NodeConnection implements BatchStream.Listener {
       openStream(nowMs);
     }
     return false;
+  }
+
+  int getUnansweredCount() {
+    return unsentCalls.size() + sentCalls.size();
   }
 
   void enqueueCall(PendingCall call) {
@@ -174,12 +181,17 @@ final class NodeConnection implements BatchStream.Listener {
   /** Returns whether {@code calls} had a stalled attempt. */
   private boolean endStalledAttempts(Collection<PendingCall> calls, boolean sent, long nowMs) {
     boolean stalled = false;
+    boolean silent =
+        !calls.isEmpty()
+            && nowMs - Math.max(receiveTimeMs, calls.iterator().next().attemptTimeMs)
+                >= SILENCE_THRESHOLD_MS;
     for (Iterator<PendingCall> iterator = calls.iterator(); iterator.hasNext(); ) {
       PendingCall call = iterator.next();
-      if (nowMs - call.attemptTimeMs < STALL_THRESHOLD_MS) {
+      if (nowMs - call.attemptTimeMs >= STALL_THRESHOLD_MS) {
+        stalled = true;
+      } else if (!silent) {
         break;
       }
-      stalled = true;
       if (nowMs - call.deadlineMs >= STALL_THRESHOLD_MS || dispatcher.hasNewLeader(call)) {
         iterator.remove();
         String message = "no answer from " + address + " within the timeout";

@@ -115,8 +115,12 @@ final class Election {
     boolean granted =
         !hasLiveLeader && envelope.term() == state.term() && logOrder >= 0 && recovery.canVote();
     if (phase == Phase.PRE_VOTE && attemptCount % 2 == 1) {
+      int order =
+          logOrder != 0
+              ? logOrder
+              : state.host.comparePreference(state.nodeId, envelope.senderId());
       boolean outranksRival =
-          logOrder < 0 || (logOrder == 0 && state.incarnation() > envelope.senderIncarnation());
+          order < 0 || (order == 0 && state.incarnation() > envelope.senderIncarnation());
       if (outranksRival) {
         granted = false;
         // The rival may have refused the first request because it still had a leader.

@@ -10,6 +10,14 @@ public interface RaftHost {
   /** Returns a monotonic time. */
   long nowNs();
 
+  /**
+   * Returns a negative number if {@code nodeId} should rather lead than {@code otherNodeId}, a
+   * positive one for the reverse, or 0. It only breaks ties.
+   */
+  default int comparePreference(int nodeId, int otherNodeId) {
+    return 0;
+  }
+
   /** Sends a message, without any delivery guarantee. */
   void sendMessage(int nodeId, Envelope envelope);
 

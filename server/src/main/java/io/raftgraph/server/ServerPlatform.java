@@ -61,6 +61,7 @@ final class ServerPlatform implements Platform {
               Math.max(MIN_POOL_THREADS, loops.size()),
               Thread.ofPlatform()
                   .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
+                  .priority(pool == Pool.BULK ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY)
                   .daemon()
                   .factory()));
     }

@@ -19,6 +19,10 @@ import java.util.random.RandomGenerator;
  */
 public final class EngineLoop implements Executor {
   private static final int MAX_TASKS_PER_CYCLE = 1024;
+
+  /** A longer cycle would hold back its output while the loops that wait for it are idle. */
+  private static final long MAX_TASK_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -201,13 +205,17 @@ public final class EngineLoop implements Executor {
   }
 
   private void runSubmittedTasks() {
-    for (int count = 0; count < MAX_TASKS_PER_CYCLE; count++) {
+    int taskCount = 0;
+    messenger.flushToLoops();
+    do {
       Runnable task = submittedTasks.poll();
       if (task == null) {
         return;
       }
       task.run();
-    }
+      messenger.flushToLoops();
+    } while (++taskCount < MAX_TASKS_PER_CYCLE
+        && platform.getMonotonicTimeNs() - nowNs < MAX_TASK_TIME_PER_CYCLE_NS);
     runNextCycle(() -> {});
   }
 

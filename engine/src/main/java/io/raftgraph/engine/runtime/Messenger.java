@@ -24,7 +24,8 @@ public final class Messenger {
   private final int loopIndex;
   private final @Nullable MessageHandler[] handlers = new MessageHandler[256];
   private final Int2ObjectHashMap<MessageBatch> batches = new Int2ObjectHashMap<>();
-  private final List<MessageBatch> pendingBatches = new ArrayList<>();
+  private final List<MessageBatch> pendingNodeBatches = new ArrayList<>();
+  private final List<MessageBatch> pendingLoopBatches = new ArrayList<>();
   private final MessageBatch localBatch;
   private final WireReader body = new WireReader();
   private final Counter messageCounter;
@@ -86,7 +87,7 @@ public final class Messenger {
       batches.put(key, batch);
     }
     if (batch.size() == 0) {
-      pendingBatches.add(batch);
+      (batchLoop < 0 ? pendingNodeBatches : pendingLoopBatches).add(batch);
     } else if (batch.size() >= BATCH_BYTES) {
       transmit(batch);
     }
@@ -131,11 +132,21 @@ public final class Messenger {
     }
   }
 
-  void flush() {
+  /** Hands over the batches for this node's other loops, which needs no system call. */
+  void flushToLoops() {
+    transmitAll(pendingLoopBatches);
+  }
+
+  private void transmitAll(List<MessageBatch> pendingBatches) {
     for (int index = 0; index < pendingBatches.size(); index++) {
       transmit(pendingBatches.get(index));
     }
     pendingBatches.clear();
+  }
+
+  void flush() {
+    flushToLoops();
+    transmitAll(pendingNodeBatches);
     if (uncountedMessages > 0) {
       messageCounter.increment(uncountedMessages);
       uncountedMessages = 0;
@@ -152,7 +163,7 @@ public final class Messenger {
     WireWriter bytes = batch.finish();
     batchCounter.increment();
     byteCounter.increment(bytes.size());
-    node.getPlatform().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
+    node.getRoutes().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
     batch.clear();
   }
 }

@@ -146,6 +146,11 @@ public final class ShardCalls {
     if (call.target == ShardCall.Target.NODE) {
       return call.nodeId;
     }
+    if (call.attemptCount == 0 && topology.getPreferredLeader(call.shard) == loop.getNodeId()) {
+      // A replica that is about to lead answers this node's reads, so that its JVM compiles that
+      // code.
+      return loop.getNodeId();
+    }
     int leader = topology.getLeader(call.shard);
     if (call.target == ShardCall.Target.LEADER
         && leader != Topology.NO_NODE

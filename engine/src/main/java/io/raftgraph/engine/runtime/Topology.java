@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -33,6 +34,7 @@ public final class Topology {
   private final BitSet disconnectedNodes = new BitSet();
   private final int[] leaders;
   private final long[] leaderTerms;
+  private final int[] preferredLeaders;
   private ClusterMap clusterMap;
   private long termSum;
 
@@ -40,6 +42,25 @@ public final class Topology {
     this.clusterMap = clusterMap;
     this.leaders = new int[clusterMap.getShardsCount() + 1];
     this.leaderTerms = new long[leaders.length];
+    this.preferredLeaders = new int[leaders.length];
+    updatePreferredLeaders();
+  }
+
+  private void updatePreferredLeaders() {
+    Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
+  }
+
+  /**
+   * Orders two nodes by the map's preference for leading {@code shard}. A node without a voting
+   * replica is last.
+   */
+  public int comparePreference(int shard, int nodeId, int otherNodeId) {
+    List<Integer> nodes = getPlacement(shard).getNodesList();
+    return Integer.compareUnsigned(nodes.indexOf(nodeId), nodes.indexOf(otherNodeId));
+  }
+
+  public int getPreferredLeader(int shard) {
+    return preferredLeaders[shard];
   }
 
   public void addListener(Listener listener) {
@@ -98,6 +119,7 @@ public final class Topology {
   public void updateMap(ClusterMap newMap) {
     if (newMap.getVersion() > clusterMap.getVersion()) {
       clusterMap = newMap;
+      updatePreferredLeaders();
       listeners.forEach(Listener::onMapChanged);
     }
   }

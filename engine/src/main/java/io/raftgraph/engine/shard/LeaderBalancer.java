@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 public final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final int WARM_UP_INTERVALS = 20;
+  private static final long BUSY_CHANGES_PER_INTERVAL = 2000;
   private static final long MAX_REQUESTER_LAG_MS = 500;
   private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -24,6 +26,8 @@ public final class LeaderBalancer {
   private final EngineLoop loop;
   private final Replicas replicas;
   private boolean isStopping;
+  private long lastSequenceSum;
+  private int busyIntervals;
 
   private LeaderBalancer(EngineLoop loop) {
     this.loop = loop;
@@ -70,11 +74,30 @@ public final class LeaderBalancer {
 
   private void requestLeadership() {
     List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
-    if (!isStopping && !candidates.isEmpty()) {
+    if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !candidates.isEmpty()) {
       Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
       loop.getMessenger()
           .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
     }
+  }
+
+  /**
+   * Under heavy load, spaces the requests of the node's loops, so that its JVM compiles the
+   * leader's code before it leads much.
+   */
+  private boolean isWarmingUp(boolean hasCandidates) {
+    long sequenceSum =
+        replicas.getAll().stream().mapToLong(replica -> replica.getState().getNextSequence()).sum();
+    boolean isBusy = sequenceSum - lastSequenceSum > BUSY_CHANGES_PER_INTERVAL;
+    lastSequenceSum = sequenceSum;
+    if (isBusy && (hasCandidates || replicas.getAll().stream().anyMatch(Replica::isLeader))) {
+      busyIntervals++;
+    }
+    int firstRequest =
+        WARM_UP_INTERVALS + loop.getIndex() * WARM_UP_INTERVALS / loop.getNode().getLoops().size();
+    return isBusy
+        && busyIntervals < firstRequest + WARM_UP_INTERVALS
+        && busyIntervals != firstRequest;
   }
 
   private boolean shouldLead(Replica replica) {
@@ -86,9 +109,9 @@ public final class LeaderBalancer {
   }
 
   private boolean isPreferred(int shard, int candidate, int leader) {
-    List<Integer> nodes = loop.getTopology().getPlacement(shard).getNodesList();
+
     return candidate != loop.getTopology().getPlacement(shard).getLeavingNode()
-        && Integer.compareUnsigned(nodes.indexOf(candidate), nodes.indexOf(leader)) < 0;
+        && loop.getTopology().comparePreference(shard, candidate, leader) < 0;
   }
 
   private static boolean transferLeadership(Replica replica, int targetNode) {

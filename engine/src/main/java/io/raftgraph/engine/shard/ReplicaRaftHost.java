@@ -66,6 +66,11 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   @Override
+  public int comparePreference(int nodeId, int otherNodeId) {
+    return loop.getTopology().comparePreference(replica.getShard(), nodeId, otherNodeId);
+  }
+
+  @Override
   public void sendMessage(int nodeId, Envelope envelope) {
     RaftMessageCodec.encode(
         envelope, loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE));

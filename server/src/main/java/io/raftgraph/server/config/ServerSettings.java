@@ -129,7 +129,8 @@ public final class ServerSettings {
       Collections.addAll(definitions, listener.listenAddress(), listener.advertisedAddress());
     }
     definitions.add(PEER_SEND_BUFFER_SIZE);
-    Collections.addAll(definitions, MAX_ACTIVE_REQUESTS, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE);
+    Collections.addAll(
+        definitions, MAX_ACTIVE_REQUESTS, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE, CYCLE_INTERVAL);
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 

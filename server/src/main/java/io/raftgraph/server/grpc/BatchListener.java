@@ -39,6 +39,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final LoopThread thread = LoopThread.getCurrent();
   private final SendBudget budget;
   private final BatchWorker[] workers;
+  private final LoopBalancer balancer;
   private final IntArrayList[] callOffsetsByLoop;
 
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -59,6 +60,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.budget = api.sendBudget().createConnectionBudget();
     this.workers = new BatchWorker[api.loops().size()];
     this.callOffsetsByLoop = new IntArrayList[workers.length];
+    this.balancer =
+        new LoopBalancer(workers.length, loopIndex -> api.loops().get(loopIndex).getPausedNs());
     Arrays.setAll(workers, this::createWorker);
     Arrays.setAll(callOffsetsByLoop, _ -> new IntArrayList());
   }
@@ -132,6 +135,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     EngineLoop loop = thread.getEngineLoop();
     int shardCount = loop.getTopology().getShardCount();
     BatchCallReader reader = new BatchCallReader();
+    balancer.update(System.nanoTime());
     reader.seek(batch, 0);
     for (int callCount = 1; reader.readNext(); callCount++) {
       if (callCount > MAX_CALLS_PER_MESSAGE) {
@@ -139,7 +143,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
       }
       int shard = reader.findShard(shardCount);
       EngineLoop target = shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
-      callOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);
+      callOffsetsByLoop[balancer.selectLoop(target.getIndex())].addInt(reader.callOffset);
     }
   }
 

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class LoopThread extends FastThreadLocalThread {
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
+  private final AtomicLong pausedNs = new AtomicLong();
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
@@ -43,6 +45,14 @@ public final class LoopThread extends FastThreadLocalThread {
   /** Returns the calling thread, which must be a loop thread. */
   public static LoopThread getCurrent() {
     return (LoopThread) Thread.currentThread();
+  }
+
+  /**
+   * Returns the total time that the {@link Pacer} has held this thread, which is its spare time on
+   * a busy node. Thread-safe.
+   */
+  public long getPausedNs() {
+    return pausedNs.getAcquire();
   }
 
   public Pacer getPacer() {
@@ -95,7 +105,9 @@ public final class LoopThread extends FastThreadLocalThread {
     long delayNs = 0;
     long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {
+      long endNs = System.nanoTime();
       startNs = pacer.pause(startNs, delayNs == 0 ? 0 : 1);
+      pausedNs.setRelease(pausedNs.getPlain() + startNs - endNs);
       ioLoop.run(delayNs == 0 ? NON_BLOCKING : delayNs);
       delayNs = runCycle();
       // gRPC queues its writes as tasks, whose callbacks may give the engine more input.

@@ -7,6 +7,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.LoopThreads;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,6 +30,8 @@ public final class PeerTransport {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long IDLE_CHECK_INTERVAL_MS = 500;
 
   private final LoopThreads loops;
   private final PeerSockets sockets;
@@ -55,6 +58,26 @@ public final class PeerTransport {
       clusterMap.getNodesList().forEach(this::connectMember);
     }
     sockets.listen(loops, this::acceptConnection);
+    loops.get(0).getIoLoop().execute(this::checkSilence);
+  }
+
+  private void checkSilence() {
+    boolean isWatching = false;
+    // The map's own iterators are cached, and other threads use them.
+    for (Peer peer : listPeers()) {
+      isWatching |= peer.checkSilence();
+    }
+    loops
+        .get(0)
+        .getIoLoop()
+        .schedule(
+            this::checkSilence,
+            isWatching ? SilenceDetector.TICK_MS : IDLE_CHECK_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized List<Peer> listPeers() {
+    return List.copyOf(peers.values());
   }
 
   /** Connects to the new nodes of {@code newMap}, and stops dialing the nodes that left. */
