@@ -46,6 +46,7 @@ final class ServerPlatform implements Platform {
   private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
     this.loops = loops;
     this.dataFiles = new LocalFileSystem(directories.getDataDirectory());

@@ -73,7 +73,10 @@ public final class LeaderBalancer {
   }
 
   private void requestLeadership() {
-    List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
+    List<Replica> candidates =
+        replicas.isCatchingUp()
+            ? List.of()
+            : replicas.getAll().stream().filter(this::shouldLead).toList();
     if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !candidates.isEmpty()) {
       Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
       loop.getMessenger()

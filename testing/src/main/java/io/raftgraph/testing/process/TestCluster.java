@@ -35,7 +35,13 @@ public final class TestCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final List<String> JVM_OPTIONS =
-      List.of("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-ea:io.raftgraph...");
+      List.of(
+          "-Xmx512m",
+          "-XX:-UseZGC",
+          "-XX:+UseSerialGC",
+          "-XX:ThreadPriorityPolicy=0",
+          "-XX:TieredStopAtLevel=1",
+          "-ea:io.raftgraph...");
 
   private final PortRange ports = PortRange.reserve();
   private final HttpClient httpClient = HttpClient.newHttpClient();
