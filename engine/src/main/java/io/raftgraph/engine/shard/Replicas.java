@@ -45,6 +45,7 @@ public final class Replicas implements Topology.Listener {
   private List<Replica> openReplicas = List.of();
 
   private boolean isWalFlushRequested;
+  private volatile boolean isLoopCatchingUp;
 
   Replicas(EngineLoop loop, LoopStorage storage) {
     this.loop = loop;
@@ -71,10 +72,20 @@ public final class Replicas implements Topology.Listener {
     return openReplicas;
   }
 
-  /** Returns whether a replica of this loop is loading its files or being repaired. */
+  /**
+   * Returns whether any replica of this node was loading its files or being repaired at its last
+   * tick.
+   */
   boolean isCatchingUp() {
-    return !busyShards.isEmpty()
-        || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
+    return loop.getNode().getLoops().stream()
+        .anyMatch(other -> other.getServices().get(Replicas.class).isLoopCatchingUp);
+  }
+
+  private void tick() {
+    openReplicas.forEach(Replica::tick);
+    isLoopCatchingUp =
+        !busyShards.isEmpty()
+            || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
   }
 
   public void addListener(ReplicaListener listener) {
@@ -130,8 +141,7 @@ public final class Replicas implements Topology.Listener {
   void start(boolean isNewCluster) {
     topology.addListener(this);
     loop.scheduleRepeating(
-        loop.getSettings().get(ShardSettings.HEARTBEAT_INTERVAL).toNanos() / 2,
-        () -> openReplicas.forEach(Replica::tick));
+        loop.getSettings().get(ShardSettings.HEARTBEAT_INTERVAL).toNanos() / 2, this::tick);
     for (int shard = 0; isNewCluster && shard < replicasByShard.length; shard++) {
       if (isAssigned(shard)) {
         Replica replica = open(AppliedState.createEmpty(shard, topology.getShardCount()));
