@@ -10,6 +10,7 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.server.loop.CpuAffinity;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,16 +57,23 @@ final class ServerPlatform implements Platform {
     this.walThread = new WalThread(registry, loops.get(0).getPacer());
     this.droppedBatches = registry.counter("raftgraph.peer.dropped.batches");
     for (Pool pool : Pool.values()) {
+      ThreadFactory factory =
+          Thread.ofPlatform()
+              .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
+              .daemon()
+              .priority(pool == Pool.BULK ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY)
+              .factory();
       // The engine bounds the number of tasks that it has in progress.
       pools.put(
           pool,
           Executors.newFixedThreadPool(
               Math.max(MIN_POOL_THREADS, loops.size()),
-              Thread.ofPlatform()
-                  .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
-                  .priority(pool == Pool.BULK ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY)
-                  .daemon()
-                  .factory()));
+              worker ->
+                  factory.newThread(
+                      () -> {
+                        CpuAffinity.unbind();
+                        worker.run();
+                      })));
     }
   }
 

@@ -20,6 +20,7 @@ public final class LoopThread extends FastThreadLocalThread {
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final int index;
+  private final int loopCount;
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
@@ -27,10 +28,11 @@ public final class LoopThread extends FastThreadLocalThread {
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
-  LoopThread(int index, Pacer pacer) {
+  LoopThread(int index, int loopCount, Pacer pacer) {
     super("loop-" + index);
     this.pacer = pacer;
     this.index = index;
+    this.loopCount = loopCount;
     this.ioLoop =
         new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
           // Netty calls this after it has published that it may block, so no wake-up is lost.
@@ -102,6 +104,7 @@ public final class LoopThread extends FastThreadLocalThread {
 
   @Override
   public void run() {
+    CpuAffinity.bindToOneOf(index, loopCount);
     long delayNs = 0;
     long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {

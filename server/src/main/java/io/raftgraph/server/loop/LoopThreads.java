@@ -18,7 +18,8 @@ public final class LoopThreads implements AutoCloseable {
 
   /** Starts {@code count} threads. */
   public LoopThreads(int count, Pacer pacer) {
-    threads = IntStream.range(0, count).mapToObj(index -> new LoopThread(index, pacer)).toList();
+    threads =
+        IntStream.range(0, count).mapToObj(index -> new LoopThread(index, count, pacer)).toList();
     threads.forEach(Thread::start);
   }
 
