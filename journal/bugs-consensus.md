@@ -1,0 +1,24 @@
+# Bugs found by the simulator and the soak run
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Simulator, 2 of 500 seeds | After a power loss the commit index of a removal was lost, and recovery waited forever for the removed voter | A voter becomes a learner first; the second entry proves that the first committed |
+| Raft's random test, after that fix | A demoted voter alone held the last entry. It vetoed the unanimous election and never campaigned | Learners receive only committed entries |
+| Simulator, 2 of 20,000 | A `from=latest` token named the replica's term, not its entry's, after a leader change. The stream ended with `TOKEN_HISTORY_MISMATCH` | Use the applied term |
+| Simulator, 1 of 20,000 | **Data loss** with one replica: a move to a silent node was abandoned after it had finished, and the node then deleted the only copy | The destination stays in the placement until Raft has removed it |
+| Simulator, 6 of 20,000 | A move deleted the old replica before the new one had backfilled, so retained changes were lost | The old replica stays until the new one holds the retained log |
+| The same seeds | A consumer behind changes that no replica holds got `UNAVAILABLE` forever | The leader raises the retention floor, so the consumer gets `TOKEN_EXPIRED` |
+| Simulator, 1 of 20,000 | A new metadata voter restarted with a map that did not name it. The group needed its vote, and only a leader distributed maps | Without a leader, nodes offer their cached map to the group's members |
+| Reading the code for that one | A node opened a new replica although it could not store the map, and would delete it at its next start | Such a map is not used until it is stored |
+| The 300-node rack failure | A dead leader's last append arrived after its connection closed, and cancelled the election for a whole timeout | After a disconnect, only the echo of a later time restores the leader |
+| Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
+| Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
+
+A wrong fix on the way: letting any replica campaign at once after refusing a candidate with an older log made
+two replicas depose each other forever. It now applies only to one that withdrew its first attempt.
+
+The simulator could not find the broken-link stall, because it demands progress only after healing.
+
+One check was wrong. Requiring a finished backfill within the fixed 60 s failed 11 of 20,000 seeds. The four
+that were examined were still copying hundreds of 1 KiB segments on the slowest disk. The limit now extends
+only while a segment arrives every 3 s, and never for requests or consumers.

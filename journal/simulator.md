@@ -1,0 +1,52 @@
+# The simulator and the history checker
+
+## Checking linearizability
+
+Problem: a general checker searches over orders, and each write with an unknown outcome doubles the search.
+Faults produce hundreds of those. Here the log already gives the order, so the checker verifies the log against
+the requests, and then places each operation at the lowest position that explains it. That needs no search, and
+checks a whole shard instead of one key. Its cost: it needs every change, so the simulator observes applied
+entries, since retention removes them from the cluster.
+
+The first two stream "violations" were errors of the test consumer: it rewound to a token inside a snapshot,
+and then replayed a batch under another filter.
+
+A seed costs about 0.27 s of CPU, JIT compilation included (1,000 seeds: 276 s on a shared machine), for
+about 1,200 requests and 23 faults. The profile is flat.
+
+## Planted bugs
+
+Each bug was a temporary patch, run on seeds 1 to 1,000 just before commit cfac384. The counts leave out the
+few seeds that failed a progress check for bugs that were still open then.
+
+| Bug | Patch | First seed | Seeds of 1,000 | First reported as |
+|---|---|---|---|---|
+| Acknowledging before fsync | A follower reports entries as it receives them | 208 | 4 | P1 |
+| Streaming before commit | A follower applies whatever it holds | 2 | about 216 | P2 |
+| A read without confirmation | A leader confirms its own rounds | 12 | 8 | P2 |
+| Voting from a rolled-back disk | A replica with a log never recovers | 187 | 8 | P1 |
+| A token off by one | A resume skips one change | 1 | about 997 | P4 |
+| A skip at the retention floor | No `TOKEN_EXPIRED` | 1 | about 749 | P4 |
+| A dropped mirror | The target drops one version in 997 | 22 | about 32 | An edge change without a mirror |
+| No deduplication | Outcomes are never found | 1 | about 901 | P9 |
+
+"About" marks totals whose failures were not all read. The three consensus bugs are caught by under 1% of the
+seeds, so each also has a scripted test in the `raft` module.
+
+The random test of the `raft` module alone missed three planted bugs in 400 seeds: counting a recovering
+follower, committing an earlier term's entry by counting, and the two-replica read shortcut in a group of five.
+Scripted tests cover those cases.
+
+## Messages against cluster size
+
+`bin/simulate scale` at cfac384. Simulated, so these are counts, not throughput; they precede the link probes.
+
+| Nodes / shards / consumers | Idle, per node and second | Busiest idle node | Per edge write | Start, per node | Rack failure, per node |
+|---|---|---|---|---|---|
+| 6 / 20 / 60 | 149 | 164 | 13.5 | 163 | 27 |
+| 30 / 102 / 300 | 147 | 186 | 14.0 | 288 | 59 |
+| 300 / 1,024 / 3,000 | 146 | 455 | 14.1 | 1,754 | 629 |
+
+Steady cost per node is flat, and consumers on a replica's node add no message between nodes. The busiest node
+is the metadata leader, with one ping per node and second. Leader notices cost nodes x elections, which is
+small at this size. The 300-node rack failure took 1,020 ms instead of 20, which exposed an election bug (`bugs-consensus.md`).
