@@ -11,6 +11,8 @@
 | Simulator, 1 of 20,000 | A new metadata voter restarted with a map that did not name it. The group needed its vote, and only a leader distributed maps | Without a leader, nodes offer their cached map to the group's members |
 | Reading the code for that one | A node opened a new replica although it could not store the map, and would delete it at its next start | Such a map is not used until it is stored |
 | The 300-node rack failure | A dead leader's last append arrived after its connection closed, and cancelled the election for a whole timeout | After a disconnect, only the echo of a later time restores the leader |
+| Simulator, 2 of 20,000 | All three replicas installed snapshots in turn. The last copy of older changes lay in a quarantined segment that reached past the log's start, and was not restored | Restore such a segment up to the log's start |
+| Simulator, 3 of 40,000 | A bootstrap whose snapshot no replica held got `UNAVAILABLE` for a whole lease | The leader asks all members and answers `TOKEN_EXPIRED` |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 
@@ -21,4 +23,8 @@ The simulator could not find the broken-link stall, because it demands progress 
 
 One check was wrong. Requiring a finished backfill within the fixed 60 s failed 11 of 20,000 seeds. The four
 that were examined were still copying hundreds of 1 KiB segments on the slowest disk. The limit now extends
-only while a segment arrives every 3 s, and never for requests or consumers.
+only while a segment arrives every 3 s, for at most 5 minutes, and for nothing but the backfill. A review found
+the first replacement too lenient on those two points.
+
+One fault was wrong. Four seeds applied a refused write, each with a relay and duplication active: the simulator
+duplicated relayed batches with the calls inside them, which the transport never does.

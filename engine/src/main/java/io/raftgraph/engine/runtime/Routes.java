@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * broken. Two leaders that cannot reach each other both keep their majorities, so without a relay
  * the edges between their shards would wait until the link heals. Thread-safe.
  */
-final class Routes {
+public final class Routes {
   private static final MessageType FORWARD = new MessageType(6);
   private static final MessageType FORWARDED = new MessageType(7);
 
@@ -19,6 +19,13 @@ final class Routes {
 
   /** Immutable, and empty unless a link is broken. */
   private volatile Map<Integer, Integer> relaysByPeer = Map.of();
+
+  /**
+   * Returns whether a message with {@code typeId} may hold a call, and so must arrive at most once.
+   */
+  public static boolean mayHoldCall(int typeId) {
+    return typeId == MessageType.CALL.id() || typeId == FORWARD.id() || typeId == FORWARDED.id();
+  }
 
   Routes(Platform platform) {
     this.platform = platform;

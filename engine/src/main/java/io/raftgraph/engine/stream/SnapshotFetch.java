@@ -72,9 +72,16 @@ final class SnapshotFetch implements HistoryScheduler.Read {
           StreamErrors.createExpiredError(
               "the snapshot of token", PositionFinder.getEarliest(replica)));
     } else {
-      // If no replica has the view, nothing renews the pin, and the token expires with it.
-      caller.redirect(
-          StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
+      Runnable redirect =
+          () ->
+              caller.redirect(
+                  StreamErrors.createUnavailableError(
+                      replica.getShard(), "holds the snapshot of token"));
+      if (replica.isLeader()) {
+        LostSnapshotCheck.start(replica, caller, snapshotPosition.index(), redirect);
+      } else {
+        redirect.run();
+      }
     }
   }
 

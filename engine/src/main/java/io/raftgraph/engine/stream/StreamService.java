@@ -58,6 +58,7 @@ public final class StreamService {
     loop.getServices().add(StreamService.class, new StreamService(loop, nodeSubscriptionCount));
     FetchService.install(loop);
     PositionFinder.install(loop);
+    LostSnapshotCheck.install(loop);
     SnapshotPins.install(loop);
     GroupPositions.install(loop);
     GroupCoordinator.install(loop);

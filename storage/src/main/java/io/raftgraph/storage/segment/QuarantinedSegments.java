@@ -33,10 +33,15 @@ final class QuarantinedSegments {
           new Segment(
               directory, LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE)));
       SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
-      cursor.advanceToEnd();
+      boolean hasRecord = true;
+      while (hasRecord && cursor.getPosition().index() < end.index()) {
+        hasRecord = cursor.advance();
+      }
       if (!cursor.getPosition().equals(end) || !path.startsWith(segment.getPath())) {
         return null;
       }
+      // The log can start inside this segment, at a snapshot. It already holds the later entries.
+      file.truncate(segment.toFileOffset(end));
       file.sync();
       segment.setEnd(end);
       return segment;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the replicas of a healed cluster have reached the same state. */
 final class Convergence {
+  /** Starts each obstacle that a backfill in progress explains. */
+  static final String AWAITS_BACKFILL = "awaiting backfill: ";
+
   private Convergence() {}
 
   static String describeReplica(Replica replica) {
@@ -45,9 +48,7 @@ final class Convergence {
       obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
     }
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
-      if (topology.getPlacement(shard).getJoiningNode() != Topology.NO_NODE) {
-        obstacles.add("shard " + shard + " is moving");
-      }
+      int joiningNode = topology.getPlacement(shard).getJoiningNode();
       for (int nodeId : topology.getReplicaNodes(shard)) {
         Replica replica = findReplica(cluster, nodeId, shard);
         if (replica == null) {
@@ -60,12 +61,9 @@ final class Convergence {
           obstacles.add(describeReplica(replica));
         } else if (replica.getLog().getFirstIndex()
             > RetentionFloor.read(replica.getState()).index()) {
-          obstacles.add(
-              "the log starts at %d, after %s, in %s"
-                  .formatted(
-                      replica.getLog().getFirstIndex(),
-                      RetentionFloor.read(replica.getState()),
-                      describeReplica(replica)));
+          obstacles.add(AWAITS_BACKFILL + describeReplica(replica));
+        } else if (nodeId == joiningNode) {
+          obstacles.add("shard " + shard + " is moving");
         }
       }
     }

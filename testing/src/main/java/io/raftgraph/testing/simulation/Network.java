@@ -1,7 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Routes;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -117,7 +117,7 @@ final class Network {
     WireReader reader = new WireReader(batch);
     while (reader.hasRemaining()) {
       int start = reader.position();
-      if (skipMessage(reader) != MessageType.CALL.id()) {
+      if (!Routes.mayHoldCall(skipMessage(reader))) {
         copy.writeRaw(batch, start, reader.position() - start);
       }
     }

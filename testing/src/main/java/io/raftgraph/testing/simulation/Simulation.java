@@ -13,6 +13,7 @@ final class Simulation implements AutoCloseable {
   private static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
   private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
   private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
+  private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
   private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
 
   final SimulatedCluster cluster;
@@ -66,12 +67,19 @@ final class Simulation implements AutoCloseable {
 
   private void awaitSettlement() {
     BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && findObstacles().isEmpty();
-    boolean settled = scheduler.runUntil(isSettled, PROGRESS_TIMEOUT_NS);
+
     // Only a backfill may take longer: its duration grows with the number of segments.
+    long timeoutEndNs = scheduler.getNowNs() + PROGRESS_TIMEOUT_NS;
     boolean isBackfilling =
-        clients.getPendingCount() == 0
-            && consumers.stream().allMatch(SimulatedConsumer::hasCaughtUp);
-    while (!settled && isBackfilling) {
+        scheduler.runUntil(
+            () ->
+                clients.getPendingCount() == 0
+                    && findObstacles().stream()
+                        .allMatch(obstacle -> obstacle.startsWith(Convergence.AWAITS_BACKFILL)),
+            PROGRESS_TIMEOUT_NS);
+    boolean settled = scheduler.runUntil(isSettled, timeoutEndNs - scheduler.getNowNs());
+    long deadlineNs = scheduler.getNowNs() + MAX_BACKFILL_NS;
+    while (!settled && isBackfilling && scheduler.getNowNs() < deadlineNs) {
       double segmentCount = sumCounters(BACKFILL_COUNTER);
       settled = scheduler.runUntil(isSettled, BACKFILL_STEP_TIMEOUT_NS);
       isBackfilling = sumCounters(BACKFILL_COUNTER) > segmentCount;

@@ -1,0 +1,82 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers a fetch of a pinned snapshot that the leader lacks. After restarts, repairs or moves no
+ * replica may have it; the token then expires at once instead of with its lease.
+ */
+final class LostSnapshotCheck {
+  private static final MessageType LACKS_SNAPSHOT = new MessageType(119);
+  private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Replica leader;
+  private final Caller caller;
+  private int remainingCount;
+
+  private LostSnapshotCheck(Replica leader, Caller caller, int memberCount) {
+    this.leader = leader;
+    this.caller = caller;
+    this.remainingCount = memberCount;
+  }
+
+  static void install(EngineLoop loop) {
+    loop.getServices()
+        .get(Replicas.class)
+        .registerCallHandler(
+            LACKS_SNAPSHOT,
+            (replica, caller, request) -> {
+              long index = request.readVarint();
+              boolean hasView =
+                  loop.getServices().get(SnapshotViews.class).getViews(replica).containsKey(index);
+              caller.reply().writeBoolean(!hasView && replica.getAppliedIndex() >= index);
+            });
+  }
+
+  /**
+   * Fails {@code caller} if all members lack the snapshot at {@code index}; otherwise runs {@code
+   * redirect}.
+   */
+  static void start(Replica leader, Caller caller, long index, Runnable redirect) {
+    EngineLoop loop = leader.getLoop();
+    List<Integer> members = leader.getRaft().configuration().members();
+    LostSnapshotCheck check = new LostSnapshotCheck(leader, caller, members.size());
+    for (int nodeId : members) {
+      loop.getCalls()
+          .callNode(
+              nodeId,
+              leader.getShard(),
+              LACKS_SNAPSHOT,
+              loop.getNowNs() + TIMEOUT_NS,
+              ShardCall.of(
+                  request -> request.writeVarint(index),
+                  reply -> check.countAnswer(reply.readBoolean(), redirect),
+                  _ -> check.countAnswer(false, redirect)));
+    }
+  }
+
+  private void countAnswer(boolean lacksSnapshot, Runnable redirect) {
+    if (remainingCount == 0) {
+      return;
+    }
+    if (!lacksSnapshot) {
+      remainingCount = 0;
+      redirect.run();
+    } else if (--remainingCount == 0) {
+      if (leader.isClosed()) {
+        redirect.run();
+      } else {
+        caller.fail(
+            StreamErrors.createExpiredError(
+                "the snapshot of token", PositionFinder.getEarliest(leader)));
+      }
+    }
+  }
+}
