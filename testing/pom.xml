@@ -35,6 +35,7 @@
         <configuration>
           <!-- Each fork runs a cluster of three or more processes. There is at least one fork. -->
           <forkCount>0.2C</forkCount>
+          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
           <systemPropertyVariables>
             <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
             <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
