@@ -26,6 +26,10 @@ separate gains were not measured.
 The client by itself, with 2,000 encoded `get` requests in flight to three nodes on the same busy machine, used 1.0-1.2 us
 of its thread's CPU per request once compiled, and one thread reached 561,000 requests/s (one run).
 
+On an idle machine at 50,000 payments/s the generator used 62-64 us per payment (three runs). Its four request threads
+were 56-61% busy and its three consumer threads 18-22%, so the default split is now five and two. That split has not been
+measured.
+
 ## What failed
 
 - A search that trusts each short trial is wrong. On a busy machine SOFAJRaft failed one trial at 3,200 writes/s with p99

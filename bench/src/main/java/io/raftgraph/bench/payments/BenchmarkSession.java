@@ -174,7 +174,10 @@ public final class BenchmarkSession implements Closeable {
   }
 
   private int getRequestThreadCount() {
-    return Math.ceilDiv(getThreadCount(), 2);
+    // Requests cost most of the generator's CPU, unless every consumer follows all shards.
+    return options.consumersPerSet() == 1
+        ? Math.ceilDiv(getThreadCount(), 2)
+        : Math.max(1, getThreadCount() * 3 / 4);
   }
 
   private int getThreadCount() {
