@@ -1,0 +1,78 @@
+# Repair: what to copy, from whom, and what limits it
+
+## Problem
+
+A replica of 9.4M edges that missed 940,000 writes should be back in 3 s, five times faster than by entry replay, with
+live p99 at most 1.5 times steady and at most 25% of the bytes from the leader. **Only the last target is met.**
+
+## Design
+
+- **Ranges of entries, not whole segment files.** The first design copied sealed segments by byte offset and applied
+  them afterwards. Asking by index overlaps transfer and apply, covers the open segment, needs no identical cuts, and
+  leaves no transfer state: what is applied is in the replica's own segments. The source still sends stored bytes.
+- **Snapshot progress is implicit** in the chunk checksums. TigerBeetle's state sync (`docs/internals/sync.md`) also
+  derives progress from the disk, and explains why a syncing replica must not acknowledge. Ra abandons a received
+  snapshot after a timeout; we wanted to keep its chunks. Kudu's release notes report much faster tablet copies from
+  parallel downloads.
+- **Old segments are set aside, not deleted,** when a snapshot is installed, so that backfill copies only the gap.
+
+## The three methods
+
+`raftgraph bench repair --nodes 3 --shards 1 --cores 2 --consumers 5` on one 8-core VM: 9.4M edges and 937,500 missed
+writes (about 365 MB of log). Each trial adds its writes to the shard. The methods ran one after another, not
+alternately, and replay ran last, on the most data. No run had a violation or a divergent digest.
+
+| Live payments/s | Method | Open to current, s | Launch to current, s | Leader's bytes | Check p99 before, during, ms |
+|--:|---|--:|--:|--:|---|
+| 1,000 | All peers, with a 1.2 GB snapshot | 8.8 | 16.8 | under 1% | 7.3, 11.0 |
+| 1,000 | All peers | 7.7 | 19.0 | 1% | 4.3, 9.0 |
+| 1,000 | All peers | 3.8 | 12.5 | 1% | 4.0, 6.1 |
+| 1,000 | Replay | 3.6 | 13.9 | 100% | 6.1, 9.7 |
+| 1,000 | Replay | 6.4 | 23.7 | 100% | 8.2, 8.8 |
+| 1,000 | Replay | 4.6 | 23.1 | 100% | 3.6, 8.8 |
+| 2,000 | All peers | 6.7 | 24.0 | under 1% | cold, 24 |
+| 2,000 | Leader only | 6.5 | 27.3 | 100% | 17, 33 |
+| 2,000 | Replay | 10.2 | 39.1 | 100% | cold, 1,729 |
+
+The last three rows are from an earlier build. Their baseline followed a 6 s warm-up, which once gave a p99 ratio of
+0.27: the JVMs were still compiling. The benchmark now takes its baseline after 20 s at the full rate.
+
+**Apply is the limit, not transfer.** Applying took 74-80% of a repair from segments, at 65-120 MB/s on one core. A
+snapshot was copied, verified and mapped at 290 MB/s. Hence the weight of 4 for a log byte in the plan. Replay applies
+the same entries, so pulling them is no faster. What pulling gains is that the leader sends almost nothing.
+
+A restarted node spent another 8-18 s on applying its own log since its last snapshot.
+
+Not tried: applying one shard on several threads. It could reach the target for a single replica, but a returning node
+or rack already uses all its cores. Checkpointing more often for an absent replica would load the surviving nodes when
+they have the least to spare.
+
+## A snapshot before the local log
+
+With `repair.at_start`, a node copies a peer's newer snapshot instead of applying its own log first. Six replicas of
+300,000 edges that each missed 60,000 writes, `checkpoint.log.size=24MiB`, alternating; launch to current:
+
+| `repair.at_start` | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| true | 9.3 s | 13.9 s | 9.5 s |
+| false | 11.0 s | 9.7 s | 15.6 s |
+
+The difference is within the noise at this size, and it was not measured at full size. It stays on because it only
+removes work: the first row of the table above applied its log for 4 s and then replaced the result. The first version
+never triggered, because it asked its peers before any connection was open.
+
+## Live latency: leadership, not the transfer
+
+In those six runs, live p99 was 7-39 times steady. The node took back the leadership of its first repaired shards while
+its cores were still busy and its code not yet compiled.
+
+| Leadership returns | p99 during repair over steady |
+|---|---|
+| As soon as the replica is current | 29, 39, 7.5 |
+| When its event loop has nothing to load or repair | 20, 19, 1.2 |
+| Not in the first 40 s (an experiment) | 1.8, 1.5 |
+
+A node now waits until none of its loops loads or repairs; that variant itself was not measured. The benchmark's window
+ends when the replicas are current, so it does not show what the later return of leadership costs.
+
+The sending budget also starts from a sixteenth of `repair.rate`. Its effect was not measured by itself.
