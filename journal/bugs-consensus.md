@@ -13,6 +13,7 @@
 | The 300-node rack failure | A dead leader's last append arrived after its connection closed, and cancelled the election for a whole timeout | After a disconnect, only the echo of a later time restores the leader |
 | Simulator, 2 of 20,000 | All three replicas installed snapshots in turn. The last copy of older changes lay in a quarantined segment that reached past the log's start, and was not restored | Restore such a segment up to the log's start |
 | Simulator, 3 of 40,000 | A bootstrap whose snapshot no replica held got `UNAVAILABLE` for a whole lease | The leader asks all members and answers `TOKEN_EXPIRED` |
+| Simulator, seed 1 | The repair budget reserved bytes at one rate and refunded them at another, so a source stayed blocked for 50 s | A rate change rescales the outstanding bytes |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 

@@ -11,7 +11,7 @@ final class ByteBudget {
   private long spentUntilNs;
 
   ByteBudget(long bytesPerSecond) {
-    setRate(bytesPerSecond);
+    setRate(bytesPerSecond, 0);
   }
 
   synchronized long getRate() {
@@ -22,8 +22,14 @@ final class ByteBudget {
     return spentUntilNs <= timeNs;
   }
 
-  synchronized void setRate(long bytesPerSecond) {
-    this.bytesPerSecond = Math.max(1, bytesPerSecond);
+  synchronized void setRate(long bytesPerSecond, long nowNs) {
+    long newRate = Math.max(1, bytesPerSecond);
+    // The outstanding bytes move to the new rate, so that a refund cancels its reservation exactly.
+    if (spentUntilNs > nowNs) {
+      spentUntilNs =
+          nowNs + (long) ((double) (spentUntilNs - nowNs) * this.bytesPerSecond / newRate);
+    }
+    this.bytesPerSecond = newRate;
   }
 
   /** Returns the time until the bytes reserved so far have had their turn. */

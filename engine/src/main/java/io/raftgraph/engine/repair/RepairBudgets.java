@@ -85,8 +85,8 @@ final class RepairBudgets {
     long rate =
         Math.clamp(
             slowsDown ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
-    sending.setRate(Math.max(rate, 2 * writeRate));
-    receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate));
+    sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
+    receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
     writtenBytes = 0;
     isCongested = false;
   }

@@ -47,4 +47,14 @@ class RepairBudgetsTest {
       budgets.adjustRates(0);
     }
   }
+
+  @Test
+  void refundAfterRateChangeCancelsItsReservation() {
+    ByteBudget budget = new ByteBudget(1000);
+    budget.reserve(100_000, 0);
+    budget.setRate(2000, 0);
+    budget.reserve(-100_000, 0);
+
+    assertThat(budget.getDelayNs(0)).isZero();
+  }
 }
