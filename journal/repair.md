@@ -70,7 +70,7 @@ its cores were still busy and its code not yet compiled.
 |---|---|
 | As soon as the replica is current | 29, 39, 7.5 |
 | When its event loop has nothing to load or repair | 20, 19, 1.2 |
-| Not in the first 40 s (an experiment) | 1.8, 1.5 |
+| Not in the first 40 s (an experiment) | 1.8, 1.5, 1.1 |
 
 A node now waits until none of its loops loads or repairs; that variant itself was not measured. The benchmark's window
 ends when the replicas are current, so it does not show what the later return of leadership costs.
