@@ -82,13 +82,22 @@ final class TopologyTracker {
     if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0
         || nowMs - updateTimeMs > VERSION_VALIDITY_MS) {
-      topology = new Topology(routing);
+      topology = new Topology(keepKnownLeaders(routing));
       updateTimeMs = nowMs;
       clock.observeTime(routing.getClusterTimeMs());
     }
   }
 
-  private List<String> listAddresses() {
+  /** A node that has just started knows no leader yet, and must not attract all calls by saying so. */
+  private RoutingResponse keepKnownLeaders(RoutingResponse routing) {
+    RoutingResponse.Builder merged = routing.toBuilder();
+    for (int shard = 0; shard < Math.min(routing.getLeadersCount(), topology.routing().getLeadersCount()); shard++) {
+      if (routing.getLeaders(shard) == 0) { merged.setLeaders(shard, topology.getLeader(shard)); }
+    }
+    return merged.build();
+  }
+
+private List<String> listAddresses() {
     Set<String> addresses = new LinkedHashSet<>(seedAddresses);
     topology.getNodes().forEach(node -> addresses.add(node.getGrpcAddress()));
     return new ArrayList<>(addresses);
