@@ -15,7 +15,7 @@ public final class StreamSettings {
       Setting.ofBoolean(
           "stream.linger.adaptive",
           true,
-          "Whether a busy event loop lingers up to 8 times as long, which saves CPU.");
+          "Whether a busy event loop lingers up to 8 times as long, and a nearly idle one a tenth as long.");
   static final Setting<Long> BATCH_SIZE =
       Setting.ofSize(
           "stream.batch.size",
