@@ -10,7 +10,7 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
-import io.raftgraph.server.loop.CpuAffinity;
+import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
@@ -71,7 +71,7 @@ final class ServerPlatform implements Platform {
               worker ->
                   factory.newThread(
                       () -> {
-                        CpuAffinity.unbind();
+                        ThreadScheduling.unbind();
                         worker.run();
                       })));
     }

@@ -22,6 +22,9 @@ final class WalThread {
 
   private static final int CYCLES_PER_SYNC = 3;
 
+/** Shorter than that of the loops, which every write would otherwise wait for twice. */
+private static final long TIME_SLICE_US = 200;
+
   private final Pacer pacer;
   private final Counter fsyncCounter;
   private final Timer fsyncTimer;
@@ -52,7 +55,7 @@ final class WalThread {
   }
 
   private void commitBatches(WriteAheadLog wal) {
-    while (true) {
+    ThreadScheduling.unbind(); ThreadScheduling.setTimeSlice(TIME_SLICE_US); while (true) {
       for (long startNs = System.nanoTime();
           wal.writeBatch();
           startNs = pacer.pause(startNs, CYCLES_PER_SYNC)) {

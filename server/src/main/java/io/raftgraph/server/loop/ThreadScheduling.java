@@ -1,0 +1,87 @@
+package io.raftgraph.server.loop;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Sets the CPUs and time slices of threads on Linux. Unbound, loops that wake each other queue on one CPU while
+ * another is idle; see journal/batching.md.
+ */
+public final class ThreadScheduling {
+  private static final int MASK_BYTES = 512;
+  private static final int CALLING_THREAD = 0;
+private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+
+  private ThreadScheduling() {}
+
+  /**
+   * Binds the calling thread to its allowed CPU number {@code index}, if exactly {@code cpuCount}
+   * CPUs are allowed.
+   */
+  static void bindToOneOf(int index, int cpuCount) {
+    BitSet allowedCpus = getCpus(CALLING_THREAD);
+    if (allowedCpus.cardinality() == cpuCount) {
+      BitSet cpu = new BitSet();
+      cpu.set(allowedCpus.stream().toArray()[index]);
+      callWithMask("sched_setaffinity", CALLING_THREAD, cpu);
+    }
+  }
+
+  /**
+   * Allows the calling thread all CPUs of the process. A thread inherits the binding of the one
+   * that started it.
+   */
+  public static void unbind() {
+    callWithMask("sched_setaffinity", CALLING_THREAD, getCpus((int) ProcessHandle.current().pid()));
+  }
+
+  /** Shortens the calling thread's time slice, so that on waking it preempts threads with longer ones. Kernels before 6.12 ignore this. */
+  public static void setTimeSlice(long sliceUs) {
+    Long systemCall = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    if (systemCall != null) {
+      try (Arena arena = Arena.ofConfined()) {
+        // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
+        MemorySegment attributes = arena.allocateFrom(ValueLayout.JAVA_LONG, 6 * Long.BYTES, 0, 0, TimeUnit.MICROSECONDS.toNanos(sliceUs), 0, 0);
+        callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
+      }
+    }
+  }
+
+  /** Calls a function of the C library with integer arguments, unless the system lacks it. */
+  private static void callFunction(String function, long... arguments) {
+    Linker linker = Linker.nativeLinker();
+    Optional<MemorySegment> address = linker.defaultLookup().find(function);
+    if (address.isEmpty()) { return; }
+    ValueLayout[] layouts = Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
+    try {
+      linker.downcallHandle(address.get(), FunctionDescriptor.ofVoid(layouts)).invokeWithArguments(Arrays.stream(arguments).boxed().toList());
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call the C function " + function, e);
+    }
+  }
+
+private static BitSet getCpus(int threadId) {
+    return callWithMask("sched_getaffinity", threadId, new BitSet());
+  }
+
+  /**
+   * Returns the mask after the call, which is unchanged if the call fails or the system lacks
+   * {@code function}.
+   */
+  private static BitSet callWithMask(String function, int threadId, BitSet cpus) {
+    
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask =
+          arena.allocateFrom(
+              ValueLayout.JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_BYTES / Long.BYTES));
+      callFunction(function, threadId, mask.byteSize(), mask.address());
+      return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
+    } 
+  }
+}
