@@ -88,16 +88,22 @@ final class TopologyTracker {
     }
   }
 
-  /** A node that has just started knows no leader yet, and must not attract all calls by saying so. */
+  /**
+   * A node that has just started knows no leader yet, and must not attract all calls by saying so.
+   */
   private RoutingResponse keepKnownLeaders(RoutingResponse routing) {
     RoutingResponse.Builder merged = routing.toBuilder();
-    for (int shard = 0; shard < Math.min(routing.getLeadersCount(), topology.routing().getLeadersCount()); shard++) {
-      if (routing.getLeaders(shard) == 0) { merged.setLeaders(shard, topology.getLeader(shard)); }
+    for (int shard = 0;
+        shard < Math.min(routing.getLeadersCount(), topology.routing().getLeadersCount());
+        shard++) {
+      if (routing.getLeaders(shard) == 0) {
+        merged.setLeaders(shard, topology.getLeader(shard));
+      }
     }
     return merged.build();
   }
 
-private List<String> listAddresses() {
+  private List<String> listAddresses() {
     Set<String> addresses = new LinkedHashSet<>(seedAddresses);
     topology.getNodes().forEach(node -> addresses.add(node.getGrpcAddress()));
     return new ArrayList<>(addresses);

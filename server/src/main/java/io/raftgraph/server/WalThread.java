@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.storage.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +23,8 @@ final class WalThread {
 
   private static final int CYCLES_PER_SYNC = 3;
 
-/** Shorter than that of the loops, which every write would otherwise wait for twice. */
-private static final long TIME_SLICE_US = 200;
+  /** Shorter than that of the loops, which every write would otherwise wait for twice. */
+  private static final long TIME_SLICE_US = 200;
 
   private final Pacer pacer;
   private final Counter fsyncCounter;
@@ -55,7 +56,9 @@ private static final long TIME_SLICE_US = 200;
   }
 
   private void commitBatches(WriteAheadLog wal) {
-    ThreadScheduling.unbind(); ThreadScheduling.setTimeSlice(TIME_SLICE_US); while (true) {
+    ThreadScheduling.unbind();
+    ThreadScheduling.setTimeSlice(TIME_SLICE_US);
+    while (true) {
       for (long startNs = System.nanoTime();
           wal.writeBatch();
           startNs = pacer.pause(startNs, CYCLES_PER_SYNC)) {

@@ -35,20 +35,20 @@ public final class Queries {
 
   /** How a LEADER read confirms that the replicas that answered it were the leaders. */
   enum LeaderConfirmation {
-    /** Each leader runs a ReadIndex round before it answers. */
-    READ_INDEX,
     /**
-     * See {@link TermCollector}. It saves a round trip per hop. It is off because its probes cost
-     * up to 5% more CPU; turn it on where latency matters more than peak load, above all on a
-     * network with slow round trips (journal/leader-confirmation.md).
+     * Each leader runs a ReadIndex round before it answers. It saves up to 5% of the CPU, and is
+     * off because it doubles a traversal's latency; turn it on for batch reads
+     * (journal/leader-confirmation.md).
      */
+    READ_INDEX,
+    /** See {@link TermCollector}. It saves a round trip per hop. */
     COORDINATOR
   }
 
   static final Setting<LeaderConfirmation> LEADER_CONFIRMATION =
       Setting.ofEnum(
           "query.leader_confirmation",
-          LeaderConfirmation.READ_INDEX,
+          LeaderConfirmation.COORDINATOR,
           "Who confirms leadership for a leader read: the coordinator, once per request, or each leader by read_index.");
 
   public static final List<Setting<?>> SETTINGS =

@@ -15,10 +15,10 @@ final class LingerTimer {
   private static final double LOW_UTILIZATION = 0.45;
 
   /** Below this utilization, CPU is cheaper than delay, and the interval shrinks. */
-private static final double LIGHT_UTILIZATION = 0.3;
+  private static final double LIGHT_UTILIZATION = 0.3;
 
-private static final int LIGHT_LOAD_DIVISOR = 10;
-private static final double UTILIZATION_STEP = 0.05;
+  private static final int LIGHT_LOAD_DIVISOR = 10;
+  private static final double UTILIZATION_STEP = 0.05;
   private static final int MAX_BUSY_INTERVAL_COUNT = 8;
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -27,7 +27,8 @@ private static final double UTILIZATION_STEP = 0.05;
   private final boolean isAdaptive;
   private long sampleTimeNs;
   private long sampleCpuTimeNs;
-  private int busyIntervalCount = 1; private boolean isLightlyLoaded;
+  private int busyIntervalCount = 1;
+  private boolean isLightlyLoaded;
 
   LingerTimer(EngineLoop loop) {
     this.loop = loop;
@@ -43,8 +44,9 @@ private static final double UTILIZATION_STEP = 0.05;
     int intervalCount =
         Math.clamp(
             subscriptionCount / SUBSCRIPTIONS_PER_INTERVAL, busyIntervalCount, MAX_INTERVAL_COUNT);
-    long intervalNs = isLightlyLoaded ? Math.max(1, this.intervalNs / LIGHT_LOAD_DIVISOR) : this.intervalNs;
-// The jitter separates subscriptions that started together, whose sends would stall the loop.
+    long intervalNs =
+        isLightlyLoaded ? Math.max(1, this.intervalNs / LIGHT_LOAD_DIVISOR) : this.intervalNs;
+    // The jitter separates subscriptions that started together, whose sends would stall the loop.
     intervalCount -= loop.getRandom().nextInt(intervalCount / 3 + 1);
     loop.schedule(
         Math.min(
@@ -61,7 +63,8 @@ private static final double UTILIZATION_STEP = 0.05;
             1 + (long) ((utilization - LOW_UTILIZATION) / UTILIZATION_STEP),
             1,
             MAX_BUSY_INTERVAL_COUNT);
-    isLightlyLoaded = utilization < LIGHT_UTILIZATION; sampleTimeNs = loop.getNowNs();
+    isLightlyLoaded = utilization < LIGHT_UTILIZATION;
+    sampleTimeNs = loop.getNowNs();
     sampleCpuTimeNs = cpuTimeNs;
   }
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * writes its output. It blocks in the poll while nothing is due.
  */
 public final class LoopThread extends FastThreadLocalThread {
-  private static final long TIME_SLICE_US = 700; private static final long NON_BLOCKING = -1;
+  private static final long TIME_SLICE_US = 700;
+  private static final long NON_BLOCKING = -1;
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final int index;
@@ -105,7 +106,8 @@ public final class LoopThread extends FastThreadLocalThread {
   @Override
   public void run() {
     ThreadScheduling.bindToOneOf(index, loopCount);
-    ThreadScheduling.setTimeSlice(TIME_SLICE_US); long delayNs = 0;
+    ThreadScheduling.setTimeSlice(TIME_SLICE_US);
+    long delayNs = 0;
     long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {
       long endNs = System.nanoTime();

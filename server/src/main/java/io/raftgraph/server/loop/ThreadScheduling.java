@@ -7,16 +7,20 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Sets the CPUs and time slices of threads on Linux. Unbound, loops that wake each other queue on one CPU while
- * another is idle; see journal/batching.md.
+ * Sets the CPUs and time slices of threads on Linux. Unbound, loops that wake each other queue on
+ * one CPU while another is idle; see journal/batching.md.
  */
 public final class ThreadScheduling {
   private static final int MASK_BYTES = 512;
   private static final int CALLING_THREAD = 0;
-private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+  private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
+      Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
   private ThreadScheduling() {}
 
@@ -41,13 +45,26 @@ private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("Linux amd
     callWithMask("sched_setaffinity", CALLING_THREAD, getCpus((int) ProcessHandle.current().pid()));
   }
 
-  /** Shortens the calling thread's time slice, so that on waking it preempts threads with longer ones. Kernels before 6.12 ignore this. */
+  /**
+   * Shortens the calling thread's time slice, so that on waking it preempts threads with longer
+   * ones. Kernels before 6.12 ignore this.
+   */
   public static void setTimeSlice(long sliceUs) {
-    Long systemCall = SCHED_SETATTR_NUMBERS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    Long systemCall =
+        SCHED_SETATTR_NUMBERS.get(
+            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
     if (systemCall != null) {
       try (Arena arena = Arena.ofConfined()) {
         // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
-        MemorySegment attributes = arena.allocateFrom(ValueLayout.JAVA_LONG, 6 * Long.BYTES, 0, 0, TimeUnit.MICROSECONDS.toNanos(sliceUs), 0, 0);
+        MemorySegment attributes =
+            arena.allocateFrom(
+                ValueLayout.JAVA_LONG,
+                6 * Long.BYTES,
+                0,
+                0,
+                TimeUnit.MICROSECONDS.toNanos(sliceUs),
+                0,
+                0);
         callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
       }
     }
@@ -57,16 +74,21 @@ private static final Map<String, Long> SCHED_SETATTR_NUMBERS = Map.of("Linux amd
   private static void callFunction(String function, long... arguments) {
     Linker linker = Linker.nativeLinker();
     Optional<MemorySegment> address = linker.defaultLookup().find(function);
-    if (address.isEmpty()) { return; }
-    ValueLayout[] layouts = Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
+    if (address.isEmpty()) {
+      return;
+    }
+    ValueLayout[] layouts =
+        Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
     try {
-      linker.downcallHandle(address.get(), FunctionDescriptor.ofVoid(layouts)).invokeWithArguments(Arrays.stream(arguments).boxed().toList());
+      linker
+          .downcallHandle(address.get(), FunctionDescriptor.ofVoid(layouts))
+          .invokeWithArguments(Arrays.stream(arguments).boxed().toList());
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call the C function " + function, e);
     }
   }
 
-private static BitSet getCpus(int threadId) {
+  private static BitSet getCpus(int threadId) {
     return callWithMask("sched_getaffinity", threadId, new BitSet());
   }
 
@@ -75,13 +97,13 @@ private static BitSet getCpus(int threadId) {
    * {@code function}.
    */
   private static BitSet callWithMask(String function, int threadId, BitSet cpus) {
-    
+
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask =
           arena.allocateFrom(
               ValueLayout.JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_BYTES / Long.BYTES));
       callFunction(function, threadId, mask.byteSize(), mask.address());
       return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
-    } 
+    }
   }
 }
