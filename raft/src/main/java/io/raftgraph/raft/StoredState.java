@@ -19,8 +19,4 @@ public record StoredState(
     Configuration configuration,
     List<Entry> entries) {
 
-  /** Returns the state of a replica with an empty log. */
-  public static StoredState ofEmptyLog(HardState hardState, Configuration configuration) {
-    return new StoredState(hardState, 0, 0, configuration, List.of());
-  }
 }

@@ -1,16 +1,12 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,7 +21,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Windows, filters and until need --json or --file."
     })
-public final class FindPathsCommand implements Callable<Integer> {
+public final class FindPathsCommand extends ReadCommand {
   @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
   @Nullable VertexId start;
 
@@ -62,10 +58,6 @@ public final class FindPathsCommand implements Callable<Integer> {
       description = "Each edge must be later than the one before it.")
   boolean hasRisingTimestamps;
 
-  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
-  @Mixin JsonRequestOptions json = new JsonRequestOptions();
-  @Mixin ClientOptions connection = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -1,15 +1,11 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -18,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "get",
     description = "Read one vertex or edge.",
     footer = {"", "Example:", "  raftgraph get account:a1 --degrees"})
-public final class GetCommand implements Callable<Integer> {
+public final class GetCommand extends ReadCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "LABEL:KEY",
@@ -30,10 +26,6 @@ public final class GetCommand implements Callable<Integer> {
       description = "Also return the vertex's edge counts by direction and label.")
   boolean includeDegrees;
 
-  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
-  @Mixin JsonRequestOptions json = new JsonRequestOptions();
-  @Mixin ClientOptions connection = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -1,14 +1,10 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code raftgraph scan}. */
@@ -22,14 +18,10 @@ import picocli.CommandLine.Parameters;
       "",
       "A filter or a projection needs --json or --file."
     })
-public final class ScanCommand implements Callable<Integer> {
+public final class ScanCommand extends ReadCommand {
   @Parameters(arity = "0..1", paramLabel = "LABEL", description = "The vertex label.")
   String label = "";
 
-  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
-  @Mixin JsonRequestOptions json = new JsonRequestOptions();
-  @Mixin ClientOptions connection = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -1,16 +1,12 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,7 +19,7 @@ import picocli.CommandLine.Parameters;
       "Example:",
       "  raftgraph subgraph account:a1 --step both::50 --max-hops 2 --max-vertices 200"
     })
-public final class SubgraphCommand implements Callable<Integer> {
+public final class SubgraphCommand extends ReadCommand {
   @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
   @Nullable VertexId start;
 
@@ -46,10 +42,6 @@ public final class SubgraphCommand implements Callable<Integer> {
       description = "Keep only the nearest N vertices.")
   @Nullable Integer maxVertices;
 
-  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
-  @Mixin JsonRequestOptions json = new JsonRequestOptions();
-  @Mixin ClientOptions connection = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException {

@@ -1,7 +1,5 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -9,10 +7,8 @@ import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -27,7 +23,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Windows, filters and aggregates of properties need --json or --file."
     })
-public final class TraverseCommand implements Callable<Integer> {
+public final class TraverseCommand extends ReadCommand {
   @Parameters(paramLabel = "LABEL:KEY", description = "The start vertices.")
   List<VertexId> start = new ArrayList<>();
 
@@ -47,10 +43,6 @@ public final class TraverseCommand implements Callable<Integer> {
   @Option(names = "--exclude-start", description = "Leave the start vertices out of the result.")
   boolean excludeStart;
 
-  @Mixin ConsistencyOptions consistency = new ConsistencyOptions();
-  @Mixin JsonRequestOptions json = new JsonRequestOptions();
-  @Mixin ClientOptions connection = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws IOException {
