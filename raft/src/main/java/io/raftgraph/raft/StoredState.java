@@ -17,6 +17,4 @@ public record StoredState(
     long appliedIndex,
     long appliedTerm,
     Configuration configuration,
-    List<Entry> entries) {
-
-}
+    List<Entry> entries) {}

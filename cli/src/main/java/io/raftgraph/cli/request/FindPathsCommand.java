@@ -58,7 +58,6 @@ public final class FindPathsCommand extends ReadCommand {
       description = "Each edge must be later than the one before it.")
   boolean hasRisingTimestamps;
 
-
   @Override
   public Integer call() throws IOException {
     FindPathsRequest.Builder request =

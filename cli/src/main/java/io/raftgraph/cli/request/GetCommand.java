@@ -26,7 +26,6 @@ public final class GetCommand extends ReadCommand {
       description = "Also return the vertex's edge counts by direction and label.")
   boolean includeDegrees;
 
-
   @Override
   public Integer call() throws IOException {
     GetRequest.Builder request =

@@ -22,7 +22,6 @@ public final class ScanCommand extends ReadCommand {
   @Parameters(arity = "0..1", paramLabel = "LABEL", description = "The vertex label.")
   String label = "";
 
-
   @Override
   public Integer call() throws IOException {
     ScanVerticesRequest.Builder request =

@@ -42,7 +42,6 @@ public final class SubgraphCommand extends ReadCommand {
       description = "Keep only the nearest N vertices.")
   @Nullable Integer maxVertices;
 
-
   @Override
   public Integer call() throws IOException {
     SubgraphRequest.Builder request =

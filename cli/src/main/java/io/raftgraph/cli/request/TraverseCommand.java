@@ -43,7 +43,6 @@ public final class TraverseCommand extends ReadCommand {
   @Option(names = "--exclude-start", description = "Leave the start vertices out of the result.")
   boolean excludeStart;
 
-
   @Override
   public Integer call() throws IOException {
     TraverseRequest.Builder request =

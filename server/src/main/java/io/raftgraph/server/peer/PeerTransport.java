@@ -102,6 +102,7 @@ public final class PeerTransport {
   /**
    * Sends the first {@code length} bytes of {@code batch}. Called on loop {@code loopIndex}.
    *
+   * @param length never 1, because a frame of one byte is a probe
    * @return false if the batch was dropped, because the peer is disconnected or does not keep up
    */
   public boolean send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {

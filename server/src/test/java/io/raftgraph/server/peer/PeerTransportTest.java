@@ -129,7 +129,7 @@ class PeerTransportTest {
 
     assertThat(first.send(1, 2, true, large)).isTrue();
     for (int loop = 0; loop < 3; loop++) {
-      assertThat(second.send(loop, 1, false, new byte[] {(byte) loop})).isTrue();
+      assertThat(second.send(loop, 1, false, new byte[] {(byte) loop, 0})).isTrue();
     }
 
     await().until(() -> first.batches.size() == 3 && second.batches.size() == 1);
@@ -147,7 +147,7 @@ class PeerTransportTest {
     TestNode restarted = new TestNode(2, 1);
     first.awaitEvents("disconnected", "connected", "disconnected", "connected");
 
-    assertThat(first.send(1, 2, false, new byte[1])).isTrue();
+    assertThat(first.send(1, 2, false, new byte[2])).isTrue();
     await().until(() -> restarted.batches.size() == 1);
   }
 
