@@ -122,6 +122,9 @@ final class LeaderReads {
     confirmedRound = quorumRound;
     long readIndex = readIndexes[(int) (confirmedRound % RING_SIZE)];
     state.reads.confirmRound(confirmedRound, readIndex);
+    if (Math.max(state.reads.requestedRound(), followerRequestedRound) > confirmedRound) {
+      state.requestFlush();
+    }
     if (sampledRound <= confirmedRound) {
       state.lag.addSample(sampledTimeNs, readIndex);
     }

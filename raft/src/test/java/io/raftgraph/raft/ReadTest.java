@@ -11,6 +11,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest {
   @Test
+  void readThatArrivesDuringARoundNeedsNoTimer() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.replicas.get(1).startRead();
+    cluster.replicas.get(1).flushIfRequested();
+    cluster.replicas.get(1).startRead();
+    cluster.runUntilIdle();
+
+    assertThat(cluster.replicas.get(1).confirmedReadCount).isEqualTo(2);
+  }
+
+  @Test
   void waitingReadsShareOneRound() {
     TestCluster cluster = TestCluster.startWithLeader(3);
     cluster.sentCount = 0;

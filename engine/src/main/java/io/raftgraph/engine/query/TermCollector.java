@@ -78,10 +78,18 @@ final class TermCollector {
    * changing, use ReadIndex instead.
    */
   static boolean canClaimLeadership(Replica replica) {
+    return canKeepClaim(replica) && replica.getAppliedIndex() >= replica.getRaft().commitIndex();
+  }
+
+  /**
+   * Returns whether a read that passed {@link #canClaimLeadership} in this term may still answer.
+   * It need not see what has committed since.
+   */
+  static boolean canKeepClaim(Replica replica) {
     RaftNode raft = replica.getRaft();
     return raft.isLeaderReady()
         && raft.isCurrent()
-        && replica.getAppliedIndex() >= Math.max(raft.commitIndex(), raft.configuration().index());
+        && replica.getAppliedIndex() >= raft.configuration().index();
   }
 
   /** Writes the shard, the term, the required number of confirmations, and the other voters. */
