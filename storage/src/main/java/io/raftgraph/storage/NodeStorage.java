@@ -168,6 +168,7 @@ public final class NodeStorage implements AutoCloseable {
   /** Repeats the writes that found the disk full. Call it periodically. Does not block. */
   public void retryStalledWrites() {
     reuse.retryStalledStep();
+    wal.retryPurge();
     if (wal.isStalled()) {
       host.wakeWalWriter();
     }

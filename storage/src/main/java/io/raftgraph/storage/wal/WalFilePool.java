@@ -1,5 +1,8 @@
 package io.raftgraph.storage.wal;
 
+import java.util.function.Consumer;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.storage.file.FileSystem;
@@ -29,6 +32,10 @@ final class WalFilePool {
   private final WalControl control;
   private final TreeMap<Long, String> usedPathsByFirstSequence = new TreeMap<>();
   private final ArrayDeque<String> freePaths;
+
+  /** Files that are deleted instead of reused, because they may hold erased data. */
+  private final Set<String> retiredPaths = new HashSet<>();
+
   private boolean preparing;
 
   WalFilePool(
@@ -76,11 +83,54 @@ final class WalFilePool {
       }
       preparing = true;
     }
-    environment.executor().execute(this::prepareFile);
+    environment.executor().execute(() -> {
+      prepareFile();
+      endPreparation();
+    });
   }
 
-  private void prepareFile() {
+  /**
+   * Starts to retire all present files and to replace the free ones with a new file.
+   *
+   * @param onDone receives false if no file could be created now; called on any thread
+   */
+  void retireFiles(Consumer<Boolean> onDone) {
+    synchronized (this) {
+      if (preparing) {
+        onDone.accept(false);
+        return;
+      }
+      preparing = true;
+    }
+    environment.executor().execute(() -> {
+      List<String> paths = listPaths(fileSystem);
+      synchronized (this) {
+        retiredPaths.addAll(paths);
+      }
+      boolean isPrepared = prepareFile();
+      if (isPrepared) {
+        removeRetiredFreePaths().forEach(fileSystem::delete);
+      }
+      endPreparation();
+      onDone.accept(isPrepared);
+    });
+  }
+
+  private synchronized List<String> removeRetiredFreePaths() {
+    List<String> paths = freePaths.stream().filter(retiredPaths::contains).toList();
+    freePaths.removeAll(paths);
+    return paths;
+  }
+
+  private synchronized void endPreparation() {
+    preparing = false;
+  }
+
+  private boolean prepareFile() {
     String path = findUnusedPath(fileSystem);
+    synchronized (this) {
+      retiredPaths.remove(path);
+    }
     ByteBuffer zeros =
         WalFrames.allocateAligned((int) Math.min(ZERO_FILL_SIZE, environment.fileSize()));
     try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.DIRECT_WRITE)) {
@@ -90,12 +140,11 @@ final class WalFilePool {
       file.sync();
       fileSystem.syncDirectory(WalControl.DIRECTORY);
       addFreeFiles(List.of(path));
+      return true;
     } catch (UncheckedIOException e) {
       LOG.warn("Cannot create a WAL file: {}", e.getMessage());
       fileSystem.delete(path);
-    }
-    synchronized (this) {
-      preparing = false;
+      return false;
     }
   }
 
@@ -121,7 +170,7 @@ final class WalFilePool {
     for (String path : paths) {
       boolean kept;
       synchronized (this) {
-        kept = freePaths.size() < maxFreeCount && freePaths.add(path);
+        kept = !retiredPaths.contains(path) && freePaths.size() < maxFreeCount && freePaths.add(path);
       }
       if (!kept) {
         fileSystem.delete(path);

@@ -40,8 +40,10 @@ final class WalFileWriter implements AutoCloseable {
   /**
    * Writes {@code records} as the next frame and returns its size. Without a free file, the current
    * one grows.
+   *
+   * @param startsFile whether to switch files even if the frame fits
    */
-  int write(List<WalRecord> records) {
+  int write(List<WalRecord> records, boolean startsFile) {
     int maxSize = WalFrames.computeMaxFrameSize(records);
     if (maxSize > buffer.capacity() || buffer.capacity() > MAX_RETAINED_BUFFER_SIZE) {
       buffer =
@@ -50,7 +52,7 @@ final class WalFileWriter implements AutoCloseable {
     }
     WalFrames.encode(buffer, incarnation, lastSequence + 1, records);
     int frameSize = buffer.remaining();
-    if (offset > 0 && offset + frameSize > preallocatedSize) {
+    if (offset > 0 && (startsFile || offset + frameSize > preallocatedSize)) {
       switchFile();
     }
     file.write(offset, buffer);

@@ -149,7 +149,7 @@ public final class WalRecovery {
         paths.stream().filter(path -> !replayedPaths.contains(path)).toList();
     WalFilePool pool = new WalFilePool(fileSystem, environment, control, unusedPaths);
     WalFileWriter writer = new WalFileWriter(fileSystem, pool, control.incarnation());
-    writer.write(records);
+    writer.write(records, false);
     writer.sync();
     fileSystem.syncDirectory(WalControl.DIRECTORY);
     control.write(fileSystem);

@@ -1,5 +1,6 @@
 package io.raftgraph.storage.wal;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.raftgraph.storage.file.StorageFullException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -50,8 +51,10 @@ public final class WriteAheadLog implements AutoCloseable {
   private final Map<WalAppender, Submission> lastSubmissions = new LinkedHashMap<>();
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicLong syncCount = new AtomicLong();
+  private final AtomicBoolean purgeRequested = new AtomicBoolean();
   private volatile LongConsumer reuseListener = sequence -> {};
   private volatile long reuseThresholdBytes;
+  private volatile boolean switchRequested;
   private volatile boolean stalled;
   private volatile boolean stopped;
 
@@ -69,6 +72,29 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public void setReuseListener(LongConsumer reuseListener) {
     this.reuseListener = reuseListener;
+  }
+
+  /**
+   * Starts to replace all files with new ones, so that no frame written so far stays on disk. Does
+   * not block; any thread.
+   */
+  public void purgeFiles() {
+    purgeRequested.set(true);
+    retryPurge();
+  }
+
+  /** Starts the purge that could not create its file yet, if any. Does not block; any thread. */
+  public void retryPurge() {
+    if (purgeRequested.getAndSet(false)) {
+      pool.retireFiles(isRetired -> {
+        if (isRetired) {
+          switchRequested = true;
+          environment.wakeWriter().run();
+        } else {
+          purgeRequested.set(true);
+        }
+      });
+    }
   }
 
   void submit(Submission submission) {
@@ -90,12 +116,18 @@ public final class WriteAheadLog implements AutoCloseable {
       batch.addAll(submission.records());
       lastSubmissions.put(submission.appender(), submission);
     }
-    if (batch.isEmpty() || stopped) {
+    // A purge writes a frame, even an empty one, to a new file and releases the earlier files.
+    boolean isPurge = switchRequested && reuseThresholdBytes != Long.MAX_VALUE;
+    if ((batch.isEmpty() && !isPurge) || stopped) {
       return false;
     }
     try {
-      writtenBytes.addAndGet(writer.write(batch));
+      writtenBytes.addAndGet(writer.write(batch, isPurge));
       batch.clear();
+      if (isPurge) {
+        switchRequested = false;
+        reuseThresholdBytes = 0;
+      }
       stalled = false;
       return true;
     } catch (StorageFullException e) {
@@ -136,6 +168,9 @@ public final class WriteAheadLog implements AutoCloseable {
     pool.releaseBefore(sequence);
     // Counting from here excludes the re-appended tails, so they cannot trigger the next request.
     reuseThresholdBytes = writtenBytes.get() + environment.reuseIntervalBytes();
+    if (switchRequested) {
+      environment.wakeWriter().run();
+    }
   }
 
   /** Returns whether the last write found the disk full. Waking the WAL thread retries it. */

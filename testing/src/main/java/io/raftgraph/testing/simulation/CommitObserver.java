@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.BitSet;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
@@ -32,6 +33,7 @@ final class CommitObserver implements ReplicaListener {
   private final List<Group> groups;
 
   private final Coverage coverage;
+  private final BitSet overriddenShards = new BitSet();
   private long unmirroredChangeCount;
 
   CommitObserver(int shardCount, Coverage coverage) {
@@ -41,6 +43,11 @@ final class CommitObserver implements ReplicaListener {
 
   List<List<Change>> getChangesByShard() {
     return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
+  }
+
+  /** Stops comparing the entries of {@code shard}, whose history a test is about to override. */
+  void acceptDataLoss(int shard) {
+    overriddenShards.set(shard);
   }
 
   long getLastIndex(int shard) {
@@ -80,6 +87,9 @@ final class CommitObserver implements ReplicaListener {
 
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
+    if (overriddenShards.get(replica.getShard())) {
+      return;
+    }
     Group group = groups.get(replica.getShard());
     if (entry.index() == group.entries.size() + 1L) {
       group.entries.add(entry);

@@ -33,6 +33,7 @@ record Profile(
               Map.entry("log.retention.size", List.of("4KiB", "16KiB", "1GiB")),
               Map.entry("log.retention.time", List.of("1s", "4s", "24h", "24h")),
               Map.entry("wal.file.size", List.of("16KiB", "64KiB")),
+              Map.entry("wal.purge.interval", List.of("300ms", "2s", "1h")),
               Map.entry("wal.reuse.size", List.of("16KiB", "64KiB", "512KiB")),
               Map.entry("checkpoint.log.size", List.of("2KiB", "8KiB", "32KiB")),
               Map.entry("node.dead.timeout", List.of("3s", "30m", "30m")),

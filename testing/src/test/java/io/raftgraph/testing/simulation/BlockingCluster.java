@@ -1,5 +1,14 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import java.util.ArrayList;
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.protocol.v1.VertexId;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.raftgraph.storage.file.FileSystem;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,15 +76,29 @@ public final class BlockingCluster implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
+  private final List<Runnable> linkRepairs = new ArrayList<>();
 
   public BlockingCluster(long seed, Map<String, String> settings) {
+    this(seed, NODE_COUNT, settings);
+  }
+
+  public BlockingCluster(long seed, int replicaCount, Map<String, String> settings) {
     scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
         new Profile(
-            NODE_COUNT, SHARD_COUNT, NODE_COUNT, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
+            NODE_COUNT, SHARD_COUNT, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
     cluster = new SimulatedCluster(scheduler, profile, new Coverage());
     runUntil(
         () -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> findLeader(shard).isPresent()));
+  }
+
+  /** Returns a vertex of {@code shard} with {@code label}. */
+  public static VertexId findVertex(String label, int shard) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> Elements.createVertexId(label, "v" + index))
+        .filter(vertex -> ShardRouting.getShard(vertex, SHARD_COUNT) == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns the node that leads {@code shard} in the highest term. */
@@ -93,8 +116,39 @@ public final class BlockingCluster implements AutoCloseable {
   /** Drops all messages between {@code nodeId} and the other nodes. */
   public void isolateNode(int nodeId) {
     for (Machine other : cluster.getOtherMachines(cluster.getMachine(nodeId))) {
-      cluster.network.cutLink(nodeId, other.nodeId);
-      cluster.network.cutLink(other.nodeId, nodeId);
+      linkRepairs.add(cluster.network.cutLink(nodeId, other.nodeId));
+      linkRepairs.add(cluster.network.cutLink(other.nodeId, nodeId));
+    }
+  }
+
+  /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */
+  public void forceLeader(int nodeId, int shard) {
+    cluster.observer.acceptDataLoss(shard);
+    call(nodeId, ForceLeaderRequest.newBuilder().setShard(shard).setNode(nodeId).setAcceptDataLoss(true).build(), ForceLeaderResponse.parser());
+  }
+
+  public void healNetwork() {
+    linkRepairs.forEach(Runnable::run);
+    linkRepairs.clear();
+  }
+
+  public Replica getReplica(int nodeId, int shard) {
+    return requireNonNull(requireNonNull(cluster.getMachine(nodeId).process).findReplica(shard));
+  }
+
+  /** Returns the paths of the files, in any node's data directory, that contain {@code text}. */
+  public List<String> findFilesContaining(String text) {
+    return cluster.getMachines().stream().flatMap(machine -> findFilesContaining(machine.disk, "", text)).toList();
+  }
+
+  private static Stream<String> findFilesContaining(FileSystem disk, String path, String text) {
+    List<String> names = disk.list(path);
+    if (!names.isEmpty()) {
+      return names.stream().flatMap(name -> findFilesContaining(disk, path.isEmpty() ? name : path + "/" + name, text));
+    }
+    try (StorageFile file = disk.open(path, FileSystem.OpenMode.READ)) {
+      String content = ISO_8859_1.decode(file.readBuffer(0, (int) file.getSize())).toString();
+      return content.contains(text) ? Stream.of(path) : Stream.empty();
     }
   }
 
