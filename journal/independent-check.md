@@ -66,8 +66,6 @@ that the application has not read. The test now uses a fixed window.
 
 ## Open findings
 
-- A `request_id` that is reused with mutations of other shards is applied there, without `REQUEST_ID_REUSED`.
-  Outcomes are kept per shard; a cluster-wide check would add a round trip to each write.
 - A Neptune edge file needs its vertex file in the same import, or `--vertex-label`, even if the vertices are in the cluster.
 - An HTTP client that half-closes its connection gets no response. An oversized body without `Expect: 100-continue` is
   refused only after it has been read.

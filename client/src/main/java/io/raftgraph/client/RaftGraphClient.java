@@ -282,6 +282,7 @@ public final class RaftGraphClient implements AutoCloseable {
     WriteRequest.Builder builder = request.toBuilder();
     if (request.getRequestId().isEmpty()) {
       builder.setRequestId(requestIdPrefix + Long.toHexString(requestCount.incrementAndGet()));
+      builder.setRequestIdIsUnique(true);
     }
     if (request.getFirstAttemptTimeMs() == 0) {
       builder.setFirstAttemptTimeMs(clock.getClusterTimeMs());

@@ -13,10 +13,11 @@ import java.util.TreeMap;
 
 /**
  * The log index that each shard must have applied for a read to see a write. The text form is
- * unpadded base64url of: format version, history id, then (shard, index) varint pairs.
+ * unpadded base64url of: format version, history id, then (shard, index) varint pairs. An index is
+ * opaque here: the engine packs the history epoch into it, and a higher value is a later one.
  */
 public record Bookmark(long historyId, SortedMap<Integer, Long> indexByShard) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   public Bookmark {

@@ -2,6 +2,7 @@ package io.raftgraph.engine.mirror;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.state.MirrorBatchHeader;
@@ -71,7 +72,10 @@ final class MirrorChannel {
     return false;
   }
 
-  /** Returns an index of the target's log that covers every acknowledged mirror. */
+  /**
+   * Returns the target's position, as in {@link BookmarkPositions}, that covers every acknowledged
+   * mirror.
+   */
   long getPeerIndex() {
     return Math.max(acknowledgedIndex, link.getPeerIndex());
   }
@@ -159,7 +163,7 @@ final class MirrorChannel {
       new MirrorBatchHeader(
               replica.getShard(),
               HistoryEpochs.getEpoch(replica.getTerm()),
-              replica.getAppliedIndex(),
+              BookmarkPositions.getAppliedPosition(replica),
               previous.version(),
               isFirst)
           .encode(output);

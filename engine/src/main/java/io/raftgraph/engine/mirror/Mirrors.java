@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Tags;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
@@ -19,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Mirrors {
   /**
    * Request: a {@link MirrorBatchHeader}, then the mirrors. Reply: the last version that the target
-   * has saved, and its applied index.
+   * has saved, and its applied position, as in {@link BookmarkPositions}.
    */
   static final MessageType MIRROR_BATCH = new MessageType(60);
 
@@ -65,6 +66,6 @@ public final class Mirrors {
             caller
                 .reply()
                 .writeVarint(leader.getState().getLink(header.sourceShard()).getReceivedVersion())
-                .writeVarint(leader.getAppliedIndex()));
+                .writeVarint(BookmarkPositions.getAppliedPosition(leader)));
   }
 }

@@ -3,6 +3,7 @@ package io.raftgraph.engine.query;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -75,6 +76,24 @@ final class ShardReadHandler {
         replica.awaitReadIndex(this);
       } else {
         replica.awaitLeaderRead(this);
+      }
+    }
+
+    void awaitBookmark(long position, long bookmarkDeadlineNs) {
+      int bookmarkEpoch = BookmarkPositions.getEpoch(position);
+      int appliedEpoch = BookmarkPositions.getEpoch(BookmarkPositions.getAppliedPosition(replica));
+      if (bookmarkEpoch == appliedEpoch) {
+        replica.awaitApplied(BookmarkPositions.getIndex(position), bookmarkDeadlineNs, this);
+      } else if (bookmarkEpoch > appliedEpoch) {
+        onAborted();
+      } else if (BookmarkPositions.isDeciding(position)) {
+        caller.fail(
+            ErrorCode.INVALID_ARGUMENT,
+            "bookmark comes from before an admin force-leader of shard "
+                + replica.getShard()
+                + ", which may have lost its write; leave it out");
+      } else {
+        onReady();
       }
     }
 
@@ -294,11 +313,11 @@ final class ShardReadHandler {
         task.awaitLeaderRead();
       }
     } else if (replica.isCurrent()) {
-      long bookmarkIndex = request.readVarint();
+      long bookmarkPosition = request.readVarint();
       Task task = new Task(replica, caller, deadlineNs, request.readLong(), request);
       // A quarter of the remaining time leaves enough for the other replicas.
       long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
-      replica.awaitApplied(bookmarkIndex, loop.getNowNs() + timeoutNs, task);
+      task.awaitBookmark(bookmarkPosition, loop.getNowNs() + timeoutNs);
     } else {
       caller.redirect();
     }

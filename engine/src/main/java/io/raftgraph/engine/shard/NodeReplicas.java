@@ -34,7 +34,12 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
-    node.getControlLoop().scheduleRepeating(Math.max(TimeUnit.MILLISECONDS.toNanos(100), node.getConfig().settings().get(ShardSettings.WAL_PURGE_INTERVAL).toNanos()), storage.getWal()::purgeFiles);
+    node.getControlLoop()
+        .scheduleRepeating(
+            Math.max(
+                TimeUnit.MILLISECONDS.toNanos(100),
+                node.getConfig().settings().get(ShardSettings.WAL_PURGE_INTERVAL).toNanos()),
+            storage.getWal()::purgeFiles);
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas = new Replicas(loop, storage.getLoop(loop.getIndex()));
       replicasByLoop.add(replicas);

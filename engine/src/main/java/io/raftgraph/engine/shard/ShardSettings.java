@@ -52,10 +52,14 @@ public final class ShardSettings {
           "The snapshot bytes that a node writes per second, unless checkpoints fall behind.");
 
   static final Setting<Duration> WAL_PURGE_INTERVAL =
-      Setting.ofDuration("wal.purge.interval", "1h", "How often all WAL files are replaced, which bounds how long they hold erased data. Less than 100ms counts as 100ms.");
+      Setting.ofDuration(
+          "wal.purge.interval",
+          "1h",
+          "How often all WAL files are replaced, which bounds how long they hold erased data. Less than 100ms counts as 100ms.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(WAL_PURGE_INTERVAL, 
+      List.of(
+          WAL_PURGE_INTERVAL,
           HEARTBEAT_INTERVAL,
           ELECTION_TIMEOUT,
           TAIL_SIZE,

@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -51,6 +52,12 @@ final class PendingReply implements Waiter {
     this.deadlineNs = deadlineNs;
   }
 
+  static void refuseReusedId(Caller caller) {
+    caller.fail(
+        ErrorCode.REQUEST_ID_REUSED,
+        "request_id was already used with other mutations; use a new id for each request");
+  }
+
   @Override
   public void onReady() {
     switch (stage) {
@@ -71,9 +78,7 @@ final class PendingReply implements Waiter {
 
   private void onCommitted() {
     if (outcome.identity().bodyHash() != identity.bodyHash()) {
-      caller.fail(
-          ErrorCode.REQUEST_ID_REUSED,
-          "request_id was already used with other mutations; use a new id for each request");
+      refuseReusedId(caller);
     } else if (ResultReader.isRejection(outcome.results())) {
       sendReply(new BitSet());
     } else if (summary.hasDeletion()) {
@@ -106,7 +111,9 @@ final class PendingReply implements Waiter {
     WireWriter reply = caller.reply();
     reply.writeBoolean(outcome.identity().submissionId() != identity.submissionId());
     reply.writeVarint(1L + peerShards.cardinality());
-    reply.writeVarint(leader.getShard()).writeVarint(leader.getAppliedIndex());
+    reply
+        .writeVarint(leader.getShard())
+        .writeVarint(BookmarkPositions.markDeciding(BookmarkPositions.getAppliedPosition(leader)));
     for (int shard = peerShards.nextSetBit(0);
         shard >= 0;
         shard = peerShards.nextSetBit(shard + 1)) {

@@ -36,6 +36,7 @@ final class ShardWriteHandler {
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
     RequestIdentity identity = RequestIdentity.decode(request);
+    boolean isIdReused = request.readBoolean();
     long firstAttemptTimeMs = request.readVarint();
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
     mutations.wrap(request.array(), request.position(), request.remaining());
@@ -44,7 +45,11 @@ final class ShardWriteHandler {
 
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
     if (outcome != null) {
-      duplicateCounter.increment();
+      // A claim of RequestIdClaims has no mutations, and is not counted.
+      duplicateCounter.increment(request.hasRemaining() ? 1 : 0);
+    } else if (isIdReused) {
+      PendingReply.refuseReusedId(caller);
+      return;
     } else {
       admission.checkRetryAge(leader.getState(), firstAttemptTimeMs);
       admission.checkCapacity(leader, sender, summary);

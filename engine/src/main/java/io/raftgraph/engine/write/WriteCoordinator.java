@@ -27,6 +27,7 @@ final class WriteCoordinator {
 
   private final EngineLoop loop;
   private final ClusterClock clock;
+  private final RequestIdClaims claims;
   private final long defaultTimeoutMs;
   private final long maxInFlightBytes;
   private final Counter mutationCounter;
@@ -40,6 +41,7 @@ final class WriteCoordinator {
 
   WriteCoordinator(EngineLoop loop) {
     this.loop = loop;
+    claims = new RequestIdClaims(loop);
     clock = loop.getServices().get(ClusterClock.class);
     defaultTimeoutMs = loop.getSettings().get(Writes.DEFAULT_TIMEOUT).toMillis();
     maxInFlightBytes = loop.getSettings().get(Writes.IN_FLIGHT_SIZE);
@@ -67,10 +69,14 @@ final class WriteCoordinator {
     }
     inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
     mutationCounter.increment(request.getMutationsCount());
-    operation.start(
-        new RequestIdentity(key, bodyHash, loop.getRandom().nextInt()),
-        firstAttemptTimeMs,
-        loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
+    RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
+    long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    operation.setIdentity(identity, firstAttemptTimeMs, loop.getNowNs() + timeoutNs);
+    if (request.getRequestIdIsUnique() || request.getRequestId().isEmpty()) {
+      operation.callShards(false);
+    } else {
+      claims.claimRequestId(operation, identity, timeoutNs);
+    }
   }
 
   EngineLoop getLoop() {

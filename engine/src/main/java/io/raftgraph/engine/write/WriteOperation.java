@@ -34,6 +34,7 @@ final class WriteOperation {
   private long deadlineNs;
   private int completedCount;
   private boolean isDuplicate;
+  private boolean isIdReused;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
     this.coordinator = coordinator;
@@ -62,10 +63,18 @@ final class WriteOperation {
     return byteCount;
   }
 
-  void start(RequestIdentity identity, long firstAttemptTimeMs, long deadlineNs) {
+  void setIdentity(RequestIdentity identity, long firstAttemptTimeMs, long deadlineNs) {
     this.identity = identity;
     this.firstAttemptTimeMs = firstAttemptTimeMs;
     this.deadlineNs = deadlineNs;
+  }
+
+  /**
+   * With {@code isIdReused}, the shards apply nothing but still report a remembered outcome: this
+   * may be the retry of a request that was applied while its id could not be claimed.
+   */
+  void callShards(boolean isIdReused) {
+    this.isIdReused = isIdReused;
     bookmark.begin(coordinator.getLoop().getTopology().getClusterMap().getHistoryId());
     for (ShardPart part : parts) {
       callLeader(part);
@@ -83,7 +92,12 @@ final class WriteOperation {
   }
 
   void writeCallHeader(WireWriter output) {
-    requireNonNull(identity).encode(output);
+    writeCallHeader(requireNonNull(identity), output);
+  }
+
+  void writeCallHeader(RequestIdentity callIdentity, WireWriter output) {
+    callIdentity.encode(output);
+    output.writeBoolean(isIdReused);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
     output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
   }

@@ -52,9 +52,10 @@ public final class Writes {
           MemoryLimit.LIMIT);
 
   /**
-   * Request: {@code RequestIdentity}, the first attempt's time, the remaining milliseconds, then
-   * the mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
-   * bookmark, the pairs, then the results. An empty reply means that a vertex is being deleted.
+   * Request: {@code RequestIdentity}, whether another body has claimed the id, the first attempt's
+   * time, the remaining milliseconds, then the mutations. Reply: whether it is a duplicate, the
+   * count of (shard, index) pairs for the bookmark, the pairs, then the results. An empty reply
+   * means that a vertex is being deleted.
    */
   static final MessageType SHARD_WRITE = new MessageType(50);
 

@@ -1,8 +1,5 @@
 package io.raftgraph.storage.wal;
 
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.storage.file.FileSystem;
@@ -10,8 +7,11 @@ import io.raftgraph.storage.file.StorageFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,10 +83,13 @@ final class WalFilePool {
       }
       preparing = true;
     }
-    environment.executor().execute(() -> {
-      prepareFile();
-      endPreparation();
-    });
+    environment
+        .executor()
+        .execute(
+            () -> {
+              prepareFile();
+              endPreparation();
+            });
   }
 
   /**
@@ -102,18 +105,21 @@ final class WalFilePool {
       }
       preparing = true;
     }
-    environment.executor().execute(() -> {
-      List<String> paths = listPaths(fileSystem);
-      synchronized (this) {
-        retiredPaths.addAll(paths);
-      }
-      boolean isPrepared = prepareFile();
-      if (isPrepared) {
-        removeRetiredFreePaths().forEach(fileSystem::delete);
-      }
-      endPreparation();
-      onDone.accept(isPrepared);
-    });
+    environment
+        .executor()
+        .execute(
+            () -> {
+              List<String> paths = listPaths(fileSystem);
+              synchronized (this) {
+                retiredPaths.addAll(paths);
+              }
+              boolean isPrepared = prepareFile();
+              if (isPrepared) {
+                removeRetiredFreePaths().forEach(fileSystem::delete);
+              }
+              endPreparation();
+              onDone.accept(isPrepared);
+            });
   }
 
   private synchronized List<String> removeRetiredFreePaths() {
@@ -170,7 +176,8 @@ final class WalFilePool {
     for (String path : paths) {
       boolean kept;
       synchronized (this) {
-        kept = !retiredPaths.contains(path) && freePaths.size() < maxFreeCount && freePaths.add(path);
+        kept =
+            !retiredPaths.contains(path) && freePaths.size() < maxFreeCount && freePaths.add(path);
       }
       if (!kept) {
         fileSystem.delete(path);

@@ -1,6 +1,5 @@
 package io.raftgraph.storage.wal;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.raftgraph.storage.file.StorageFullException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -86,14 +86,15 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Starts the purge that could not create its file yet, if any. Does not block; any thread. */
   public void retryPurge() {
     if (purgeRequested.getAndSet(false)) {
-      pool.retireFiles(isRetired -> {
-        if (isRetired) {
-          switchRequested = true;
-          environment.wakeWriter().run();
-        } else {
-          purgeRequested.set(true);
-        }
-      });
+      pool.retireFiles(
+          isRetired -> {
+            if (isRetired) {
+              switchRequested = true;
+              environment.wakeWriter().run();
+            } else {
+              purgeRequested.set(true);
+            }
+          });
     }
   }
 

@@ -1,6 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.BitSet;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
@@ -9,6 +8,7 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

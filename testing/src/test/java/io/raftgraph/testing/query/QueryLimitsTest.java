@@ -193,7 +193,7 @@ final class QueryLimitsTest {
           get      | vertex.label    | {'vertex': {'key': 'a'}}
           get      | edge.target     | {'edge': {'source': @, 'label': 'a'}}
           get      | bookmark        | {'vertex': @, 'bookmark': '?'}
-          get      | another cluster | {'vertex': @, 'bookmark': 'AQEBAQEBAQEB'}
+          get      | another cluster | {'vertex': @, 'bookmark': 'AgEBAQEBAQEB'}
           traverse | start           | {'steps': [{}]}
           traverse | steps           | {'start': [@]}
           traverse | limit           | {'start': [@], 'steps': [{'limit': 0}]}

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
@@ -13,12 +15,15 @@ import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +115,81 @@ final class ReadConsistencyTest {
         assertThat(readRisk(cluster, risk % BlockingCluster.NODE_COUNT + 1, read)).isEqualTo(risk);
       }
     }
+  }
+
+  @Test
+  void preferredLeaderThatStillFollowsServesLeaderReadsByReadIndex() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      VertexId marker = BlockingCluster.findVertex("marker", SHARD);
+      cluster.write(List.of(Mutations.putVertex(marker, Map.of())));
+      cluster.runFor(Duration.ofSeconds(5));
+      int preferred = cluster.findLeader(SHARD).orElseThrow();
+      cluster.isolateNode(preferred);
+      cluster.runUntil(() -> cluster.findLeader(SHARD).orElse(preferred) != preferred);
+      int leader = cluster.findLeader(SHARD).orElseThrow();
+      cluster.healNetwork();
+      Replica follower = cluster.getReplica(preferred, SHARD);
+      cluster.runUntil(() -> follower.getRaft().leaderId() == leader && follower.getLagMs() < 50);
+
+      // Only this replica lacks the marker, which shows who answers.
+      follower.getState().getGraph().deleteVertex(Slice.of(marker.toByteArray()));
+      GetRequest markerRead = GetRequest.newBuilder().setVertex(marker).build();
+      assertThat(cluster.call(preferred, markerRead, GetResponse.parser()).getFound()).isFalse();
+      for (int risk = 0; risk < 10; risk++) {
+        writeRisk(cluster, leader, risk);
+        assertThat(readRisk(cluster, preferred, LEADER_READ)).isEqualTo(risk);
+      }
+      assertThat(follower.isLeader()).isFalse();
+
+      cluster.isolateNode(preferred);
+      writeRisk(cluster, leader, 10);
+      assertThatThrownBy(() -> readRisk(cluster, preferred, LEADER_READ))
+          .isInstanceOfSatisfying(
+              RaftGraphException.class, e -> assertThat(Errors.isTransient(e.getCode())).isTrue());
+    }
+  }
+
+  @Test
+  void forceLeaderInvalidatesEarlierBookmarksButNotLaterOnes() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      VertexId neighbor =
+          BlockingCluster.findVertex("account", (SHARD + 1) % BlockingCluster.SHARD_COUNT);
+      writeRisk(cluster, 1, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.isolateNode(3);
+      cluster.runFor(Duration.ofSeconds(10));
+      String lostBookmark = "";
+      for (int risk = 2; risk < 100; risk++) {
+        lostBookmark = writeRisk(cluster, 1, risk);
+      }
+      writeEdge(cluster, neighbor, "before");
+      cluster.forceLeader(3, SHARD);
+      cluster.runFor(Duration.ofSeconds(1));
+
+      // Node 1 has passed this bookmark's index, but in the old history.
+      GetRequest laterRead =
+          FOLLOWER_READ.toBuilder().setBookmark(writeRisk(cluster, 3, 0)).build();
+      assertFails(() -> readRisk(cluster, 1, laterRead), ErrorCode.REPLICA_TOO_STALE, "bookmark");
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(10));
+
+      GetRequest lostRead = FOLLOWER_READ.toBuilder().setBookmark(lostBookmark).build();
+      assertFails(() -> readRisk(cluster, 1, lostRead), ErrorCode.INVALID_ARGUMENT, "force-leader");
+      assertThat(readRisk(cluster, 1, laterRead)).isZero();
+      // The neighbor's shard remembers a lost index of this shard.
+      for (String key : List.of("before", "after")) {
+        String bookmark = writeEdge(cluster, neighbor, key);
+        assertThat(readRisk(cluster, 1, FOLLOWER_READ.toBuilder().setBookmark(bookmark).build()))
+            .isZero();
+      }
+    }
+  }
+
+  private static String writeEdge(BlockingCluster cluster, VertexId source, String key) {
+    PutEdge.Builder edge =
+        PutEdge.newBuilder().setSource(source).setLabel("transfer").setTarget(VERTEX).setKey(key);
+    WriteRequest request = Mutations.createRequest(Mutation.newBuilder().setPutEdge(edge).build());
+    return cluster.call(1, request, WriteResponse.parser()).getBookmark();
   }
 
   /** Returns the write's bookmark. */

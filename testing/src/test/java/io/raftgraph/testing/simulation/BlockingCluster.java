@@ -1,32 +1,32 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.protocol.v1.ForceLeaderRequest;
-import io.raftgraph.protocol.v1.ForceLeaderResponse;
-import java.util.ArrayList;
-import io.raftgraph.client.Elements;
-import io.raftgraph.protocol.ShardRouting;
-import io.raftgraph.storage.file.StorageFile;
-import io.raftgraph.protocol.v1.VertexId;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import io.raftgraph.storage.file.FileSystem;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -124,7 +124,14 @@ public final class BlockingCluster implements AutoCloseable {
   /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */
   public void forceLeader(int nodeId, int shard) {
     cluster.observer.acceptDataLoss(shard);
-    call(nodeId, ForceLeaderRequest.newBuilder().setShard(shard).setNode(nodeId).setAcceptDataLoss(true).build(), ForceLeaderResponse.parser());
+    call(
+        nodeId,
+        ForceLeaderRequest.newBuilder()
+            .setShard(shard)
+            .setNode(nodeId)
+            .setAcceptDataLoss(true)
+            .build(),
+        ForceLeaderResponse.parser());
   }
 
   public void healNetwork() {
@@ -138,13 +145,17 @@ public final class BlockingCluster implements AutoCloseable {
 
   /** Returns the paths of the files, in any node's data directory, that contain {@code text}. */
   public List<String> findFilesContaining(String text) {
-    return cluster.getMachines().stream().flatMap(machine -> findFilesContaining(machine.disk, "", text)).toList();
+    return cluster.getMachines().stream()
+        .flatMap(machine -> findFilesContaining(machine.disk, "", text))
+        .toList();
   }
 
   private static Stream<String> findFilesContaining(FileSystem disk, String path, String text) {
     List<String> names = disk.list(path);
     if (!names.isEmpty()) {
-      return names.stream().flatMap(name -> findFilesContaining(disk, path.isEmpty() ? name : path + "/" + name, text));
+      return names.stream()
+          .flatMap(
+              name -> findFilesContaining(disk, path.isEmpty() ? name : path + "/" + name, text));
     }
     try (StorageFile file = disk.open(path, FileSystem.OpenMode.READ)) {
       String content = ISO_8859_1.decode(file.readBuffer(0, (int) file.getSize())).toString();

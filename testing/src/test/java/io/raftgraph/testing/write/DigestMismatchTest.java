@@ -1,17 +1,18 @@
 package io.raftgraph.testing.write;
 
-import io.raftgraph.testing.simulation.BlockingCluster;
-import java.util.List;
-import java.util.Map;
+import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.client.Mutations;
-import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.graph.store.Slice;
-import org.junit.jupiter.api.Test;
+import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.VerifyReplicasRequest;
 import io.raftgraph.protocol.v1.VerifyReplicasResponse;
 import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 final class DigestMismatchTest {
   @Test
@@ -32,6 +33,11 @@ final class DigestMismatchTest {
   }
 
   private static List<String> computeDigests(BlockingCluster cluster) {
-    return cluster.call(VerifyReplicasRequest.getDefaultInstance(), VerifyReplicasResponse.parser()).getReplicasList().stream().map(ReplicaDigest::getDigest).toList();
+    return cluster
+        .call(VerifyReplicasRequest.getDefaultInstance(), VerifyReplicasResponse.parser())
+        .getReplicasList()
+        .stream()
+        .map(ReplicaDigest::getDigest)
+        .toList();
   }
 }
