@@ -156,7 +156,7 @@ final class ShardReadHandler {
     private boolean canAnswer() {
       return replica.isCurrent()
           && (!claimsLeadership
-              || (replica.getTerm() == term && TermCollector.canClaimLeadership(replica)));
+              || (replica.getTerm() == term && TermCollector.canKeepClaim(replica)));
     }
 
     private void beginRead() {

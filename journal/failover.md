@@ -1,0 +1,34 @@
+# A failover inside the latency budget
+
+99.9% of checks within 50 ms leaves a five-minute run 300 ms of stalls in total. The first version lost
+2.5 s at the kill alone. Figures are single runs of half of the `box` profile at 15,000-16,000 payments/s
+(see batching.md); "outage" is the slowest write around the kill.
+
+| Step | Outage | What it showed |
+|---|--:|---|
+| Elect when the connection closes | 2,474 ms | The connection closed 350-575 ms after SIGKILL: the kernel frees a process's memory before its sockets |
+| Suspect a busy peer after 50 ms of silence | 2,589 ms | Detection took 54-60 ms, and the outage stayed. So detection was not the main cost |
+| The same, again | 1,221 and 10,289 ms | The first election runs branches that the JIT had never seen. It discarded the request path and compiled for 2-3 s, on the loops' cores |
+| No traps for untaken branches, loops unbound | 6,226 ms | Few deoptimizations, no gain. This result nearly got the flag dropped |
+| Loops bound, compiler at low priority, with traps | 467 and 934 ms | |
+| The same without traps | 291 ms | About 5% more CPU per payment (482 against 457 µs) |
+| And short time slices, collector at low priority | 159 ms | |
+
+## The return of a rack
+
+A restarted node was flooded two seconds after its start. It knew no leaders yet, clients accepted its
+routing table, and a shard without a known leader goes to its preferred node. Clients now keep the leaders
+that they know. The worst check p99.9 of a second after the restart fell from 696 to 73 ms.
+
+A cold JVM also stalls the first shard that it leads. Rejected: a scratch cluster inside the process as a
+warm-up, because a failure in it would stop the real node. Chosen: busy clients keep up to three calls in
+flight on the node, it answers them from its own follower replicas, and it asks for leadership only 20 s after
+it has caught up. The gain of these warm-up calls was not measured by itself.
+
+## Checks that took 120 ms
+
+About 0.1% of checks took 120 ms, only while all three replicas were up. Reading the code for timers found two causes:
+
+- A leader that both followers had outrun redirected reads that it had already accepted, and the caller backed off.
+- A read that arrived during a ReadIndex round did not start the next one, and waited for a heartbeat.
+  Constant ReadIndex traffic had hidden this until confirmation moved to the coordinator.
