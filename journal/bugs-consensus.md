@@ -14,6 +14,8 @@
 | Simulator, 2 of 20,000 | All three replicas installed snapshots in turn. The last copy of older changes lay in a quarantined segment that reached past the log's start, and was not restored | Restore such a segment up to the log's start |
 | Simulator, 3 of 40,000 | A bootstrap whose snapshot no replica held got `UNAVAILABLE` for a whole lease | The leader asks all members and answers `TOKEN_EXPIRED` |
 | Simulator, seed 1 | The repair budget reserved bytes at one rate and refunded them at another, so a source stayed blocked for 50 s | A rate change rescales the outstanding bytes |
+| Simulator, 1 of 20,000 | With one replica, a crash after a moved replica's files were deleted, but before the WAL said so, kept the node from starting | Delete after the WAL record is durable |
+| Simulator, 1 of 20,000 | The only holder of an old segment kept offering it although it knew it to be corrupt, so the backfill never ended | Do not offer it; the changes then expire |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 
@@ -27,5 +29,6 @@ that were examined were still copying hundreds of 1 KiB segments on the slowest 
 only while a segment arrives every 3 s, for at most 5 minutes, and for nothing but the backfill. A review found
 the first replacement too lenient on those two points.
 
-One fault was wrong. Four seeds applied a refused write, each with a relay and duplication active: the simulator
+Two faults were wrong. Overlapping pauses reordered a node's connection events, so it kept a live peer disconnected.
+Four seeds applied a refused write, each with a relay and duplication active: the simulator
 duplicated relayed batches with the calls inside them, which the transport never does.

@@ -44,7 +44,8 @@ public final class Replicas implements Topology.Listener {
   /** Replaced on each change, so that a callback may close a replica during an iteration. */
   private List<Replica> openReplicas = List.of();
 
-  private boolean isWalFlushRequested;
+  private final WaiterQueue durabilityWaiters = new WaiterQueue();
+private boolean isWalFlushRequested;
   private volatile boolean isLoopCatchingUp;
 
   Replicas(EngineLoop loop, LoopStorage storage) {
@@ -158,7 +159,7 @@ public final class Replicas implements Topology.Listener {
     }
   }
 
-  void onDurable(long position) {
+  void onDurable(long position) { durabilityWaiters.releaseThrough(position);
     for (Replica replica : openReplicas) {
       replica.onDurable(position);
     }
@@ -265,7 +266,14 @@ public final class Replicas implements Topology.Listener {
 
   private void deleteFiles(int shard) {
     LOG.info("Deleting the replica of shard {}", shard);
-    modifyFiles(shard, storage.removeShard(shard)::deleteFiles, () -> {});
+    long clearPosition = storage.getShard(shard).clear();
+ShardLog log = storage.removeShard(shard);
+Runnable deletion = () -> modifyFiles(shard, log::deleteFiles, () -> {});
+if (topology.getClusterMap().getReplicaCount() == 1) {
+ // Without replicas, a node refuses to start if its WAL names files that are missing.
+ busyShards.set(shard);
+ durabilityWaiters.add(clearPosition, Long.MAX_VALUE, Waiter.of(deletion, () -> {}));
+} else { deletion.run(); }
     requestWalFlush();
   }
 

@@ -223,8 +223,7 @@ final class SimulatedConsumer {
     }
 
     private void callSubscription(long delayNs, Consumer<Subscription> call) {
-      // After a pause this can run before the subscription exists.
-      Runnable action = () -> Optional.ofNullable(subscription).ifPresent(call);
+      Runnable action = () -> call.accept(requireNonNull(subscription));
       scheduler.schedule(delayNs, () -> process.runOnLoop(loop, action));
     }
   }

@@ -38,14 +38,15 @@ final class SimulatedProcess implements Platform {
   private final Scheduler scheduler;
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   private final Set<Runnable> exitListeners = new LinkedHashSet<>();
-  private final long[] wakeTimesNs;
+  private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
   private long monotonicOffsetNs;
   private @Nullable Engine engine;
   private @Nullable Throwable haltCause;
   private boolean exited;
   private boolean walWriterBusy;
-  private long pausedUntilNs;
+  private int pauseCount;
 
   SimulatedProcess(SimulatedCluster cluster, Machine machine) {
     this.cluster = cluster;
@@ -105,7 +106,8 @@ final class SimulatedProcess implements Platform {
   }
 
   void pause(long durationNs) {
-    pausedUntilNs = Math.max(pausedUntilNs, scheduler.getNowNs() + durationNs);
+    pauseCount++;
+scheduler.schedule(durationNs, () -> { pauseCount--; while (pauseCount == 0 && !deferredActions.isEmpty()) { runOnNode(deferredActions.remove()); } });
   }
 
   /** Advances the monotonic clock at once, as a stall within a loop's cycle does. */
@@ -118,8 +120,7 @@ final class SimulatedProcess implements Platform {
     if (!isAlive()) {
       return;
     }
-    if (scheduler.getNowNs() < pausedUntilNs) {
-      scheduler.schedule(pausedUntilNs - scheduler.getNowNs(), () -> runOnNode(action));
+    if (pauseCount > 0) { deferredActions.add(action);
       return;
     }
     cluster.setLogContext(machine);
