@@ -248,6 +248,10 @@ final class RoleMachine {
   }
 
   private void completeTransitions() {
+    if (election.isCampaigning() && !canCampaign()) {
+      // A suspected leader has demoted this replica, or told it to repair itself.
+      election.cancelCampaign();
+    }
     if (election.isPreVoteWon()) {
       clearRole();
       election.startVote();

@@ -2,6 +2,8 @@ package io.raftgraph.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,5 +145,23 @@ class ElectionTest {
 
     assertThat(cluster.getNode(2).leaderId()).isOne();
     assertThat(cluster.getNode(2).term()).isOne();
+  }
+
+  @Test
+  void preCandidateThatStartsRepairAbandonsItsCampaign() {
+    TestCluster cluster = TestCluster.startWithLeader(3, TestCluster.createSmallOptions(0));
+    cluster.isolateReplica(2);
+    cluster.proposeEntries(1, 20);
+    List<TestCluster.Packet> delayed = new ArrayList<>();
+    cluster.dropFilter =
+        packet ->
+            packet.envelope().message() instanceof Message.RepairRequest && delayed.add(packet);
+    cluster.runFor(100);
+    cluster.healNetwork();
+    cluster.getNode(2).onPeerDisconnected(1);
+    delayed.forEach(cluster::deliverPacket);
+
+    assertThat(cluster.getNode(2).isRepairing()).isTrue();
+    assertThat(cluster.getNode(2).role()).isEqualTo(Role.FOLLOWER);
   }
 }

@@ -105,7 +105,12 @@ public final class RepairSource implements ReplicaListener {
               LogPosition segmentStart =
                   log.getSegmentRanges().stream()
                       .filter(range -> range.start().index() < index && index <= log.getLastIndex())
-                      .map(SegmentRange::start).reduce((_, later) -> later).filter(start -> log.getCorruptRanges().stream().noneMatch(range -> range.start().equals(start)))
+                      .map(SegmentRange::start)
+                      .reduce((_, later) -> later)
+                      .filter(
+                          start ->
+                              log.getCorruptRanges().stream()
+                                  .noneMatch(range -> range.start().equals(start)))
                       .orElse(null);
               Manifest.SnapshotOffer snapshot =
                   offerSnapshot(replica.getShardLog(), index, pins, nowNs);

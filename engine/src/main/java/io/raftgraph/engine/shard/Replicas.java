@@ -45,7 +45,7 @@ public final class Replicas implements Topology.Listener {
   private List<Replica> openReplicas = List.of();
 
   private final WaiterQueue durabilityWaiters = new WaiterQueue();
-private boolean isWalFlushRequested;
+  private boolean isWalFlushRequested;
   private volatile boolean isLoopCatchingUp;
 
   Replicas(EngineLoop loop, LoopStorage storage) {
@@ -159,7 +159,8 @@ private boolean isWalFlushRequested;
     }
   }
 
-  void onDurable(long position) { durabilityWaiters.releaseThrough(position);
+  void onDurable(long position) {
+    durabilityWaiters.releaseThrough(position);
     for (Replica replica : openReplicas) {
       replica.onDurable(position);
     }
@@ -267,13 +268,15 @@ private boolean isWalFlushRequested;
   private void deleteFiles(int shard) {
     LOG.info("Deleting the replica of shard {}", shard);
     long clearPosition = storage.getShard(shard).clear();
-ShardLog log = storage.removeShard(shard);
-Runnable deletion = () -> modifyFiles(shard, log::deleteFiles, () -> {});
-if (topology.getClusterMap().getReplicaCount() == 1) {
- // Without replicas, a node refuses to start if its WAL names files that are missing.
- busyShards.set(shard);
- durabilityWaiters.add(clearPosition, Long.MAX_VALUE, Waiter.of(deletion, () -> {}));
-} else { deletion.run(); }
+    ShardLog log = storage.removeShard(shard);
+    Runnable deletion = () -> modifyFiles(shard, log::deleteFiles, () -> {});
+    if (topology.getClusterMap().getReplicaCount() == 1) {
+      // Without replicas, a node refuses to start if its WAL names files that are missing.
+      busyShards.set(shard);
+      durabilityWaiters.add(clearPosition, Long.MAX_VALUE, Waiter.of(deletion, () -> {}));
+    } else {
+      deletion.run();
+    }
     requestWalFlush();
   }
 

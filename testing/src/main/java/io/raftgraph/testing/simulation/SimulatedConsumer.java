@@ -1,5 +1,7 @@
 package io.raftgraph.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
@@ -12,7 +14,6 @@ import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -14,6 +14,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +40,7 @@ final class SimulatedProcess implements Platform {
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   private final Set<Runnable> exitListeners = new LinkedHashSet<>();
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
-private final long[] wakeTimesNs;
+  private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
   private long monotonicOffsetNs;
   private @Nullable Engine engine;
@@ -107,7 +108,14 @@ private final long[] wakeTimesNs;
 
   void pause(long durationNs) {
     pauseCount++;
-scheduler.schedule(durationNs, () -> { pauseCount--; while (pauseCount == 0 && !deferredActions.isEmpty()) { runOnNode(deferredActions.remove()); } });
+    scheduler.schedule(
+        durationNs,
+        () -> {
+          pauseCount--;
+          while (pauseCount == 0 && !deferredActions.isEmpty()) {
+            runOnNode(deferredActions.remove());
+          }
+        });
   }
 
   /** Advances the monotonic clock at once, as a stall within a loop's cycle does. */
@@ -120,7 +128,8 @@ scheduler.schedule(durationNs, () -> { pauseCount--; while (pauseCount == 0 && !
     if (!isAlive()) {
       return;
     }
-    if (pauseCount > 0) { deferredActions.add(action);
+    if (pauseCount > 0) {
+      deferredActions.add(action);
       return;
     }
     cluster.setLogContext(machine);
