@@ -3,6 +3,7 @@ package io.raftgraph.storage.segment;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,30 @@ final class QuarantinedSegments {
       while (hasRecord && cursor.getPosition().index() < end.index()) {
         hasRecord = cursor.advance();
       }
-      if (!cursor.getPosition().equals(end) || !path.startsWith(segment.getPath())) {
+      LogPosition reached = cursor.getPosition();
+      if (reached.index() != end.index()
+          || reached.term() != end.term()
+          || !path.startsWith(segment.getPath())) {
         return null;
       }
       // The log can start inside this segment, at a snapshot. It already holds the later entries.
-      file.truncate(segment.toFileOffset(end));
+      file.truncate(segment.toFileOffset(reached));
+      // Offsets restart at 0 in a log that was recovered from a snapshot alone.
+      LogPosition start = segment.getStart();
+      Segment rebased =
+          new Segment(
+              directory,
+              new LogPosition(
+                  start.index(),
+                  start.term(),
+                  start.timeMs(),
+                  start.offset() + end.offset() - reached.offset()));
+      if (!rebased.getStart().equals(start)) {
+        file.write(0, ByteBuffer.wrap(rebased.getStart().encode()));
+      }
       file.sync();
-      segment.setEnd(end);
-      return segment;
+      rebased.setEnd(end);
+      return rebased;
     } catch (CorruptFileException e) {
       return null;
     }

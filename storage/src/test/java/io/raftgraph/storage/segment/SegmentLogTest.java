@@ -76,6 +76,24 @@ class SegmentLogTest {
   }
 
   @Test
+  void historyIsRestoredUpToAStartInsideASegmentWithAnotherOffset() {
+    appendThrough(source, 100);
+    appendThrough(replica, 100);
+    replica.sync();
+    LogPosition start = source.findPosition(position -> position.index() <= 77);
+    replica.reset(new LogPosition(start.index(), start.term(), start.timeMs(), 0));
+    appendThrough(replica, 100);
+    while (replica.getFirstIndex() > 1) {
+      assertThat(replica.restoreQuarantinedSegment()).isTrue();
+    }
+
+    for (int index = 1; index <= 100; index++) {
+      assertThat(replica.readRecords(index, index, 1000))
+          .isEqualTo(source.readRecords(index, index, 1000));
+    }
+  }
+
+  @Test
   void backfilledSegmentsSurviveRecovery() {
     appendThrough(source, 100);
     replica.reset(new LogPosition(77, 1, 0, 0));
