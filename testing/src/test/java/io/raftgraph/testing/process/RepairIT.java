@@ -67,6 +67,10 @@ class RepairIT {
           () ->
               fixture.listFiles(leader, "shards/0", "00001.segment").isEmpty()
                   && fixture.listFiles(follower, "shards/0", "00001.segment").isEmpty());
+      // A transfer resumes only while the peers offer the same snapshot. Retention spaces its
+      // checkpoints by the snapshot's size, so this snapshot stays the latest for 30 s.
+      awaitSnapshot(fixture, leader, 2000 * 4096);
+      awaitSnapshot(fixture, follower, 2000 * 4096);
       cluster.startNodes(receiver);
       awaitTransferProgress(fixture, receiver);
 
@@ -112,6 +116,14 @@ class RepairIT {
 
       fixture.assertAllReplicasHoldAllWrites();
     }
+  }
+
+  private static void awaitSnapshot(RepairFixture fixture, int nodeId, int minBytes) {
+    waitUntil(
+        "node " + nodeId + " has a snapshot of at least " + minBytes + " bytes",
+        () ->
+            fixture.listFiles(nodeId, "shards/0", ".snapshot").stream()
+                .anyMatch(file -> file.toFile().length() >= minBytes));
   }
 
   private static void awaitTransferProgress(RepairFixture fixture, int receiver) {
