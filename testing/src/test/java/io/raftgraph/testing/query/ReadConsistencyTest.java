@@ -126,9 +126,18 @@ final class ReadConsistencyTest {
       int preferred = cluster.findLeader(SHARD).orElseThrow();
       cluster.isolateNode(preferred);
       cluster.runUntil(() -> cluster.findLeader(SHARD).orElse(preferred) != preferred);
+      // The winner of the election may transfer leadership to the next preferred node.
+      cluster.runFor(Duration.ofSeconds(5));
       int leader = cluster.findLeader(SHARD).orElseThrow();
       cluster.healNetwork();
       Replica follower = cluster.getReplica(preferred, SHARD);
+      // The preferred node requests leadership once per second, so it follows longest if it loses
+      // leadership right after a request.
+      cluster.runUntil(follower::isWritable);
+      // Heartbeats alone bound the lag too loosely. This read resets it.
+      cluster.call(
+          preferred, FOLLOWER_READ.toBuilder().setMaxLagMs(0).build(), GetResponse.parser());
+      cluster.runUntil(() -> follower.getRaft().transferLeadership(leader));
       cluster.runUntil(() -> follower.getRaft().leaderId() == leader && follower.getLagMs() < 50);
 
       // Only this replica lacks the marker, which shows who answers.
