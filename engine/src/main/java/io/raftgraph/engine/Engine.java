@@ -1,5 +1,6 @@
 package io.raftgraph.engine;
 
+import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
       Stream.of(
+              List.<Setting<?>>of(Messenger.BATCH_INTERVAL),
               ShardSettings.SETTINGS,
               Queries.SETTINGS,
               Writes.SETTINGS,

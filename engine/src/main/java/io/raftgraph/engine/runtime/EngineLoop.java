@@ -49,7 +49,7 @@ public final class EngineLoop implements Executor {
     this.topology = topology;
     this.random = platform.createRandom();
     refreshClock();
-    this.messenger = new Messenger(node, index);
+    this.messenger = new Messenger(this);
     this.calls = new ShardCalls(this);
   }
 

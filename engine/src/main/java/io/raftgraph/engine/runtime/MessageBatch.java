@@ -19,6 +19,10 @@ final class MessageBatch {
   final int loopIndex;
 
   final boolean isBulk;
+
+  /** When this batch was last written to the network. */
+  long transmitTimeNs;
+
   private WireWriter writer = new WireWriter();
   private int openMessageOffset = -1;
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import java.time.Duration;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -19,6 +20,16 @@ public final class Messenger {
   /** A batch that reaches this size is sent before the cycle ends. One message may exceed it. */
   private static final int BATCH_BYTES = 1 << 20;
 
+  /**
+   * Merges the batches of all loops for one node and spaces them. It is off by default because it
+   * delays messages; turn it on where packets, not bytes, limit the network. See journal/fleet.md.
+   */
+  public static final Setting<Duration> BATCH_INTERVAL =
+      Setting.ofDuration("peer.batch.interval", "0ms",
+          "If positive, all event loops share one batch per peer, sent at most once per this interval.");
+
+  private final EngineLoop loop;
+  private final long batchIntervalNs;
   private final Node node;
   private final int nodeId;
   private final int loopIndex;
@@ -33,10 +44,12 @@ public final class Messenger {
   private final Counter byteCounter;
   private int uncountedMessages;
 
-  Messenger(Node node, int loopIndex) {
-    this.node = node;
+  Messenger(EngineLoop loop) {
+    this.loop = loop;
+    this.node = loop.getNode();
+    this.batchIntervalNs = node.getConfig().settings().get(BATCH_INTERVAL).toNanos();
     this.nodeId = node.getConfig().nodeId();
-    this.loopIndex = loopIndex;
+    this.loopIndex = loop.getIndex();
     this.localBatch = new MessageBatch(nodeId, loopIndex, false);
     var registry = node.getPlatform().getMeterRegistry();
     this.messageCounter = registry.counter("raftgraph.peer.messages");
@@ -84,6 +97,7 @@ public final class Messenger {
     MessageBatch batch = batches.get(key);
     if (batch == null) {
       batch = new MessageBatch(batchNode, batchLoop, isBulk);
+      batch.transmitTimeNs = loop.getNowNs() - batchIntervalNs;
       batches.put(key, batch);
     }
     if (batch.size() == 0) {
@@ -134,23 +148,38 @@ public final class Messenger {
 
   /** Hands over the batches for this node's other loops, which needs no system call. */
   void flushToLoops() {
-    transmitAll(pendingLoopBatches);
-  }
-
-  private void transmitAll(List<MessageBatch> pendingBatches) {
-    for (int index = 0; index < pendingBatches.size(); index++) {
-      transmit(pendingBatches.get(index));
+    for (int index = 0; index < pendingLoopBatches.size(); index++) {
+      transmit(pendingLoopBatches.get(index));
     }
-    pendingBatches.clear();
+    pendingLoopBatches.clear();
   }
 
   void flush() {
     flushToLoops();
-    transmitAll(pendingNodeBatches);
+    for (int index = 0; index < pendingNodeBatches.size(); index++) {
+      transmitWhenDue(pendingNodeBatches.get(index));
+    }
+    pendingNodeBatches.clear();
     if (uncountedMessages > 0) {
       messageCounter.increment(uncountedMessages);
       uncountedMessages = 0;
     }
+  }
+
+  private void transmitWhenDue(MessageBatch batch) {
+    long delayNs = batch.transmitTimeNs + batchIntervalNs - loop.getNowNs();
+    if (delayNs > 0 && !batch.isBulk) {
+      loop.schedule(delayNs, () -> transmit(batch));
+    } else {
+      transmit(batch);
+    }
+  }
+
+  /** Both ends of a pair choose the same loop, so TCP acknowledgements travel with data. */
+  private int getSendingLoop(MessageBatch batch) {
+    return batchIntervalNs == 0 || batch.isBulk
+        ? loopIndex
+        : (nodeId + batch.nodeId) % node.getLoops().size();
   }
 
   private void transmit(MessageBatch batch) {
@@ -160,6 +189,14 @@ public final class Messenger {
       target.execute(() -> target.getMessenger().dispatch(batch.nodeId, bytes, 0, bytes.length));
       return;
     }
+    int sendingLoop = getSendingLoop(batch);
+    if (sendingLoop != loopIndex) {
+      byte[] bytes = batch.takeBytes();
+      EngineLoop sender = node.getLoops().get(sendingLoop);
+      sender.execute(() -> sender.getMessenger().getBatch(batch.nodeId, -1, false).finish().writeRaw(bytes, 0, bytes.length));
+      return;
+    }
+    batch.transmitTimeNs = loop.getNowNs();
     WireWriter bytes = batch.finish();
     batchCounter.increment();
     byteCounter.increment(bytes.size());
