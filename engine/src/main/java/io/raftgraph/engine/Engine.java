@@ -1,6 +1,5 @@
 package io.raftgraph.engine;
 
-import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
@@ -12,6 +11,7 @@ import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.retention.RetentionSettings;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;

@@ -17,7 +17,8 @@ public final class OpenLoopDriver {
   }
 
   /** An operation is sent up to this much after its intended time, which counts as latency. */
-  private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("raftgraph.bench.send_interval_ms", 1));
+  private static final long TICK_INTERVAL_NS =
+      TimeUnit.MILLISECONDS.toNanos(Long.getLong("raftgraph.bench.send_interval_ms", 1));
 
   /** Lets a lane that is behind schedule also read responses. */
   private static final int MAX_OPERATIONS_PER_TICK = 256;
