@@ -1,7 +1,9 @@
 package io.raftgraph.server.peer;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -82,11 +84,25 @@ final class PeerLink {
         loop,
         peer.getAddress(),
         hello,
-        (channel, _) -> addChannel(channel, hello.senderNode() < hello.receiverNode()),
+        this::onHelloReply,
         () -> {
           hasOutboundChannel = false;
           scheduleRedial();
         });
+  }
+
+  /**
+   * A peer replies with an empty frame. If its port is unbound and ephemeral, TCP can connect the
+   * socket to itself, which echoes the hello.
+   */
+  private void onHelloReply(Channel channel, WireReader reply) {
+    if (reply.remaining() == 0) {
+      addChannel(channel, hello.senderNode() < hello.receiverNode());
+    } else {
+      // A reset avoids TIME_WAIT, which would keep the peer from binding its port.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
   }
 
   private void addChannel(Channel channel, boolean isPreferred) {

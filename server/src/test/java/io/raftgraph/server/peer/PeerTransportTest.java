@@ -1,6 +1,7 @@
 package io.raftgraph.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +152,22 @@ class PeerTransportTest {
 
     assertThat(first.send(1, 2, false, new byte[2])).isTrue();
     await().until(() -> restarted.batches.size() == 1);
+  }
+
+  @Test
+  void connectionThatEchoesTheHelloIsReset() throws IOException {
+    second.loops.close();
+    first.awaitEvents("disconnected", "connected", "disconnected");
+
+    try (ServerSocket server = new ServerSocket()) {
+      server.bind(HostPort.parse(addresses.get(2)).resolve());
+      server.setSoTimeout(10_000);
+      try (Socket socket = server.accept()) {
+        socket.setSoTimeout(10_000);
+        assertThatThrownBy(() -> socket.getInputStream().transferTo(socket.getOutputStream()))
+            .isInstanceOf(SocketException.class);
+      }
+    }
   }
 
   @Test
