@@ -24,6 +24,9 @@ final class Election {
   /** Whether each voter that supports this phase is current. */
   private final Map<Integer, Boolean> grants = new HashMap<>();
 
+  /** By rival, the last index at which this phase repeated its request. */
+  private final Map<Integer, Long> repeatedIndexes = new HashMap<>();
+
   private Phase phase = Phase.NONE;
   private int attemptCount;
   private long timeoutNs;
@@ -123,8 +126,13 @@ final class Election {
           order < 0 || (order == 0 && state.incarnation() > envelope.senderIncarnation());
       if (outranksRival) {
         granted = false;
-        // The rival may have refused the first request because it still had a leader.
-        sendRequest(envelope.senderId());
+        // The rival may have refused the first request because it still had a leader. It is
+        // repeated
+        // once per log position: with different preferences, both sides would repeat it forever.
+        Long repeatedIndex = repeatedIndexes.put(envelope.senderId(), state.log.lastIndex());
+        if (repeatedIndex == null || repeatedIndex != state.log.lastIndex()) {
+          sendRequest(envelope.senderId());
+        }
       } else if (granted) {
         phase = Phase.NONE;
       }
@@ -168,6 +176,7 @@ final class Election {
   private void startPhase(Phase newPhase) {
     phase = newPhase;
     grants.clear();
+    repeatedIndexes.clear();
     grants.put(state.nodeId, state.isCurrent());
     resetTimer();
     sendRequests();
