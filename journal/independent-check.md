@@ -40,6 +40,10 @@ shared, and the load was 150-350 acknowledged writes/s including outages. Networ
 | `d49c1c6` | default | 8 | 37,554 | 51,711 | 94,887 | none |
 | `d49c1c6` | 16 shards, 128 KiB retention | 7 | 46,240 | 59,957 | 116,757 | none |
 | `d49c1c6` | 5 nodes, moves | 3 | 25,965 | 36,960 | 64,528 | none |
+| `067dd9b` | default, 8-core VM | 8 | 33,264 | 63,165 | 84,406 | none |
+| `9e916ee` | default, 8-core VM | 7 | 36,964 | 51,829 | 92,187 | finding 9: a node did not restart, so P7 failed |
+| `9e916ee` | as above, ports below the ephemeral range | 8 | 41,338 | 67,686 | 103,518 | none |
+| `9e916ee` | as above | 8 | 32,531 | 61,620 | 81,032 | none |
 
 Four membership commands in the runs with moves exited with `UNAVAILABLE` while all five nodes were killed. Two earlier
 runs were discarded, because the recorder used a stale pid and so did not kill the intended node.
@@ -60,6 +64,7 @@ from the CSV file. A backup, restored into another shard count, gave an equal ex
 | 6 | `cluster start` of a wiped node hung while its peers were down | It waited for the engine, which needs a peer's cluster map |
 | 7 | A flipped bit in the identity file could stop a node's start (found by reading the code) | The file had no checksum |
 | 8 | `HEAD /health/live` got 404. Unclear errors for an HTTP port in `--address`, too few addresses in `admin init`, and a deleted node directory | |
+| 9 | A restarted node could not bind its peer port, which was in the kernel's ephemeral range | Another node's dial got that port as its source, connected to itself, and took its own hello for the reply. A reply that is not empty now resets the connection |
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.
