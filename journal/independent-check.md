@@ -44,6 +44,7 @@ shared, and the load was 150-350 acknowledged writes/s including outages. Networ
 | `9e916ee` | default, 8-core VM | 7 | 36,964 | 51,829 | 92,187 | finding 9: a node did not restart, so P7 failed |
 | `9e916ee` | as above, ports below the ephemeral range | 8 | 41,338 | 67,686 | 103,518 | none |
 | `9e916ee` | as above | 8 | 32,531 | 61,620 | 81,032 | none |
+| `65f3798` | as above, with fix 9 | 8 | 36,485 | 62,187 | 91,776 | none |
 
 Four membership commands in the runs with moves exited with `UNAVAILABLE` while all five nodes were killed. Two earlier
 runs were discarded, because the recorder used a stale pid and so did not kill the intended node.
