@@ -5,7 +5,7 @@ of free disk; generators have 8 cores. The network is a user-space tunnel that u
 Between ten pairs, the median round trip was 1.6 to 4.6 ms (p99 3.4 to 9.8), and one connection carried 69 to 216 MB/s.
 A busy server spent 0.5 to 1.1 cores in the tunnel and lost up to 12% to other guests.
 
-No run had a violation. **No run met the latency limits**, so there is no rated load for `fleet`.
+Only the first run at 50,000/s reported violations; see below. **No run met the latency limits**, so there is no rated load for `fleet`.
 
 ## The defaults collapse
 
@@ -44,6 +44,31 @@ and it was not measured on loopback or on a physical network.
 Wrong guess: that fixed per-message costs would decide. CPU per payment falls almost in inverse proportion to the rate, so
 wake-ups and system calls dominate at these rates.
 
+With `query.leader_confirmation: read_index` instead of `coordinator`, on 6 nodes with a 2 ms interval, check p50 / p99 was
+63 / 154 ms at 10,000/s and 63 / 299 ms at 15,000/s, with the same messages and CPU.
+
+## Thirty nodes with 600M edges
+
+| Payments/s | Generators, consumers | Settings | Result |
+|--:|---|---|---|
+| 16,700 for 25 s | 10, 200 | Interval 3 ms | No failed request. Worst generator: check 67 / 1,720 ms, write 59 / 791 ms, delivery p99 1,036 ms. Per payment: 55 messages, 12.4 network writes, 2,810 µs |
+| 50,000 for 240 s | 10, 300 | Interval 6 ms, `node.cycle_interval: 1ms`, 40 s of warm-up after a restart | Overloaded before the fault: check p50 3 to 7 s. Half of all requests failed, and there were 370 elections |
+
+The first run was meant to be 25,000/s, but 5 of 15 generators missed the start time; its figures are corrected for that.
+Both have ten consumer sets, twice the profile's deliveries. In the second, a rack was down for 120 s. Its nodes copied 2.3 GB and
+were ready 64 to 113 s after the restart, most of them only after the load had ended. No node crashed, and
+`verify --replicas-only` then passed on 607,864,460 edges in 33 s.
+
+**The second run reported about 23,600 violations per generator.** An aborted start had sent its first 4 s of payments,
+partly with other payment numbers, and they are not in the history file. The first findings fit that: the run's first writes
+were answered `UNCHANGED`. The other findings were not traced. It was not repeated at this size.
+
+## Open: a returning rack overloads the cluster
+
+On 15 nodes at 10,000/s, a rack was down for 60 s. Check p99 per second reached 0.8 s at the kill, and was mostly 80 to 200 ms
+while the rack was down. It was 4.8 s after the restart. The nodes were ready after 21 to 38 s, and from 20 s until the run ended 40 s later,
+requests timed out. There was no violation. The likely cause is that JVMs that have not compiled their code take back leadership.
+Under overload, shards also report `NO_QUORUM` without any fault.
 
 ## Loading 600M edges
 
@@ -76,7 +101,7 @@ writes and the witness. Four checked runs had 0 violations in 2.1M answers, and 
 
 **Open: recovery of a whole cluster under load is slow.** The processes listened after 5 to 9 s, and then both cores were
 saturated by retried requests, compilation and the opening of 32 replicas. Normal priority for the compiler did not help,
-nor did normal priority for background threads.
+nor did normal priority for background threads. Without load, every shard had a leader after 19 s.
 
 ## Not run
 
