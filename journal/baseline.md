@@ -50,3 +50,18 @@ Commit `e9552a2`, run alternately with those last three:
 | 13.6, 35.8 | 15.7, 118.8 | 77.3 | 369 | 33.1 | 2.6 | 62 |
 
 CPU per payment falls as the rate rises, together with network writes per payment, so compare it only at equal rates.
+
+## Steady capacity against the baseline
+
+The baseline and `9e916ee` ran alternately: `--profile box --scale 0.003 --find-max --rate 20000 --scenario steady
+--warm-up 25s --duration 5s`. Each run was stopped after its 5 s probes, so no rate was confirmed by a full run. The host
+was contended; the wait is the time for which the VM's CPUs were runnable but not running. No probe had a violation.
+
+| Round | Baseline payments/s | Its wait, s | `9e916ee` payments/s | Its wait, s |
+|--:|--:|--:|--:|--:|
+| 1 | 2,291 | 359 | 18,339 | 124 |
+| 2 | 18,339 | 111 | 40,000 | 47 |
+| 3 | 30,843 | 9 | 40,000 | 96 |
+
+The ratio of the medians, 2.2, mostly reflects that contention; best against best is 1.3. At 40,000, write p99 was
+22.5-22.7 and check p99.9 42.0-43.5. Both runs failed 43,620 on write p99 alone (28.0 and 28.8).

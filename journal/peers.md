@@ -49,3 +49,5 @@ Election timeout 500 ms, half its default; seed 1203919052. The script took 202 
 | 10,000 | 3.1, 9.3, 19.3 | 6.1, 13.1, 25.1 |
 
 Write outages after a leader's SIGKILL: etcd 565, 610, 672, 930, 496; raftgraph 98, 59, 108, 112, 109.
+
+These comparisons were not repeated after the speed work.
