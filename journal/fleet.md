@@ -61,7 +61,7 @@ were ready 64 to 113 s after the restart, most of them only after the load had e
 
 **The second run reported about 23,600 violations per generator.** An aborted start had sent its first 4 s of payments,
 partly with other payment numbers, and they are not in the history file. The first findings fit that: the run's first writes
-were answered `UNCHANGED`. The other findings were not traced. It was not repeated at this size.
+were answered `UNCHANGED`. The other findings were not traced. A 45 s repetition on a new cluster with 6M edges, also overloaded and with a rack down for 12 s, had 0 violations in 8.6M answers (30 undecided). It was not repeated with 600M edges.
 
 ## Open: a returning rack overloads the cluster
 
