@@ -77,3 +77,18 @@ twelve one-second samples at 24,000 payments/s:
 
 With 2,048 active requests per loop, scanning the table of calls for timeouts took 12% of an overloaded
 loop. Calls now keep their due times in an array. Only 512 requests are active, and the rest wait encoded.
+
+## The half profile misled
+
+Half of the profile nearly passed a rack restart at 16,000 payments/s, which suggested 32,000 for the whole. The whole
+profile overloaded at 36,000, failed at 20,000 and passed at 14,000 (`docs/performance.md`). Two things were missing from the proxy:
+
+- Five peers instead of two: 9.5 network writes per payment at 20,000/s, against 2.3 on the half profile at 16,000/s.
+  Loops were 60-75% busy at 20,000/s with all racks up. One connection per pair of nodes, instead of one per loop and
+  peer, is the next thing to try.
+- Checkpoints, which scale 0.01 hardly triggers. The worst seconds of both completed runs came before the kill, and
+  in the run that was watched, checkpoints were active then.
+
+At 20,000/s, two of the four silences of over 50 ms were checked against the collector's log, and both matched a
+collection with the heap 80-86% full. The heap is now touched at start. That change and the return to a 400 µs interval
+went into the passing run together with the lower rate, so neither gain is known by itself.

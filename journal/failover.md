@@ -32,3 +32,9 @@ About 0.1% of checks took 120 ms, only while all three replicas were up. Reading
 - A leader that both followers had outrun redirected reads that it had already accepted, and the caller backed off.
 - A read that arrived during a ReadIndex round did not start the next one, and waited for a heartbeat.
   Constant ReadIndex traffic had hidden this until confirmation moved to the coordinator.
+
+## Traps, alternately
+
+`f421c6e` (traps) against `7fc08d8` (none), six nodes at 30,000 payments/s, three runs each. Outages were 1,679, 635 and
+2,507 ms against 360, 457 and 1,253 ms. The host was contended in the runs of 1,679, 2,507 and 1,253 ms. Quiet runs
+cost 535 against 562-565 µs of CPU per payment.

@@ -32,3 +32,8 @@ each answered with about 7 terms. Neither was measured.
 
 Accepting a report that is older than the request makes `ReadConsistencyTest` return a stale value, so the test covers the
 rule that safety depends on.
+
+## The default
+
+`coordinator` is the default. With bound loops the median check fell from 8.2 to 4.3 ms on one machine (one run each), and
+from 63 to 26 ms on six machines (`fleet.md`).
