@@ -50,3 +50,15 @@ Scripted tests cover those cases.
 Steady cost per node is flat, and consumers on a replica's node add no message between nodes. The busiest node
 is the metadata leader, with one ping per node and second. Leader notices cost nodes x elections, which is
 small at this size. The 300-node rack failure took 1,020 ms instead of 20, which exposed an election bug (`bugs-consensus.md`).
+
+## Long runs
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 1 to 100,000: 2.2M faults, 107M requests, 1.5M elections, 215,000 repairs, 22,000 moves | aad5300 | 1 failed |
+| `FaultSoak`, 2 x 60 minutes: 2.07M operations, 867 faults | d49c1c6 with the relay connected | No violation |
+| `FaultSoak`, 2 x 32 minutes: 707,000 operations, 323 faults | ba186f3 | No violation |
+| `FaultSoak`, 2 x 12 minutes: 589,000 operations | aad5300 | No violation |
+
+The failure is seed 21805, a divergence in a cluster with one replica per shard. A shard moved back to an
+earlier node, whose repair stopped at an old configuration with itself as the only voter, and it elected itself.
