@@ -19,6 +19,7 @@
 | Simulator, 1 of 76,000 | Since a suspected leader's messages no longer cancel a campaign, a replica that they demoted still won, and halted | A campaign ends when the replica may no longer campaign |
 | Simulator, 1 of 76,000 | A log recovered from a snapshot alone restarted its offsets at 0, and peers copied them. No quarantined segment then matched, and retained changes were lost | Match by index and term, and rebase the offset |
 | Simulator, 1 of 100,000 | Two pre-candidates with different cluster maps each ranked itself first and answered every request with another. Duplication multiplied them until memory ran out | Repeat a request once per log position |
+| Simulator, 1 of 100,000 | **Divergence** with one replica: a shard moved back to an earlier node, whose repair stopped at an old configuration with itself as the only voter. It elected itself | A replica that started empty trusts no such configuration until it has been current |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 

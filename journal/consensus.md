@@ -41,7 +41,7 @@ always tell. Entries wait for the local fsync instead, and a leader with a stall
   learners as current is unsafe, because a wiped voter cannot know that it is not a new learner. A learner
   now needs a confirmed leader in whose log it is not a voter.
 - With all disks wiped, the unanimous election would restart the shard empty under its old history. The
-  first version did that; it was noticed in review, not by a test. The hard state now has a `founding` flag.
+  first version did that; it was noticed in review, not by a test. The hard state now has a `FOUNDING` stage.
 - After an override, a returning replica may hold committed entries that conflict with the new log. The first
   idea, an override index and term in the configuration, fails for a replica that misses two overrides. An
   epoch in the high bits of the term needs no other state.

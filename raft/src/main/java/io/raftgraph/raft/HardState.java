@@ -7,22 +7,37 @@ import java.nio.ByteBuffer;
  *
  * @param votedFor the node that received the vote in {@code term}, or {@link Configuration#NO_NODE}
  * @param recovering whether the disk may have lost state that the replica once reported as durable
- * @param founding whether the replica took part in creating the group and has applied nothing yet.
- *     Only then may it campaign with an empty log, so a group that lost every disk never restarts
- *     empty
  */
-public record HardState(long term, int votedFor, boolean recovering, boolean founding) {
+public record HardState(long term, int votedFor, boolean recovering, Stage stage) {
+  /** How the replica came by its log. The ordinal is stored. */
+  public enum Stage {
+    /** It has been a current member with a log. */
+    ESTABLISHED,
+    /**
+     * It took part in creating the group and has applied nothing. Only then may it campaign with an
+     * empty log, so a group that lost every disk never restarts empty.
+     */
+    FOUNDING,
+    /**
+     * It started empty and has not yet been current. Its log may end in an old configuration with
+     * itself as the only voter, so it never trusts such a configuration.
+     */
+    JOINING
+  }
+
   /** The state of a founding voter. Valid only in the one-time creation of a group. */
-  public static final HardState NEW_GROUP = new HardState(0, Configuration.NO_NODE, false, true);
+  public static final HardState NEW_GROUP =
+      new HardState(0, Configuration.NO_NODE, false, Stage.FOUNDING);
 
   /** The state of any other replica without stored state: a wiped voter or a new learner. */
-  public static final HardState EMPTY_DISK = new HardState(0, Configuration.NO_NODE, true, false);
+  public static final HardState EMPTY_DISK =
+      new HardState(0, Configuration.NO_NODE, true, Stage.JOINING);
 
   private static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 15;
 
   public HardState toRecovering() {
-    return new HardState(term, votedFor, true, founding);
+    return new HardState(term, votedFor, true, stage);
   }
 
   public byte[] encode() {
@@ -31,17 +46,20 @@ public record HardState(long term, int votedFor, boolean recovering, boolean fou
         .putLong(term)
         .putInt(votedFor)
         .put((byte) (recovering ? 1 : 0))
-        .put((byte) (founding ? 1 : 0))
+        .put((byte) stage.ordinal())
         .array();
   }
 
   /** Reverses {@link #encode}, or throws {@link IllegalArgumentException}. */
   public static HardState decode(byte[] bytes) {
-    if (bytes.length != ENCODED_BYTES || bytes[0] != FORMAT_VERSION) {
+    if (bytes.length != ENCODED_BYTES
+        || bytes[0] != FORMAT_VERSION
+        || Byte.toUnsignedInt(bytes[ENCODED_BYTES - 1]) >= Stage.values().length) {
       throw new IllegalArgumentException(
           "hard state of " + bytes.length + " bytes is not in format " + FORMAT_VERSION);
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(1);
-    return new HardState(buffer.getLong(), buffer.getInt(), buffer.get() != 0, buffer.get() != 0);
+    return new HardState(
+        buffer.getLong(), buffer.getInt(), buffer.get() != 0, Stage.values()[buffer.get()]);
   }
 }

@@ -117,7 +117,11 @@ final class Recovery {
   }
 
   private void checkTermQuery() {
-    if (!getRequiredVoters().isEmpty() && getAwaitedVoters().isEmpty()) {
+    Set<Integer> voters = getRequiredVoters();
+    if (state.isJoining()) {
+      voters.remove(state.nodeId);
+    }
+    if (!voters.isEmpty() && getAwaitedVoters().isEmpty()) {
       termQueryFinished = true;
       spendVote();
     }

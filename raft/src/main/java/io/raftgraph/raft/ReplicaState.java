@@ -34,7 +34,8 @@ final class ReplicaState {
     if (hardState.term() < log.lastTerm()) {
       // Copied segments can be durable before the term that they carry.
       hardState =
-          new HardState(log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), false);
+          new HardState(
+              log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), hardState.stage());
     }
     renewIncarnation();
   }
@@ -65,19 +66,26 @@ final class ReplicaState {
   }
 
   void persistVote(long term, int votedFor) {
-    persistHardState(new HardState(term, votedFor, hardState.recovering(), isFounding()));
+    persistHardState(new HardState(term, votedFor, hardState.recovering(), hardState.stage()));
   }
 
   void persistRecovering(boolean recovering) {
-    persistHardState(new HardState(term(), votedFor(), recovering, isFounding()));
+    HardState.Stage stage =
+        isJoining() && !recovering ? HardState.Stage.ESTABLISHED : hardState.stage();
+    persistHardState(new HardState(term(), votedFor(), recovering, stage));
+  }
+
+  boolean isJoining() {
+    return hardState.stage() == HardState.Stage.JOINING;
   }
 
   boolean isFounding() {
-    return hardState.founding();
+    return hardState.stage() == HardState.Stage.FOUNDING;
   }
 
   void endFounding() {
-    persistHardState(new HardState(term(), votedFor(), hardState.recovering(), false));
+    persistHardState(
+        new HardState(term(), votedFor(), hardState.recovering(), HardState.Stage.ESTABLISHED));
   }
 
   boolean isHardStateDurable() {

@@ -290,6 +290,7 @@ final class RoleMachine {
   private boolean canCampaign() {
     return state.configuration().isVoter(state.nodeId)
         && (state.log.lastIndex() > 0 || state.isFounding())
+        && (state.configuration().voters().size() > 1 || !state.isJoining())
         && recovery.canVote()
         && !repairing;
   }

@@ -116,4 +116,15 @@ class RecoveryTest {
 
     assertThat(created.getLeaderIds()).hasSize(1);
   }
+
+  @Test
+  void rejoiningReplicaDoesNotTrustOldConfigurationWithOnlyItself() {
+    TestCluster single = TestCluster.startWithLeader(1);
+    TestDisk partlyRepaired = new TestDisk(HardState.EMPTY_DISK, Configuration.EMPTY);
+    partlyRepaired.appliedEntries.addAll(single.committedEntries);
+    single.startReplica(1, partlyRepaired);
+    single.runFor(5000);
+
+    assertThat(single.getLeaderIds()).isEmpty();
+  }
 }
