@@ -30,3 +30,21 @@ passes with probability about 0.5^k, and each list is filtered by itself.
   so an answer without the payment's own edge was legal. With separate ticks all are found.
 - Short probes cannot include the failover: 200 ms of outage is 2% of a 10 s run, against a limit of 0.1%. The search
   probes with the rack already down, and only the full runs kill it.
+
+## Checking time
+
+After an overloaded run the check took minutes. A synthetic run showed why: 30M payments at 100,000/s, scale 0.05, and answers
+generated from the model at a random instant of their interval. On 8 cores of a VM, single runs:
+
+| Latency of every request | CPU per risk check, before | After |
+|---|--:|--:|
+| 20 ms | 38 us | 18 us |
+| 5 s | 1,154 us | 79 us |
+
+In 5 s the hottest list has 1,350 versions, and each answer selected the edges of each version again. Now the hash of a
+one-hop answer is cached per version, the neighbors of every version are in a table (about 1 GB for this run), a union is
+extended and undone instead of rebuilt, and a cycle search stops looking for a truncated version once it has one. The four
+changes were measured only together. Building the model takes 4 to 10 s. One of 4M answers at 5 s was undecided.
+
+`--find-max` treated one failed 10 s probe as an upper bound, so one pause of the machine capped the search. It now repeats
+a failed probe.

@@ -3,9 +3,7 @@ package io.raftgraph.bench.check;
 import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
 import io.raftgraph.bench.workload.Workload;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /** Checks every recorded answer against the model, on all cores. */
 public final class AnswerChecker {
@@ -39,30 +37,26 @@ public final class AnswerChecker {
 
   /** Returns the counts of all answers that this checker has examined. */
   public Result checkAnswers(AnswerLog log) {
-    // The costly rows are adjacent, around an outage, so the workers take small ranges in turn.
-    AtomicInteger nextRow = new AtomicInteger();
-    IntStream.range(0, Runtime.getRuntime().availableProcessors())
-        .parallel()
-        .forEach(_ -> new Worker().checkRows(log, nextRow));
+    ParallelRanges.runWorkers(
+        log.getRowCount(),
+        ROWS_PER_TASK,
+        () -> {
+          Worker worker = new Worker();
+          return row -> worker.checkRow(log, row);
+        });
     return new Result(correctCount.sum(), wrongCount.sum(), undecidedCount.sum());
   }
 
   private final class Worker {
     private final OneHopMatcher oneHop = new OneHopMatcher(model);
-    private final TwoHopMatcher sharedDevices = TwoHopMatcher.createForSharedDevices(model);
-    private final TwoHopMatcher transfers = TwoHopMatcher.createForTransfers(model);
+    private final TwoHopMatcher sharedDevices =
+        new TwoHopMatcher(model.accountDevices, model.deviceAccounts, true);
+    private final TwoHopMatcher transfers =
+        new TwoHopMatcher(model.transferTargets, model.transferTargets, false);
     private final CycleMatcher cycles = new CycleMatcher(model);
     private final RecordedAnswer answer = new RecordedAnswer();
 
-    void checkRows(AnswerLog log, AtomicInteger nextRow) {
-      for (int first; (first = nextRow.getAndAdd(ROWS_PER_TASK)) < log.getRowCount(); ) {
-        for (int row = first; row < Math.min(first + ROWS_PER_TASK, log.getRowCount()); row++) {
-          checkRow(log, row);
-        }
-      }
-    }
-
-    private void checkRow(AnswerLog log, int row) {
+    void checkRow(AnswerLog log, int row) {
       RiskCheck check = workload.getRiskCheck(log.getPayment(row));
       for (int queryIndex = 0; queryIndex < RiskCheck.QUERY_COUNT; queryIndex++) {
         if (!log.readAnswer(row, queryIndex, answer)) {

@@ -42,8 +42,12 @@ public final class AnswerDigest {
 
   /** Completes the digest. The flag replaces the lowest bit of the hash. */
   public AnswerDigest setTruncated(boolean truncated) {
-    hash = (hash & ~1) | (truncated ? 1 : 0);
+    hash = completeHash(hash, truncated);
     return this;
+  }
+
+  static int completeHash(int hash, boolean truncated) {
+    return (hash & ~1) | (truncated ? 1 : 0);
   }
 
   boolean isTruncated() {

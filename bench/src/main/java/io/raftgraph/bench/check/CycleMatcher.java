@@ -32,7 +32,7 @@ final class CycleMatcher {
     this.model = model;
     Arrays.setAll(
         selections,
-        _ -> new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.TRANSFER_LIMIT));
+        _ -> new EdgeSelection(model.keys, VertexLabel.ACCOUNT, RiskQuery.TRANSFER_LIMIT));
   }
 
   boolean matchAnswer(RecordedAnswer answer, int start) {
@@ -40,33 +40,40 @@ final class CycleMatcher {
     return answer.digest.hash >>> 1 == 0
         && hopCount <= RiskQuery.MAX_CYCLE_HOPS
         && explainSubtree(
-                answer, start, new Expansion(0, start, start, Long.MIN_VALUE, hopCount > 0))
-            == getRequiredExplanation(answer);
+                answer,
+                start,
+                new Expansion(0, start, start, Long.MIN_VALUE, hopCount > 0),
+                answer.digest.isTruncated())
+            == (answer.digest.isTruncated() ? Explanation.TRUNCATED : Explanation.COMPLETE);
   }
 
-  private static Explanation getRequiredExplanation(RecordedAnswer answer) {
-    return answer.digest.isTruncated() ? Explanation.TRUNCATED : Explanation.COMPLETE;
-  }
-
-  private Explanation explainSubtree(RecordedAnswer answer, int start, Expansion expansion) {
-    Explanation required = getRequiredExplanation(answer);
+  /** {@code needsTruncation} is true while no list accounts for the answer's truncation. */
+  private Explanation explainSubtree(
+      RecordedAnswer answer, int start, Expansion expansion, boolean needsTruncation) {
     Set<Explanation> found = EnumSet.noneOf(Explanation.class);
-    boolean hasRequired =
-        answer.findVersion(
-            model.accountTransfers(),
-            expansion.vertex(),
-            expansion.fromMs(),
-            selections[expansion.hop()],
-            () ->
-                found.add(explainSelection(answer, start, expansion)) && found.contains(required));
-    if (hasRequired) {
-      return required;
+    answer.findVersion(
+        model.accountTransfers,
+        expansion.vertex(),
+        expansion.fromMs(),
+        selections[expansion.hop()],
+        () -> {
+          Explanation explanation = explainSelection(answer, start, expansion, needsTruncation);
+          found.add(explanation);
+          return switch (explanation) {
+            case NONE -> false;
+            case COMPLETE -> !needsTruncation;
+            case TRUNCATED -> answer.digest.isTruncated();
+          };
+        });
+    if (answer.digest.isTruncated() && found.contains(Explanation.TRUNCATED)) {
+      return Explanation.TRUNCATED;
     }
     // Another subtree may still account for the truncation.
     return found.contains(Explanation.COMPLETE) ? Explanation.COMPLETE : Explanation.NONE;
   }
 
-  private Explanation explainSelection(RecordedAnswer answer, int start, Expansion expansion) {
+  private Explanation explainSelection(
+      RecordedAnswer answer, int start, Expansion expansion, boolean needsTruncation) {
     EdgeSelection selection = selections[expansion.hop()];
     int cycleEdge = expansion.onCycle() ? findCycleEdge(answer, expansion) : -1;
     if (expansion.onCycle() && cycleEdge < 0) {
@@ -95,7 +102,8 @@ final class CycleMatcher {
                     expansion.vertex(),
                     neighbor,
                     selection.timestampsMs[i] + 1,
-                    i == cycleEdge));
+                    i == cycleEdge),
+                needsTruncation && !truncated);
       }
       if (explanation == Explanation.NONE) {
         return explanation;

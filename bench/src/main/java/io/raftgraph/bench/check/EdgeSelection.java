@@ -43,8 +43,9 @@ final class EdgeSelection {
     return isTruncated() ? timestampsMs[limit] : fromMs;
   }
 
-  long hashNeighbor(int index) {
-    return Digests.hashVertex(neighborLabel, keys.getVertexKey(neighborLabel, neighbors[index]));
+  /** Includes the edge beyond the limit. Returns {@link Long#MAX_VALUE} without edges. */
+  long getOldestTimestampMs() {
+    return size == 0 ? Long.MAX_VALUE : timestampsMs[size - 1];
   }
 
   /** Hashes the selected outgoing payment at {@code index} with its properties. */

@@ -14,26 +14,52 @@ final class OneHopMatcher {
 
   OneHopMatcher(GraphModel model) {
     this.model = model;
-    payments = new EdgeSelection(model.keys(), VertexLabel.MERCHANT, RiskQuery.PAYMENT_LIMIT);
-    transfers = new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.TOTALS_LIMIT);
+    payments = new EdgeSelection(model.keys, VertexLabel.MERCHANT, RiskQuery.PAYMENT_LIMIT);
+    transfers = new EdgeSelection(model.keys, VertexLabel.ACCOUNT, RiskQuery.TOTALS_LIMIT);
   }
 
   boolean matchRecentPayments(RecordedAnswer answer, int card) {
     return answer.findVersion(
-        model.cardPayments(),
+        model.cardPayments,
         card,
-        Long.MIN_VALUE,
-        payments,
-        () -> hashPayments(card) == answer.digest.hash);
+        version -> {
+          int row = VersionedEdgeLists.getRow(card, version);
+          int hash = model.recentPaymentHashes[row];
+          if (hash == 0) {
+            model.cardPayments.selectEdges(card, version, Long.MIN_VALUE, payments);
+            hash = hashPayments(card);
+            model.recentPaymentHashes[row] = hash;
+          }
+          return hash == answer.digest.hash;
+        });
   }
 
   boolean matchTransferTotals(RecordedAnswer answer, int account, long fromMs) {
     return answer.findVersion(
-        model.accountTransfers(),
+        model.accountTransfers,
         account,
-        fromMs,
-        transfers,
-        () -> hashTotals() == answer.digest.hash);
+        version -> getTotalsHash(account, version, fromMs) == answer.digest.hash);
+  }
+
+  /**
+   * The cached hash is that of the longest window. It holds for each window that contains its
+   * oldest edge.
+   */
+  private int getTotalsHash(int account, int version, long fromMs) {
+    int row = VersionedEdgeLists.getRow(account, version);
+    long entry = model.transferTotals.getOpaque(row);
+    if (entry == 0) {
+      model.accountTransfers.selectEdges(account, version, model.firstWindowStartMs, transfers);
+      long validityMs =
+          Math.min(Integer.MAX_VALUE, transfers.getOldestTimestampMs() - model.firstWindowStartMs);
+      entry = (validityMs << Integer.SIZE) | Integer.toUnsignedLong(hashTotals());
+      model.transferTotals.setOpaque(row, entry);
+    }
+    if (fromMs - model.firstWindowStartMs <= entry >> Integer.SIZE) {
+      return (int) entry;
+    }
+    model.accountTransfers.selectEdges(account, version, fromMs, transfers);
+    return hashTotals();
   }
 
   private int hashPayments(int card) {
@@ -47,7 +73,7 @@ final class OneHopMatcher {
   private int hashTotals() {
     long sum = 0;
     for (int i = 0; i < transfers.getCount(); i++) {
-      sum += Keys.getAmount(model.keys().getEdgeKey(transfers.edgeIds[i]));
+      sum += Keys.getAmount(model.keys.getEdgeKey(transfers.edgeIds[i]));
     }
     expected.clear();
     expected.addListElement(transfers.getCount());

@@ -1,6 +1,7 @@
 package io.raftgraph.bench.check;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** One answer under examination, and the work that the search for its explanation may still do. */
 final class RecordedAnswer {
@@ -29,12 +30,22 @@ final class RecordedAnswer {
       long fromMs,
       EdgeSelection selection,
       BooleanSupplier predicate) {
+    return findVersion(
+        lists,
+        vertex,
+        version -> {
+          lists.selectEdges(vertex, version, fromMs, selection);
+          return predicate.getAsBoolean();
+        });
+  }
+
+  /** Returns whether {@code predicate} accepts a version that this answer may have seen. */
+  boolean findVersion(VersionedEdgeLists lists, int vertex, IntPredicate predicate) {
     int newestVersion = lists.getNewestVersion(vertex, receiveTick);
     for (int version = lists.getOldestVersion(vertex, sendTick);
         version <= newestVersion && consumeStep();
         version++) {
-      lists.selectEdges(vertex, version, fromMs, selection);
-      if (predicate.getAsBoolean()) {
+      if (predicate.test(version)) {
         return true;
       }
     }

@@ -1,13 +1,8 @@
 package io.raftgraph.bench.check;
 
 import io.raftgraph.bench.workload.RiskQuery;
-import io.raftgraph.bench.workload.VertexLabel;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -16,149 +11,143 @@ import org.agrona.collections.LongHashSet;
  * second-hop list by itself, so few combinations remain. Not thread-safe.
  */
 final class TwoHopMatcher {
-  /** What one version of a second-hop list contributes to the answer. */
-  private record Contribution(long[] vertexHashes, boolean truncated) {}
+  /** A hash table that has grown beyond this is replaced, because clearing it would be slow. */
+  private static final int MAX_REUSED_SIZE = 32;
 
-  private final VersionedEdgeLists firstLists;
-  private final VersionedEdgeLists secondLists;
-  private final EdgeSelection firstHop;
-  private final EdgeSelection secondHop;
+  private final NeighborTable firstHop;
+  private final NeighborTable secondHop;
   private final boolean excludesStart;
-  private final AnswerDigest expected = new AnswerDigest();
-  private final LongHashSet distinctVertices = new LongHashSet(256);
+  private final VertexUnion union = new VertexUnion();
 
-  private TwoHopMatcher(
-      VersionedEdgeLists firstLists,
-      EdgeSelection firstHop,
-      VersionedEdgeLists secondLists,
-      EdgeSelection secondHop,
-      boolean excludesStart) {
-    this.firstLists = firstLists;
+  /** Candidate lists: a count, then as many rows of {@link #secondHop}. */
+  private final IntArrayList candidates = new IntArrayList();
+
+  /** The offsets of the candidate lists of the present first hop, shortest list first. */
+  private final int[] listOffsets =
+      new int[Math.max(RiskQuery.DEVICE_LIMIT, RiskQuery.TRANSFER_LIMIT)];
+
+  private int listCount;
+  private int excludedVertex;
+  private Int2IntHashMap offsetsByNeighbor = new Int2IntHashMap(-1);
+
+  /** Many choices give the same partial union, and this set skips the repeats. */
+  private LongHashSet triedUnions = new LongHashSet();
+
+  TwoHopMatcher(NeighborTable firstHop, NeighborTable secondHop, boolean excludesStart) {
     this.firstHop = firstHop;
-    this.secondLists = secondLists;
     this.secondHop = secondHop;
     this.excludesStart = excludesStart;
   }
 
-  static TwoHopMatcher createForSharedDevices(GraphModel model) {
-    return new TwoHopMatcher(
-        model.accountDevices(),
-        new EdgeSelection(model.keys(), VertexLabel.DEVICE, RiskQuery.DEVICE_LIMIT),
-        model.deviceAccounts(),
-        new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.DEVICE_ACCOUNT_LIMIT),
-        true);
-  }
-
-  static TwoHopMatcher createForTransfers(GraphModel model) {
-    return new TwoHopMatcher(
-        model.accountTransfers(),
-        new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.TRANSFER_LIMIT),
-        model.accountTransfers(),
-        new EdgeSelection(model.keys(), VertexLabel.ACCOUNT, RiskQuery.TRANSFER_LIMIT),
-        false);
-  }
-
   boolean matchAnswer(RecordedAnswer answer, int start) {
-    Map<Integer, List<Contribution>> candidatesByNeighbor = new HashMap<>();
+    excludedVertex = excludesStart ? start : -1;
+    candidates.clear();
+    if (offsetsByNeighbor.size() > MAX_REUSED_SIZE) {
+      offsetsByNeighbor = new Int2IntHashMap(-1);
+    }
+    offsetsByNeighbor.clear();
     return answer.findVersion(
-        firstLists,
+        firstHop.lists,
         start,
-        Long.MIN_VALUE,
-        firstHop,
-        () -> matchSecondHop(answer, start, candidatesByNeighbor));
+        version -> matchSecondHop(answer, VersionedEdgeLists.getRow(start, version)));
   }
 
-  private boolean matchSecondHop(
-      RecordedAnswer answer, int start, Map<Integer, List<Contribution>> candidatesByNeighbor) {
-    List<List<Contribution>> candidateLists = new ArrayList<>();
-    for (int i = 0; i < firstHop.getCount(); i++) {
-      if (isFirstOccurrence(i)) {
-        List<Contribution> candidates =
-            candidatesByNeighbor.computeIfAbsent(
-                firstHop.neighbors[i], neighbor -> listCandidates(answer, start, neighbor));
-        if (candidates.isEmpty()) {
-          return false;
-        }
-        candidateLists.add(candidates);
+  private boolean matchSecondHop(RecordedAnswer answer, int firstRow) {
+    listCount = 0;
+    for (int i = 0; i < firstHop.getNeighborCount(firstRow); i++) {
+      int offset = listCandidates(answer, firstHop.getNeighbor(firstRow, i));
+      if (candidates.getInt(offset) == 0) {
+        return false;
+      }
+      insertList(offset);
+    }
+    if (triedUnions.size() > MAX_REUSED_SIZE) {
+      triedUnions = new LongHashSet();
+    }
+    triedUnions.clear();
+    union.truncateTo(0);
+    return findCombination(answer, 0, 0, firstHop.isTruncated(firstRow));
+  }
+
+  /** A neighbor that occurs twice in the first hop is expanded once, in one version. */
+  private void insertList(int offset) {
+    for (int i = 0; i < listCount; i++) {
+      if (listOffsets[i] == offset) {
+        return;
       }
     }
-    candidateLists.sort(Comparator.comparingInt(List::size));
-    return findCombination(answer, candidateLists, new ArrayList<>(), new LongHashSet());
+    int index = listCount++;
+    for (;
+        index > 0 && candidates.getInt(listOffsets[index - 1]) > candidates.getInt(offset);
+        index--) {
+      listOffsets[index] = listOffsets[index - 1];
+    }
+    listOffsets[index] = offset;
   }
 
-  private boolean isFirstOccurrence(int index) {
-    for (int i = 0; i < index; i++) {
-      if (firstHop.neighbors[i] == firstHop.neighbors[index]) {
+  /** Returns the offset of the candidate list of {@code neighbor}. */
+  private int listCandidates(RecordedAnswer answer, int neighbor) {
+    int offset = candidates.size();
+    int existingOffset = offsetsByNeighbor.putIfAbsent(neighbor, offset);
+    if (existingOffset >= 0) {
+      return existingOffset;
+    }
+    candidates.addInt(0);
+    int oldestVersion = secondHop.lists.getOldestVersion(neighbor, answer.sendTick);
+    int newestVersion = secondHop.lists.getNewestVersion(neighbor, answer.receiveTick);
+    for (int version = oldestVersion; version <= newestVersion && answer.consumeStep(); version++) {
+      int row = VersionedEdgeLists.getRow(neighbor, version);
+      if (passesFilter(answer.digest, row)) {
+        candidates.addInt(row);
+      }
+    }
+    candidates.setInt(offset, candidates.size() - offset - 1);
+    return offset;
+  }
+
+  private boolean passesFilter(AnswerDigest digest, int row) {
+    for (int i = 0; i < secondHop.getNeighborCount(row); i++) {
+      int vertex = secondHop.getNeighbor(row, i);
+      if (vertex != excludedVertex && !digest.mayContainVertex(secondHop.hashNeighbor(vertex))) {
         return false;
       }
     }
     return true;
   }
 
-  private List<Contribution> listCandidates(RecordedAnswer answer, int start, int neighbor) {
-    List<Contribution> candidates = new ArrayList<>(2);
-    answer.findVersion(
-        secondLists,
-        neighbor,
-        Long.MIN_VALUE,
-        secondHop,
-        () -> {
-          addCandidate(answer.digest, start, candidates);
-          return false;
-        });
-    return candidates;
-  }
-
-  /** Adds the current second hop to {@code candidates}, unless the Bloom filter rules it out. */
-  private void addCandidate(AnswerDigest digest, int start, List<Contribution> candidates) {
-    long[] vertexHashes = new long[secondHop.getCount()];
-    int count = 0;
-    for (int i = 0; i < secondHop.getCount(); i++) {
-      if (!excludesStart || secondHop.neighbors[i] != start) {
-        vertexHashes[count] = secondHop.hashNeighbor(i);
-        if (!digest.mayContainVertex(vertexHashes[count++])) {
-          return;
-        }
-      }
-    }
-    candidates.add(new Contribution(Arrays.copyOf(vertexHashes, count), secondHop.isTruncated()));
-  }
-
-  /** Many choices give the same partial union, and {@code triedUnions} skips the repeats. */
+  /**
+   * Chooses a row of each list from {@code listIndex} on. {@code hashSum} covers {@link #union}.
+   */
   private boolean findCombination(
-      RecordedAnswer answer,
-      List<List<Contribution>> candidateLists,
-      List<Contribution> chosen,
-      LongHashSet triedUnions) {
-    if (chosen.size() == candidateLists.size()) {
-      return hashUnion(chosen) == answer.digest.hash;
+      RecordedAnswer answer, int listIndex, long hashSum, boolean truncated) {
+    if (listIndex == listCount) {
+      return AnswerDigest.completeHash((int) hashSum, truncated) == answer.digest.hash;
     }
-    List<Contribution> candidates = candidateLists.get(chosen.size());
-    for (Contribution candidate : candidates) {
-      chosen.add(candidate);
-      if (answer.consumeStep()
-          && (candidates.size() == 1
-              || triedUnions.add(((long) chosen.size() << 32) + hashUnion(chosen)))
-          && findCombination(answer, candidateLists, chosen, triedUnions)) {
+    int offset = listOffsets[listIndex];
+    int count = candidates.getInt(offset);
+    int unionSize = union.getSize();
+    for (int i = 1; i <= count && answer.consumeStep(); i++) {
+      int row = candidates.getInt(offset + i);
+      long nextSum = hashSum + addToUnion(row);
+      boolean nextTruncated = truncated || secondHop.isTruncated(row);
+      if ((count == 1 || triedUnions.add(nextSum + 2L * listIndex + (nextTruncated ? 1 : 0)))
+          && findCombination(answer, listIndex + 1, nextSum, nextTruncated)) {
         return true;
       }
-      chosen.removeLast();
+      union.truncateTo(unionSize);
     }
     return false;
   }
 
-  private int hashUnion(List<Contribution> contributions) {
-    boolean truncated = firstHop.isTruncated();
-    expected.clear();
-    distinctVertices.clear();
-    for (Contribution contribution : contributions) {
-      truncated |= contribution.truncated();
-      for (long vertexHash : contribution.vertexHashes()) {
-        if (distinctVertices.add(vertexHash)) {
-          expected.addVertex(vertexHash);
-        }
+  /** Returns the sum of the hashes of the vertices that {@code row} adds. */
+  private long addToUnion(int row) {
+    long hashSum = 0;
+    for (int i = 0; i < secondHop.getNeighborCount(row); i++) {
+      int vertex = secondHop.getNeighbor(row, i);
+      if (vertex != excludedVertex && union.addVertex(vertex)) {
+        hashSum += secondHop.hashNeighbor(vertex);
       }
     }
-    return expected.setTruncated(truncated).hash;
+    return hashSum;
   }
 }

@@ -89,10 +89,27 @@ final class VersionedEdgeLists {
               savedTicks[event] = history.getSavedTick(log, payment);
               sentTicks[event] = history.getEarliestSendTick(payment);
             });
-    IntStream.range(0, vertexCount)
-        .parallel()
-        .filter(vertex -> starts[vertex] < starts[vertex + 1])
-        .forEach(this::linkEvents);
+    ParallelRanges.runWorkers(vertexCount, 64, () -> this::linkEvents);
+  }
+
+  /** Returns a number that is unique to a version of the list of {@code vertex}, and dense. */
+  static int getRow(int vertex, int version) {
+    return vertex + version;
+  }
+
+  int getRowCount() {
+    return getVertexCount() + starts[getVertexCount()];
+  }
+
+  int getVertexCount() {
+    return starts.length - 1;
+  }
+
+  /**
+   * Returns the first version of {@code vertex}, which equals the last one of {@code vertex - 1}.
+   */
+  int getFirstVersion(int vertex) {
+    return starts[vertex];
   }
 
   /** Returns the oldest version that a read sent at {@code sendTick} may see. */

@@ -10,6 +10,7 @@ import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.MutationResult;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -33,9 +34,12 @@ public final class WriteChecker {
   }
 
   public void checkWrites() {
+    CompletableFuture<Void> sequentialChecks =
+        CompletableFuture.allOf(
+            CompletableFuture.runAsync(this::checkRiskUpdates),
+            CompletableFuture.runAsync(this::checkDeviceUses));
     IntStream.range(0, history.getEndPayment()).parallel().forEach(this::checkPayment);
-    checkRiskUpdates();
-    checkDeviceUses();
+    sequentialChecks.join();
   }
 
   private void checkPayment(int payment) {

@@ -21,7 +21,7 @@ public final class WriteHistory {
   /** The outcome of a write that the client reported as not applied. */
   static final byte REFUSED = -1;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The changes of vertices and of out halves. */
   final ChangeLog decidedChanges = new ChangeLog();
@@ -34,6 +34,16 @@ public final class WriteHistory {
   int[] acknowledgedVersions = new int[0];
   byte[] acknowledgedOutcomes = new byte[0];
   private IntUnaryOperator earliestSendTicks = _ -> 0;
+  private long clusterChangeCount;
+
+  /** Returns the number of changes that all shards held at the end of the last recorded run. */
+  public long getClusterChangeCount() {
+    return clusterChangeCount;
+  }
+
+  public void setClusterChangeCount(long clusterChangeCount) {
+    this.clusterChangeCount = clusterChangeCount;
+  }
 
   /** Returns the number of the first payment that no run has used. */
   public int getEndPayment() {
@@ -99,6 +109,7 @@ public final class WriteHistory {
     try (DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       output.writeInt(FORMAT_VERSION);
+      output.writeLong(clusterChangeCount);
       output.writeInt(getEndPayment());
       for (int payment = 0; payment < getEndPayment(); payment++) {
         decidedChanges.writeRow(output, payment);
@@ -113,6 +124,7 @@ public final class WriteHistory {
       if (input.readInt() != FORMAT_VERSION) {
         throw new IOException(file + " is not a write history of format " + FORMAT_VERSION);
       }
+      clusterChangeCount = input.readLong();
       prepareRun(input.readInt(), _ -> 0);
       for (int payment = 0; payment < getEndPayment(); payment++) {
         decidedChanges.readRow(input, payment);

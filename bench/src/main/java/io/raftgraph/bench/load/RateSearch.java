@@ -15,8 +15,8 @@ public final class RateSearch {
   private RateSearch() {}
 
   /**
-   * Returns a passing rate within 10% of a failing one, or 0 if none down to {@link #MIN_RATE}
-   * passes.
+   * Returns a passing rate within 10% of one that failed twice, or 0 if none down to {@link
+   * #MIN_RATE} passes.
    */
   public static int findMaxRate(int initialRate, Trial trial)
       throws InterruptedException, IOException {
@@ -24,7 +24,9 @@ public final class RateSearch {
     int failingRate = Integer.MAX_VALUE;
     int rate = initialRate;
     while (rate >= MIN_RATE && failingRate > passingRate * TOLERANCE) {
-      if (trial.passesAt(rate)) {
+      // One pause of the machine fails a short trial, and would cap the rest of the search.
+      boolean passedAtOnce = trial.passesAt(rate);
+      if (passedAtOnce || trial.passesAt(rate)) {
         passingRate = rate;
       } else {
         failingRate = rate;

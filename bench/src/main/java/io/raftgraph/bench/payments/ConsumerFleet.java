@@ -16,6 +16,7 @@ import io.raftgraph.client.stream.StartPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +91,8 @@ final class ConsumerFleet {
       consumer.close();
     }
     ShardProgress[] recorded = progressBySet.getFirst();
+    history.setClusterChangeCount(
+        Arrays.stream(recorded).mapToLong(progress -> progress.lastSequence.get()).sum());
     for (ShardProgress[] progress : progressBySet) {
       for (int shard = 0; shard < progress.length; shard++) {
         if (progress[shard].hash != recorded[shard].hash) {

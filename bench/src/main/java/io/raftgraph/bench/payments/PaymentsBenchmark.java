@@ -145,6 +145,9 @@ public final class PaymentsBenchmark {
     } else if (plan.historyFile() != null && Files.exists(plan.historyFile())) {
       session.getHistory().loadFile(plan.historyFile());
     }
+    if (options.cluster() instanceof SessionOptions.External) {
+      UnrecordedWrites.requireNone(session);
+    }
   }
 
   private PaymentsReport completeRun(BenchmarkSession session, PaymentRun run, boolean restartsRack)

@@ -3,7 +3,9 @@ package io.raftgraph.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +19,14 @@ class RateSearchTest {
     int found = RateSearch.findMaxRate(25_000, rate -> rates.add(rate) && rate <= capacity);
 
     assertThat(found).isBetween((int) (capacity / 1.1), capacity);
-    assertThat(rates).hasSizeLessThanOrEqualTo(7);
+    assertThat(Set.copyOf(rates)).hasSizeLessThanOrEqualTo(7);
+  }
+
+  @Test
+  void ignoresOneFailureAtEachRate() throws Exception {
+    Set<Integer> triedRates = new HashSet<>();
+    assertThat(RateSearch.findMaxRate(25_000, rate -> !triedRates.add(rate) && rate <= 130_000))
+        .isBetween(118_000, 130_000);
   }
 
   @Test

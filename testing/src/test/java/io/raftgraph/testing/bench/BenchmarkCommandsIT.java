@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.raftgraph.cli.Main;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +41,27 @@ class BenchmarkCommandsIT {
     assertThat(report.at("/latency/write/count").asInt()).isEqualTo(500);
     assertThat(report.at("/rack_failure/nodes")).hasSize(1);
     assertThat(report.get("cost")).allMatch(value -> value.asDouble() > 0);
+  }
+
+  @Test
+  void paymentsRefuseAClusterWithUnrecordedWrites(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      String command =
+          "bench payments --rate 100 --warm-up 0s --duration 1s --seed 1 --address "
+              + cluster.getLauncher().getGrpcAddresses().getFirst()
+              + TINY_OPTIONS;
+      Path history = directory.resolve("history.bin");
+      runCommand(command + " --history " + history, 0);
+      Path outdatedHistory = Files.copy(history, directory.resolve("outdated.bin"));
+      runCommand(command + " --skip-load --history " + history, 0);
+
+      assertThat(CommandResult.run((command + " --skip-load").split(" ")).toString())
+          .contains("of an earlier run");
+      assertThat(
+              CommandResult.run((command + " --skip-load --history " + outdatedHistory).split(" "))
+                  .toString())
+          .contains("but the history ends at");
+    }
   }
 
   @Test
