@@ -98,7 +98,14 @@ final class DeletionQueue implements SystemValueListener {
   private void startTasks() {
     while (!isClosed && runningCount < MAX_RUNNING_TASKS && !queuedKeys.isEmpty()) {
       runningCount++;
-      leader.getLoop().runNextCycle(new DeletionTask(this, leader, queuedKeys.remove())::runStep);
+      String key = queuedKeys.remove();
+      leader.getLoop().runNextCycle(() -> startTask(key));
+    }
+  }
+
+  private void startTask(String key) {
+    if (!isClosed) {
+      leader.runOrQuarantine(() -> new DeletionTask(this, leader, key).runStep());
     }
   }
 }

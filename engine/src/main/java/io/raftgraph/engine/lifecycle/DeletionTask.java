@@ -53,12 +53,16 @@ final class DeletionTask {
     } else if (isScanComplete) {
       finishDeletion();
     } else {
-      SortedMap<Integer, EdgeDeleteBatch> batches = scanEdges();
-      pendingCallCount = batches.size();
-      batches.forEach(this::sendBatch);
-      if (batches.isEmpty()) {
-        loop.runNextCycle(this::runStep);
-      }
+      leader.runOrQuarantine(this::deleteNextEdges);
+    }
+  }
+
+  private void deleteNextEdges() {
+    SortedMap<Integer, EdgeDeleteBatch> batches = scanEdges();
+    pendingCallCount = batches.size();
+    batches.forEach(this::sendBatch);
+    if (batches.isEmpty()) {
+      loop.runNextCycle(this::runStep);
     }
   }
 

@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -82,7 +83,13 @@ final class ExpirySweep {
       schedulePoll();
       return;
     }
-    int edgeCount = leader.isWritable() ? deleteExpiredEdges(scan) : 0;
+    int edgeCount;
+    try {
+      edgeCount = leader.isWritable() ? deleteExpiredEdges(scan) : 0;
+    } catch (CorruptFileException e) {
+      leader.quarantine(e);
+      return;
+    }
     long nextSliceNs =
         loop.getNowNs() + Math.max(MIN_SLICE_INTERVAL_NS, (long) (edgeCount * intervalPerEdgeNs));
     Runnable scheduleSlice =

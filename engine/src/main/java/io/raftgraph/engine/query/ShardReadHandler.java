@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +192,9 @@ final class ShardReadHandler {
         sendReply(read);
       } catch (RaftGraphException e) {
         caller.fail(e.getDetail());
+      } catch (CorruptFileException e) {
+        replica.quarantine(e);
+        caller.redirect();
       }
       closeRead(read);
     }

@@ -1,7 +1,5 @@
 package io.raftgraph.engine.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Snapshot;
@@ -15,8 +13,6 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +83,7 @@ public final class AppliedState implements AutoCloseable {
       Platform platform, ShardLog log, SnapshotId id, int shard, int shardCount) {
     Snapshot snapshot = mapSnapshot(platform, log, id);
     try {
-      byte[] configuration =
-          requireNonNull(snapshot.getSection(Checkpoint.CONFIGURATION_SECTION))
-              .toArray(ValueLayout.JAVA_BYTE);
+      byte[] configuration = snapshot.readSection(Checkpoint.CONFIGURATION_SECTION);
       return new AppliedState(
           new ShardState(shard, shardCount, snapshot), id, Configuration.decode(configuration));
     } finally {
@@ -100,16 +94,15 @@ public final class AppliedState implements AutoCloseable {
   @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   static Snapshot mapSnapshot(Platform platform, ShardLog log, SnapshotId id) {
     Arena arena = Arena.ofShared();
-    MemorySegment content;
+    ChecksummedFile file;
     try {
-      content =
-          ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena)
-              .content();
+      file = ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena);
+      file.verify();
     } catch (RuntimeException e) {
       arena.close();
       throw e;
     }
-    return Snapshot.open(content, () -> platform.runInBackground(Platform.Pool.BULK, arena::close));
+    return Snapshot.open(file, () -> platform.runInBackground(Platform.Pool.BULK, arena::close));
   }
 
   public ShardState getState() {

@@ -59,11 +59,6 @@ record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozen
           return false;
         }
       }
-      // Damage in the merged snapshot would otherwise get valid checksums in the new one.
-      SnapshotId merged = log.getSnapshots().getLatest();
-      if (merged != null) {
-        log.getSnapshots().verify(merged, 0, Long.MAX_VALUE);
-      }
       file.commit();
       return true;
     }

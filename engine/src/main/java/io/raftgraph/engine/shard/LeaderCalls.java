@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.storage.file.CorruptFileException;
 
 /** Handles calls that append to a shard's log. */
 public final class LeaderCalls {
@@ -48,6 +49,9 @@ public final class LeaderCalls {
       handler.onCall(leader, caller, request);
     } catch (RaftGraphException e) {
       caller.fail(e.getDetail());
+    } catch (CorruptFileException e) {
+      leader.quarantine(e);
+      caller.redirectAmbiguous();
     }
   }
 }

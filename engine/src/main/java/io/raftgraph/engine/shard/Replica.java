@@ -11,6 +11,7 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
 import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
@@ -251,6 +252,28 @@ public final class Replica {
     appliedWaiters.releaseThrough(applied.getIndex());
   }
 
+  /**
+   * Closes the replica, whose state must not be used again, and replaces it by a copy from its
+   * peers.
+   */
+  public void quarantine(CorruptFileException cause) {
+    replicas.quarantine(this, cause);
+  }
+
+  /**
+   * Runs {@code task}, which uses the graph. Returns false if it found damage and the replica was
+   * quarantined.
+   */
+  public boolean runOrQuarantine(Runnable task) {
+    try {
+      task.run();
+      return true;
+    } catch (CorruptFileException e) {
+      quarantine(e);
+      return false;
+    }
+  }
+
   void requestFlush() {
     if (!isFlushRequested) {
       isFlushRequested = true;
@@ -265,6 +288,11 @@ public final class Replica {
   }
 
   void tick() {
+    // A background reader of the snapshot only fails; the replica is closed here.
+    CorruptFileException corruption = getState().getGraph().getSnapshot().getCorruption();
+    if (corruption != null) {
+      quarantine(corruption);
+    }
     raft.tick();
     if (!isClosed) {
       readWaiters.abortExpired(loop.getNowNs());
@@ -278,10 +306,18 @@ public final class Replica {
   }
 
   void applyEntry(Entry entry) {
+    if (isClosed) {
+      return;
+    }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
-    applied.apply(logEntry);
-    log.commitEntry(logEntry, getState().getLoggedTimeMs());
-    replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
+    try {
+      applied.apply(logEntry);
+      log.commitEntry(logEntry, getState().getLoggedTimeMs());
+      replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
+    } catch (CorruptFileException e) {
+      quarantine(e);
+      return;
+    }
     proposer.onEntryApplied(entry.index());
     appliedWaiters.releaseThrough(entry.index());
   }

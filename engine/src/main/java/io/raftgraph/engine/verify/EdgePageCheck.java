@@ -205,9 +205,7 @@ final class EdgePageCheck {
   private static void awaitLeaderRead(Replica replica, Caller caller, Runnable onReady) {
     Runnable onRead =
         () -> {
-          if (replica.isLeader()) {
-            onReady.run();
-          } else {
+          if (!replica.isLeader() || !replica.runOrQuarantine(onReady)) {
             caller.redirect();
           }
         };

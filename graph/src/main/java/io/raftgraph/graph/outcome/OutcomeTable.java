@@ -2,12 +2,13 @@ package io.raftgraph.graph.outcome;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.SnapshotSection;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -51,21 +52,18 @@ public final class OutcomeTable implements AutoCloseable {
   private long prefetchedSlots;
 
   /** Loads what {@link Frozen#writeTo} wrote. */
-  public static OutcomeTable load(MemorySegment section) {
+  public static OutcomeTable load(InputStream section) {
     OutcomeTable table = new OutcomeTable();
-    int groupBytes = readRange(section, 0, Integer.BYTES).readInt() * ENCODED_GROUP_BYTES;
-    WireReader groupReader = readRange(section, Integer.BYTES, groupBytes);
-    MemorySegment outcomes = section.asSlice((long) Integer.BYTES + groupBytes);
-    while (groupReader.hasRemaining()) {
-      Group group = new Group(groupReader.readLong(), groupReader.readLong());
-      while (table.records.getTail() < group.endPosition) {
-        long offset = table.records.getTail();
-        int length = readRange(outcomes, offset, Integer.BYTES).readInt();
-        byte[] outcome = readRange(outcomes, offset + Integer.BYTES, length).array();
-        table.add(Slice.of(outcome), group.lastTimeMs);
-      }
+    try {
+      table.readGroups(new DataInputStream(section));
+      return table;
+    } catch (IOException e) {
+      table.close();
+      throw new MalformedDataException("the section of the outcomes is truncated", e);
+    } catch (RuntimeException e) {
+      table.close();
+      throw e;
     }
-    return table;
   }
 
   /** Adds an encoded {@link RequestOutcome} whose key is not in the table. */
@@ -199,7 +197,18 @@ public final class OutcomeTable implements AutoCloseable {
     return (int) key.low() & (PARTITION_COUNT - 1);
   }
 
-  private static WireReader readRange(MemorySegment segment, long offset, int length) {
-    return new WireReader(segment.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE));
+  private void readGroups(DataInputStream input) throws IOException {
+    int groupCount = Integer.reverseBytes(input.readInt());
+    WireReader groupReader = new WireReader(input.readNBytes(groupCount * ENCODED_GROUP_BYTES));
+    WireWriter buffer = new WireWriter();
+    Slice outcome = new Slice();
+    while (groupReader.hasRemaining()) {
+      Group group = new Group(groupReader.readLong(), groupReader.readLong());
+      while (records.getTail() < group.endPosition) {
+        buffer.clear().reserve(Integer.reverseBytes(input.readInt()));
+        input.readFully(buffer.array(), 0, buffer.size());
+        add(outcome.wrap(buffer), group.lastTimeMs);
+      }
+    }
   }
 }

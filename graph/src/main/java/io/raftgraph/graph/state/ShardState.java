@@ -12,8 +12,6 @@ import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +62,7 @@ public final class ShardState implements AutoCloseable {
     this(
         shard,
         shardCount,
-        OutcomeTable.load(getSection(snapshot, FrozenState.OUTCOMES_SECTION)),
+        OutcomeTable.load(snapshot.openSection(FrozenState.OUTCOMES_SECTION)),
         new GraphStore(snapshot));
     nextSequence = input.readLong();
     loggedTimeMs = input.readLong();
@@ -326,22 +324,12 @@ public final class ShardState implements AutoCloseable {
   }
 
   private static WireReader openStateSection(Snapshot snapshot) {
-    WireReader input =
-        new WireReader(
-            getSection(snapshot, FrozenState.STATE_SECTION).toArray(ValueLayout.JAVA_BYTE));
+    WireReader input = new WireReader(snapshot.readSection(FrozenState.STATE_SECTION));
     int version = input.readByte();
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException(
           "shard state format version " + version + " is unknown to this release");
     }
     return input;
-  }
-
-  private static MemorySegment getSection(Snapshot snapshot, String name) {
-    MemorySegment section = snapshot.getSection(name);
-    if (section == null) {
-      throw new MalformedDataException("snapshot has no section named " + name);
-    }
-    return section;
   }
 }

@@ -8,7 +8,6 @@ import org.agrona.UnsafeApi;
  */
 final class CacheLineLoader {
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int HEADER_BYTES = 128;
 
   private final long[] addresses = new long[256];
   private int addressCount;
@@ -24,25 +23,14 @@ final class CacheLineLoader {
     }
   }
 
-  void addSnapshotRange(Snapshot snapshot, long offset, int length) {
-    if (snapshot.content.isNative() && offset >= 0 && offset <= snapshot.getSizeBytes() - length) {
-      addRange(snapshot.content.address() + offset, length);
-    }
-  }
-
   void addSnapshotSlot(Snapshot snapshot, int vertexHash) {
-    long slot = VertexTable.getHomeSlot(vertexHash, snapshot.footer.homeSlotCount());
-    addSnapshotRange(
-        snapshot,
-        snapshot.footer.tableOffset() + slot * VertexTable.SLOT_BYTES,
-        2 * VertexTable.SLOT_BYTES);
+    snapshot.content.addRange(
+        VertexTable.getHomeSlotOffset(snapshot, vertexHash), 2 * VertexTable.SLOT_BYTES, this);
   }
 
   void addSnapshotHeader(Snapshot snapshot, int vertexHash) {
-    int slot = snapshot.table.probe(vertexHash);
-    if (snapshot.table.getHash(slot) == vertexHash) {
-      addSnapshotRange(snapshot, snapshot.table.getHeaderOffset(slot), HEADER_BYTES);
-    }
+    snapshot.content.addRange(
+        VertexTable.guessHeaderOffset(snapshot, vertexHash), VertexHeader.FIRST_READ_BYTES, this);
   }
 
   void loadAddresses() {

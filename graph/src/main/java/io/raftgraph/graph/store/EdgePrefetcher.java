@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -88,10 +89,14 @@ public final class EdgePrefetcher {
       }
     }
     Snapshot snapshot = entry.view.getSnapshot();
-    if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash)
-        && header.findList(entry.list.listKey)) {
-      loader.addSnapshotRange(
-          snapshot, header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES));
+    try {
+      if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash)
+          && header.findList(entry.list.listKey)) {
+        snapshot.content.addRange(
+            header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES), loader);
+      }
+    } catch (CorruptFileException _) {
+      // The read of this list reports it.
     }
   }
 }

@@ -13,6 +13,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
  *
  * <p>Mutations are queued and applied in batches. A read of a vertex with a queued mutation applies
  * the queue first, so callers cannot observe it.
+ *
+ * <p>Any read or mutation may raise {@link io.raftgraph.storage.file.CorruptFileException}. The
+ * store may then lack mutations, and the owner must close it.
  */
 public final class GraphStore extends GraphView implements AutoCloseable {
   private static final Slice NO_PROPERTIES = new Slice();

@@ -13,17 +13,17 @@ abstract sealed class RecordReader permits DeltaRecordReader, SnapshotRecordRead
   /** The index of this reader's layer in its view; 0 is the newest. */
   int layer;
 
-  private int batchBytes;
+  private int batchEnd;
 
   final boolean next() {
     int offset = record.end;
-    if (offset >= batchBytes || Varints.skipDelimited(record.array, offset) > batchBytes) {
-      batchBytes = loadBatch(offset);
-      record.end = 0;
-      if (batchBytes == 0) {
+    // The unsigned comparison also covers an overflow, caused by a length that the batch cuts.
+    if (offset >= batchEnd
+        || Integer.compareUnsigned(Varints.skipDelimited(record.array, offset), batchEnd) > 0) {
+      if (!loadBatch(batchEnd - offset)) {
         return false;
       }
-      offset = 0;
+      offset = record.end;
     }
     record.moveTo(offset);
     return true;
@@ -50,23 +50,19 @@ abstract sealed class RecordReader permits DeltaRecordReader, SnapshotRecordRead
   }
 
   final void discardBatch() {
-    batchBytes = 0;
+    batchEnd = 0;
     record.end = 0;
   }
 
-  /** Returns the buffer for a batch of {@code byteCount} bytes. */
-  final byte[] prepareBuffer(int byteCount) {
-    if (record.array.length <= byteCount) {
-      record.array = new byte[Math.max(byteCount + 1, 2 * record.array.length)];
-    }
-    // Terminates a length varint that the end of the batch cuts.
-    record.array[byteCount] = 0;
-    return record.array;
+  final void setBatch(byte[] array, int offset, int length) {
+    record.array = array;
+    record.end = offset;
+    batchEnd = offset + length;
   }
 
   /**
-   * Loads the batch that follows the first {@code consumedBytes} of the current one. Returns its
-   * size, which covers at least one whole record, or 0 at the end.
+   * Calls {@link #setBatch} with at least one whole record, or returns false at the end. The new
+   * batch starts with the last {@code unreadBytes} of the current one.
    */
-  abstract int loadBatch(int consumedBytes);
+  abstract boolean loadBatch(int unreadBytes);
 }

@@ -18,6 +18,14 @@ final class ShortRanges {
 
   private ShortRanges() {}
 
+  static int getInt(byte[] array, int offset) {
+    return (int) INT.get(array, offset);
+  }
+
+  static void setInt(byte[] array, int offset, int value) {
+    INT.set(array, offset, value);
+  }
+
   static long getLong(byte[] array, int offset) {
     return (long) LONG.get(array, offset);
   }

@@ -1,48 +1,46 @@
 package io.raftgraph.graph.store;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.CorruptFileException;
+import java.io.InputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, reference-counted image of a shard, which any thread may read while it holds a
- * reference. Its content is the vertices in scan order (see {@link VertexHeader}), the {@link
+ * reference. Its body is the vertices in scan order (see {@link VertexHeader}), the {@link
  * VertexTable}, the named sections and the {@link SnapshotFooter}.
  *
- * <p>The file container detects corruption. Independently of it, every access is bounds-checked:
- * damaged content raises {@link MalformedDataException} or {@link IndexOutOfBoundsException}.
+ * <p>Every read verifies the bytes that it uses, and raises {@link CorruptFileException} if they
+ * are damaged; see {@link SnapshotContent}.
  */
 public final class Snapshot extends GraphView {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
-  static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   static final Snapshot EMPTY =
-      new Snapshot(MemorySegment.NULL, SnapshotFooter.createEmpty(), () -> {});
+      new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty(), () -> {});
 
-  final MemorySegment content;
+  final SnapshotContent content;
   final SnapshotFooter footer;
-  final VertexTable table;
+
   private final ReferenceCount references;
 
-  private Snapshot(MemorySegment content, SnapshotFooter footer, Runnable unmap) {
+  private Snapshot(SnapshotContent content, SnapshotFooter footer, Runnable unmap) {
     super(new Delta[0], footer.labels(), footer.propertyPrefixes());
     this.content = content;
     this.footer = footer;
-    table = new VertexTable(content, footer);
     references = new ReferenceCount(unmap);
   }
 
   /**
-   * Opens what a {@link SnapshotWriter} wrote, with one reference that the caller owns.
+   * Opens what a {@link SnapshotWriter} wrote, with one reference that the caller owns. {@code
+   * file} need not be verified.
    *
    * @param unmap runs on the thread that releases the last reference, or at once if opening fails
    */
-  public static Snapshot open(MemorySegment content, Runnable unmap) {
+  public static Snapshot open(ChecksummedFile file, Runnable unmap) {
     try {
+      SnapshotContent content = SnapshotContent.open(file);
       return new Snapshot(content, SnapshotFooter.readFrom(content), unmap);
     } catch (RuntimeException e) {
       unmap.run();
@@ -65,23 +63,27 @@ public final class Snapshot extends GraphView {
   }
 
   public long getSizeBytes() {
-    return content.byteSize();
+    return content.sizeBytes;
   }
 
-  /** Returns the section called {@code name}, valid while the caller holds a reference. */
-  public @Nullable MemorySegment getSection(String name) {
-    SnapshotFooter.Extent extent = footer.sections().get(name);
-    return extent == null ? null : content.asSlice(extent.offset(), extent.length());
+  /** Returns the damage that a read on any thread has found, or null. */
+  public @Nullable CorruptFileException getCorruption() {
+    return content.getCorruption();
   }
 
-  /** Loads and maps every page, so that reads on an event loop take no page fault. Blocks. */
-  public void prefault() {
-    if (content.isMapped()) {
-      content.load();
-    }
+  /**
+   * Opens the section called {@code name}. The stream is valid while the caller holds a reference.
+   */
+  public InputStream openSection(String name) {
+    return new SectionInput(content, footer.getSection(name));
   }
 
-  void copyToHeap(long offset, byte[] target, int targetOffset, int length) {
-    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
+  /** Returns a copy of the section called {@code name}. */
+  public byte[] readSection(String name) {
+    SnapshotFooter.Extent extent = footer.getSection(name);
+    int length = Math.toIntExact(extent.length());
+    SnapshotWindow window = new SnapshotWindow();
+    int index = window.loadRange(content, extent.offset(), length);
+    return Arrays.copyOfRange(window.array(), index, index + length);
   }
 }

@@ -10,11 +10,12 @@ final class SnapshotRecordReader extends RecordReader {
   private static final int MAX_BATCH_BYTES = 16 << 10;
   private static final int SEARCH_BATCH_BYTES = 96;
 
+  private final SnapshotWindow window = new SnapshotWindow();
   private Snapshot snapshot = Snapshot.EMPTY;
   private long listOffset;
   private long recordsEnd;
   private int recordCount;
-  private long batchOffset;
+  private long batchEndOffset;
   private int nextBatchBytes;
 
   /** Opens the current list of {@code header}. */
@@ -23,7 +24,7 @@ final class SnapshotRecordReader extends RecordReader {
     listOffset = header.listOffset;
     recordsEnd = listOffset + header.recordBytes;
     recordCount = header.recordCount;
-    SnapshotFooter.checkRange(source.content, listOffset, header.recordBytes);
+    source.content.checkRange(listOffset, header.recordBytes);
     moveTo(listOffset, FIRST_BATCH_BYTES);
   }
 
@@ -57,7 +58,7 @@ final class SnapshotRecordReader extends RecordReader {
     int blockMask = ListIndex.getBlockMask(recordCount);
     int slot = ListIndex.getHomeSlot(hash, slotCount);
     for (int probeCount = 0; probeCount < slotCount; probeCount++) {
-      int entry = snapshot.content.get(Snapshot.INT, tableOffset + (long) slot * Integer.BYTES);
+      int entry = window.readInt(snapshot.content, tableOffset + (long) slot * Integer.BYTES);
       if (entry == 0) {
         return false;
       }
@@ -73,32 +74,34 @@ final class SnapshotRecordReader extends RecordReader {
   }
 
   @Override
-  int loadBatch(int consumedBytes) {
-    batchOffset += consumedBytes;
-    long remainingBytes = recordsEnd - batchOffset;
+  boolean loadBatch(int unreadBytes) {
+    long offset = batchEndOffset - unreadBytes;
+    long remainingBytes = recordsEnd - offset;
     if (remainingBytes <= 0) {
-      return 0;
+      return false;
     }
     int batchBytes = (int) Math.min(remainingBytes, nextBatchBytes);
     nextBatchBytes = Math.min(2 * nextBatchBytes, MAX_BATCH_BYTES);
-    snapshot.copyToHeap(batchOffset, prepareBuffer(batchBytes), 0, batchBytes);
-    int firstRecordBytes = Varints.skipDelimited(record.array, 0);
+    int index = window.loadRange(snapshot.content, offset, batchBytes);
+    int firstRecordBytes = Varints.skipDelimited(window.array(), index) - index;
     if (firstRecordBytes < 0 || firstRecordBytes > remainingBytes) {
-      throw new MalformedDataException("the record at offset " + batchOffset + " exceeds its list");
+      throw new MalformedDataException("the record at offset " + offset + " exceeds its list");
     }
     if (firstRecordBytes > batchBytes) {
       batchBytes = firstRecordBytes;
-      snapshot.copyToHeap(batchOffset, prepareBuffer(batchBytes), 0, batchBytes);
+      index = window.loadRange(snapshot.content, offset, batchBytes);
     }
-    return batchBytes;
+    setBatch(window.array(), index, batchBytes);
+    batchEndOffset = offset + batchBytes;
+    return true;
   }
 
   private long getBlockOffset(int block) {
-    return listOffset + snapshot.content.get(Snapshot.LONG, recordsEnd + (long) block * Long.BYTES);
+    return listOffset + window.readLong(snapshot.content, recordsEnd + (long) block * Long.BYTES);
   }
 
   private void moveTo(long offset, int batchBytes) {
-    batchOffset = offset;
+    batchEndOffset = offset;
     nextBatchBytes = batchBytes;
     discardBatch();
   }

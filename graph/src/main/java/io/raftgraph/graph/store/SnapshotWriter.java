@@ -19,6 +19,7 @@ public final class SnapshotWriter {
   private final VertexTableWriter table = new VertexTableWriter();
   private final VertexScanner changedVertices = new VertexScanner();
   private final VertexHeader oldHeader = new VertexHeader();
+  private final VertexTable oldTable = new VertexTable();
   private final VertexMerger vertexMerger;
 
   /** The first slot of the old table that is neither carried over nor replaced, and its data. */
@@ -47,6 +48,7 @@ public final class SnapshotWriter {
     this.source = source;
     this.sections = new TreeMap<>(sections);
     oldSnapshot = source.getSnapshot();
+    oldTable.open(oldSnapshot);
     output = new SnapshotOutput(target);
     vertexMerger = new VertexMerger(source, output, table);
   }
@@ -83,7 +85,6 @@ public final class SnapshotWriter {
     hasChangedVertex =
         changedVertices.findSuccessor(
             source.deltas, Snapshot.EMPTY, previousHash, vertexMerger.getId());
-    VertexTable oldTable = oldSnapshot.table;
     long displacement = output.getPosition() - oldOffset;
     oldSlot = oldTable.skipEmptySlots(oldSlot);
     while (oldSlot < oldTable.slotCount && precedesChangedVertex(oldSlot)) {
@@ -94,7 +95,7 @@ public final class SnapshotWriter {
     copyOffset = oldOffset;
     copyEnd =
         hasOldVertex
-            ? oldHeader.load(oldSnapshot, oldSlot).startOffset
+            ? oldHeader.load(oldSnapshot, oldTable.getHeaderOffset(oldSlot)).startOffset
             : oldSnapshot.footer.tableOffset();
     oldOffset = copyEnd;
     if (hasOldVertex && oldHeader.id.equals(changedVertices.id)) {
@@ -105,11 +106,15 @@ public final class SnapshotWriter {
   }
 
   private boolean precedesChangedVertex(int slot) {
-    int hash = oldSnapshot.table.getHash(slot);
+    int hash = oldTable.getHash(slot);
     return !hasChangedVertex
         || hash < changedVertices.hash
         || (hash == changedVertices.hash
-            && oldHeader.load(oldSnapshot, slot).id.compareTo(changedVertices.id) < 0);
+            && oldHeader
+                    .load(oldSnapshot, oldTable.getHeaderOffset(slot))
+                    .id
+                    .compareTo(changedVertices.id)
+                < 0);
   }
 
   private Phase copyUnchanged(long positionLimit) throws IOException {
@@ -147,7 +152,7 @@ public final class SnapshotWriter {
             source.propertyPrefixes,
             extents)
         .writeTo(output.buffer);
-    output.flush();
+    output.finishContent();
     return Phase.COMPLETE;
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class VertexCursor {
   private final VertexScanner scanner = new VertexScanner();
   private final VertexHeader header = new VertexHeader();
+  private final SnapshotWindow window = new SnapshotWindow();
   private final PropertyCodec propertyCodec = new PropertyCodec();
   private final WireWriter idBuffer = new WireWriter(32);
   private final WireWriter storedBuffer = new WireWriter();
@@ -136,11 +137,9 @@ public final class VertexCursor {
     if (exists() && rowNode != NULL) {
       Delta.readProperties(rowNode, storedBuffer);
     } else if (exists()) {
-      Snapshot snapshot = view.getSnapshot();
       int length = (int) (header.endOffset - header.propertiesOffset);
-      SnapshotFooter.checkRange(snapshot.content, header.propertiesOffset, length);
-      storedBuffer.reserve(length);
-      snapshot.copyToHeap(header.propertiesOffset, storedBuffer.array(), 0, length);
+      int index = window.loadRange(view.getSnapshot().content, header.propertiesOffset, length);
+      return storedProperties.wrap(window.array(), index, length);
     }
     return storedProperties.wrap(storedBuffer);
   }

@@ -15,7 +15,7 @@ import io.raftgraph.protocol.wire.WireReader;
  * Version 0 marks an id that has edges and no row.
  */
 final class VertexHeader {
-  private static final int FIRST_READ_BYTES = 96;
+  static final int FIRST_READ_BYTES = 56;
 
   final Slice id = new Slice();
   long version;
@@ -34,34 +34,30 @@ final class VertexHeader {
   long recordBytes;
 
   private final WireReader input = new WireReader();
-  private byte[] buffer = new byte[FIRST_READ_BYTES];
+  private final VertexTable table = new VertexTable();
+  private final SnapshotWindow window = new SnapshotWindow();
   private int entriesOffset;
   private int entriesBytes;
 
   /** Reads the header of the vertex {@code vertexId}, if {@code snapshot} has one. */
   boolean find(Snapshot snapshot, Slice vertexId, int hash) {
-    VertexTable table = snapshot.table;
+    table.open(snapshot);
     for (int slot = table.probe(hash); table.getHash(slot) == hash; slot++) {
-      if (load(snapshot, slot).id.equals(vertexId)) {
+      if (load(snapshot, table.getHeaderOffset(slot)).id.equals(vertexId)) {
         return true;
       }
     }
     return false;
   }
 
-  VertexHeader load(Snapshot snapshot, int slot) {
-    long offset = snapshot.table.getHeaderOffset(slot);
-    snapshot.copyToHeap(
-        offset, buffer, 0, (int) Math.min(FIRST_READ_BYTES, snapshot.getSizeBytes() - offset));
-    int headerBytes = Varints.skipDelimited(buffer, 0);
-    if (headerBytes > FIRST_READ_BYTES) {
-      SnapshotFooter.checkRange(snapshot.content, offset, headerBytes);
-      if (headerBytes > buffer.length) {
-        buffer = new byte[headerBytes];
-      }
-      snapshot.copyToHeap(offset, buffer, 0, headerBytes);
-    }
-    input.wrap(buffer, 0, headerBytes).readVarint();
+  VertexHeader load(Snapshot snapshot, long offset) {
+    SnapshotContent content = snapshot.content;
+    int index =
+        window.loadRange(
+            content, offset, (int) Math.min(FIRST_READ_BYTES, content.sizeBytes - offset));
+    int headerBytes = Varints.skipDelimited(window.array(), index) - index;
+    index = window.loadRange(content, offset, headerBytes);
+    input.wrap(window.array(), index, headerBytes).readVarint();
     id.readDelimited(input);
     version = input.readVarint();
     propertiesOffset = offset + headerBytes;
@@ -73,7 +69,7 @@ final class VertexHeader {
   }
 
   void rewindLists() {
-    input.wrap(buffer, entriesOffset, entriesBytes);
+    input.wrap(window.array(), entriesOffset, entriesBytes);
     listOffset = startOffset;
     recordCount = 0;
     recordBytes = 0;

@@ -19,6 +19,7 @@ final class VertexScanner {
   private final Slice candidate = new Slice();
   private final Slice previousId = new Slice();
   private final VertexHeader header = new VertexHeader();
+  private final VertexTable table = new VertexTable();
   private int previousHash;
   private boolean found;
 
@@ -53,10 +54,10 @@ final class VertexScanner {
   }
 
   private void searchSnapshot(Snapshot snapshot) {
-    VertexTable table = snapshot.table;
+    table.open(snapshot);
     int slot = table.skipEmptySlots(table.probe(Math.max(previousHash, 0)));
     while (slot < table.slotCount && (!found || table.getHash(slot) <= hash)) {
-      offerCandidate(table.getHash(slot), header.load(snapshot, slot).id);
+      offerCandidate(table.getHash(slot), header.load(snapshot, table.getHeaderOffset(slot)).id);
       slot = table.skipEmptySlots(slot + 1);
     }
   }

@@ -1,10 +1,8 @@
 package io.raftgraph.graph.store;
 
-import java.lang.foreign.MemorySegment;
-
 /**
- * A snapshot's hash table from vertex hash to header offset. It uses linear probing without
- * wrap-around and a monotonic home slot, so its slots are in scan order.
+ * A reusable reader of a snapshot's hash table from vertex hash to header offset. The table uses
+ * linear probing without wrap-around and a monotonic home slot, so its slots are in scan order.
  */
 final class VertexTable {
   /** A slot is an int hash followed by a long header offset. */
@@ -12,20 +10,42 @@ final class VertexTable {
 
   static final int EMPTY_HASH = -1;
 
-  final int slotCount;
-  private final MemorySegment content;
-  private final long offset;
-  private final int homeSlotCount;
+  int slotCount;
 
-  VertexTable(MemorySegment content, SnapshotFooter footer) {
-    this.content = content;
-    offset = footer.tableOffset();
-    homeSlotCount = footer.homeSlotCount();
-    slotCount = footer.slotCount();
+  private final SnapshotWindow window = new SnapshotWindow();
+  private SnapshotContent content = SnapshotContent.EMPTY;
+  private long offset;
+  private int homeSlotCount;
+
+  VertexTable open(Snapshot snapshot) {
+    content = snapshot.content;
+    offset = snapshot.footer.tableOffset();
+    homeSlotCount = snapshot.footer.homeSlotCount();
+    slotCount = snapshot.footer.slotCount();
+    return this;
   }
 
   static int getHomeSlot(int hash, int homeSlotCount) {
     return (int) (((long) hash * homeSlotCount) >>> (Integer.SIZE - 1));
+  }
+
+  static long getHomeSlotOffset(Snapshot snapshot, int hash) {
+    return snapshot.footer.tableOffset()
+        + (long) getHomeSlot(hash, snapshot.footer.homeSlotCount()) * SLOT_BYTES;
+  }
+
+  /**
+   * Returns the first header offset of {@code hash}, or -1. Unverified, so only for prefetching.
+   */
+  static long guessHeaderOffset(Snapshot snapshot, int hash) {
+    SnapshotContent content = snapshot.content;
+    long slotOffset = getHomeSlotOffset(snapshot, hash);
+    while (Integer.compareUnsigned((int) content.getUnverifiedLong(slotOffset), hash) < 0) {
+      slotOffset += SLOT_BYTES;
+    }
+    return (int) content.getUnverifiedLong(slotOffset) == hash
+        ? content.getUnverifiedLong(slotOffset + Integer.BYTES)
+        : -1;
   }
 
   /** Returns the first slot from the home of {@code hash} on that is empty or not below it. */
@@ -47,11 +67,11 @@ final class VertexTable {
 
   int getHash(int slot) {
     return slot < slotCount
-        ? content.get(Snapshot.INT, offset + (long) slot * SLOT_BYTES)
+        ? window.readInt(content, offset + (long) slot * SLOT_BYTES)
         : EMPTY_HASH;
   }
 
   long getHeaderOffset(int slot) {
-    return content.get(Snapshot.LONG, offset + (long) slot * SLOT_BYTES + Integer.BYTES);
+    return window.readLong(content, offset + (long) slot * SLOT_BYTES + Integer.BYTES);
   }
 }

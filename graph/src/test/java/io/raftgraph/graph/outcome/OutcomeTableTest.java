@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class OutcomeTableTest {
       frozen.writeTo(section);
     }
 
-    try (OutcomeTable loaded = OutcomeTable.load(MemorySegment.ofArray(section.toByteArray()))) {
+    try (OutcomeTable loaded = OutcomeTable.load(new ByteArrayInputStream(section.toByteArray()))) {
       assertContainsOnly(loaded, 5_000, 20_000);
       loaded.expireThrough(10_500);
       assertContainsOnly(loaded, 10_000, 20_000);

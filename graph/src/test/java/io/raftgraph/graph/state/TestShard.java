@@ -12,14 +12,13 @@ import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.graph.store.SnapshotWriter;
+import io.raftgraph.graph.store.StoreFixtures;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,8 +109,7 @@ final class TestShard implements AutoCloseable {
   void restartLeader() throws IOException {
     proposedEntries.clear();
     byte[] bytes = writeSnapshot(leader);
-    Snapshot snapshot =
-        Snapshot.open(Arena.global().allocateFrom(ValueLayout.JAVA_BYTE, bytes), () -> {});
+    Snapshot snapshot = StoreFixtures.openSnapshot(bytes);
     leader.close();
     leader = new ShardState(follower.getShard(), follower.getShardCount(), snapshot);
     snapshot.release();

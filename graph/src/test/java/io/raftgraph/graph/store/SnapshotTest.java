@@ -7,16 +7,17 @@ import static io.raftgraph.graph.store.StoreFixtures.openSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import java.lang.foreign.MemorySegment;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class SnapshotTest {
   private static final Slice LABEL = Slice.of("transfer");
@@ -28,16 +29,18 @@ class SnapshotTest {
     Snapshot snapshot =
         openSnapshot(
             createContent(Map.of("outcomes", output -> output.write(outcomes), "empty", _ -> {})));
-    assertThat(snapshot.getSection("outcomes").toArray(ValueLayout.JAVA_BYTE)).isEqualTo(outcomes);
-    assertThat(snapshot.getSection("empty").byteSize()).isZero();
-    assertThat(snapshot.getSection("absent")).isNull();
+    assertThat(snapshot.readSection("outcomes")).isEqualTo(outcomes);
+    assertThat(snapshot.openSection("outcomes")).hasBinaryContent(outcomes);
+    assertThat(snapshot.readSection("empty")).isEmpty();
+    assertThatThrownBy(() -> snapshot.readSection("absent")).hasMessageContaining("no section");
   }
 
   @Test
   void contentIsUnmappedWithTheLastReference() {
     AtomicInteger unmapCount = new AtomicInteger();
     Snapshot snapshot =
-        Snapshot.open(MemorySegment.ofArray(createContent(Map.of())), unmapCount::incrementAndGet);
+        Snapshot.open(
+            StoreFixtures.createFile(createContent(Map.of())), unmapCount::incrementAndGet);
     GraphStore store = new GraphStore(snapshot);
     FrozenGraph frozen = store.freeze();
     snapshot.release();
@@ -60,42 +63,105 @@ class SnapshotTest {
     byte[] content = createContent(Map.of());
     for (int length = 0; length < content.length; length += 7) {
       byte[] truncated = Arrays.copyOf(content, length);
-      assertThatThrownBy(() -> openSnapshot(truncated)).isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> openSnapshot(truncated)).isInstanceOf(CorruptFileException.class);
     }
   }
 
   @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void readsOfDamagedContentEndOrRaiseADecodingError() {
-    byte[] original = createContent(Map.of());
+  void damageAfterOpeningNeverChangesAResult() {
+    ChecksummedFile file = StoreFixtures.createFile(createContent(Map.of()));
+    Snapshot snapshot = Snapshot.open(file, () -> {});
+    List<Object> expected = readAllRows(snapshot);
+    assertThat(snapshot.getCorruption()).isNull();
     int errorCount = 0;
-    for (int seed = 0; seed < 1000 * Integer.getInteger("store.seeds", 8); seed++) {
-      SplittableRandom random = new SplittableRandom(seed);
-      byte[] content = original.clone();
-      int offset = random.nextInt(content.length);
-      for (int end = Math.min(content.length, offset + random.nextInt(1, 10));
-          offset < end;
-          offset++) {
-        content[offset] = (byte) (seed % 3 == 0 ? 0xFF : random.nextInt());
-      }
+    for (int offset = 0; offset < file.content().byteSize(); offset++) {
+      flipBit(file, offset);
       try {
-        readAllRows(openSnapshot(content));
-      } catch (MalformedDataException | IndexOutOfBoundsException _) {
+        assertThat(readAllRows(snapshot)).isEqualTo(expected);
+      } catch (CorruptFileException _) {
         errorCount++;
-      } catch (RuntimeException e) {
-        throw new AssertionError("seed " + seed, e);
       }
+      flipBit(file, offset);
     }
-    assertThat(errorCount).isPositive();
+    assertThat(errorCount).isGreaterThan((int) snapshot.footer.tableOffset());
+    assertThat(snapshot.getCorruption()).isNotNull();
   }
 
-  private static void readAllRows(Snapshot snapshot) {
+  @Test
+  void damageBeforeOpeningNeverChangesAResult() {
+    ChecksummedFile file = StoreFixtures.createFile(createContent(Map.of()));
+    List<Object> expected = readAllRows(Snapshot.open(file, () -> {}));
+    for (int offset = 0; offset < file.content().byteSize(); offset++) {
+      flipBit(file, offset);
+      try {
+        assertThat(readAllRows(Snapshot.open(file, () -> {}))).isEqualTo(expected);
+      } catch (CorruptFileException e) {
+        assertThat(e.getPath()).isEqualTo(file.path());
+      }
+      flipBit(file, offset);
+    }
+  }
+
+  @Test
+  void checkpointDoesNotCopyDamage() {
+    ChecksummedFile file = StoreFixtures.createFile(createContent(Map.of()));
+    try (GraphStore store = new GraphStore(Snapshot.open(file, () -> {}))) {
+      flipBit(file, 500);
+      assertThatThrownBy(() -> StoreFixtures.takeCheckpoint(store))
+          .isInstanceOf(CorruptFileException.class);
+    }
+  }
+
+  @Test
+  void lastUnitMayHaveAnySize() {
+    for (int length = 0; length <= SnapshotContent.UNIT_BYTES; length++) {
+      byte[] section = new byte[length];
+      Snapshot snapshot =
+          openSnapshot(createContent(Map.of("section", output -> output.write(section))));
+      assertThat(snapshot.readSection("section")).isEqualTo(section);
+    }
+  }
+
+  @Test
+  void formatWithoutChecksumsIsReadVerifiedAndConverted() {
+    byte[] content = createContent(Map.of());
+    Snapshot current = openSnapshot(content);
+    ChecksummedFile file =
+        StoreFixtures.createFile(
+            new WireWriter()
+                .writeRaw(content, 0, (int) current.getSizeBytes())
+                .writeInt(1)
+                .writeInt(SnapshotContent.MAGIC)
+                .toByteArray());
+    Snapshot snapshot = Snapshot.open(file, () -> {});
+    assertThat(readAllRows(snapshot)).isEqualTo(readAllRows(current));
+    try (GraphStore store = new GraphStore(snapshot)) {
+      assertThat(StoreFixtures.takeCheckpoint(store)).isEqualTo(content);
+    }
+    flipBit(file, 500);
+    assertThatThrownBy(() -> readAllRows(snapshot)).isInstanceOf(CorruptFileException.class);
+    assertThatThrownBy(() -> Snapshot.open(file, () -> {}))
+        .isInstanceOf(CorruptFileException.class);
+  }
+
+  private static void flipBit(ChecksummedFile file, int offset) {
+    byte value = file.content().get(ValueLayout.JAVA_BYTE, offset);
+    file.content().set(ValueLayout.JAVA_BYTE, offset, (byte) (value ^ (1 << (offset % Byte.SIZE))));
+  }
+
+  private static List<Object> readAllRows(Snapshot snapshot) {
+    List<Object> results = new ArrayList<>();
     EdgeCursor edges = new EdgeCursor();
     for (int index = 0; index < 70; index += 3) {
-      edges.find(snapshot, encodeAccount(0), OUT, LABEL, encodeAccount(index), new Slice());
-      edges.open(snapshot, encodeAccount(0), OUT, LABEL, 0, index).next();
+      results.add(
+          edges.find(snapshot, encodeAccount(0), OUT, LABEL, encodeAccount(index), new Slice()));
+      results.add(
+          edges.open(snapshot, encodeAccount(0), OUT, LABEL, 0, index).next()
+              ? edges.timestampMs()
+              : -1);
     }
-    GraphDigest.compute(snapshot);
+    results.add(GraphDigest.compute(snapshot));
+    return results;
   }
 
   /** Returns a snapshot with one indexed list and ten short ones. */

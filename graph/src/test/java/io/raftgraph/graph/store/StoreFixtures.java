@@ -4,14 +4,21 @@ import com.google.protobuf.MessageLite;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.SmallFiles;
+import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.util.Map;
 
 /** Builds the values and snapshots of the store's tests. */
-final class StoreFixtures {
+public final class StoreFixtures {
   private StoreFixtures() {}
 
   static VertexId createVertexId(String label, String key) {
@@ -48,8 +55,20 @@ final class StoreFixtures {
     return output.toByteArray();
   }
 
-  static Snapshot openSnapshot(byte[] content) {
-    return Snapshot.open(MemorySegment.ofArray(content), () -> {});
+  public static Snapshot openSnapshot(byte[] content) {
+    return Snapshot.open(createFile(content), () -> {});
+  }
+
+  /** Returns a mapped file whose content is writable. */
+  static ChecksummedFile createFile(byte[] content) {
+    SimulatedFileSystem disk = new SimulatedFileSystem();
+    SmallFiles.write(disk, "snapshot", content);
+    try (StorageFile file = disk.open("snapshot", FileSystem.OpenMode.READ)) {
+      return new ChecksummedFile(
+          "snapshot",
+          ChunkTable.read("snapshot", file),
+          Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, content));
+    }
   }
 
   /** Merges, installs and closes {@code frozen}; returns the snapshot's bytes. */

@@ -34,7 +34,7 @@ class ChecksummedFileTest {
       } else {
         file.truncate(random.nextLong(file.getSize()));
       }
-      assertThatThrownBy(() -> ChecksummedFile.map(disk, "file", arena))
+      assertThatThrownBy(() -> ChecksummedFile.map(disk, "file", arena).verify())
           .isInstanceOf(CorruptFileException.class);
     }
   }

@@ -4,6 +4,7 @@ import static io.raftgraph.testing.process.RepairFixture.flipBit;
 import static io.raftgraph.testing.process.RepairFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -11,9 +12,11 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.segment.LogPosition;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,6 +81,41 @@ class BadDiskIT {
         fixture.writeVertices(4);
         cluster.startNodes(2);
         fixture.assertAllReplicasHoldAllWrites();
+      }
+    }
+  }
+
+  @Test
+  void flippedBitInAMappedSnapshotReachesNoAnswer() throws IOException {
+    try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=256KiB")) {
+      TestCluster cluster = fixture.cluster;
+      RaftGraphClient client = cluster.getClient();
+      String value = "the value that a flipped bit would change";
+      VertexId vertex = Elements.createVertexId("account", "damaged");
+      client.write(Mutations.putVertex(vertex, Map.of("note", value)));
+      // The damage is found by a read, by a leader's merge of properties, and by a follower's
+      // apply.
+      for (int nodeId : List.of(1, 2, 3)) {
+        double checkpointCount = fixture.getCounter(nodeId, "checkpoints");
+        waitUntil(
+            "a checkpoint is installed",
+            () -> {
+              fixture.writeVertices(8);
+              return fixture.getCounter(nodeId, "checkpoints") > checkpointCount;
+            });
+        cluster
+            .runCommand("admin", "transfer-leader", "--shard=0", "--node=" + Math.min(nodeId, 2))
+            .requireSuccess();
+        Path snapshot = fixture.listFiles(nodeId, "shards/0", ".snapshot").getLast();
+        String content = Files.readString(snapshot, StandardCharsets.ISO_8859_1);
+        flipBit(snapshot, content.indexOf(nodeId == 3 ? vertex.getKey() : value));
+
+        for (int count = 0; count < (nodeId - 1) * 40; count++) {
+          client.write(Mutations.putVertex(vertex, Map.of("count", count)));
+        }
+        assertThat(client.get(vertex).toString()).contains(value);
+        fixture.awaitCounter(nodeId, "replicas.quarantined");
+        fixture.awaitEqualDigests();
       }
     }
   }
