@@ -2,17 +2,20 @@ package io.raftgraph.protocol;
 
 import io.grpc.MethodDescriptor;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
-import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.SubscribeManyRequest;
 
 /**
- * The {@code Subscribe} method with batches as bytes, so that neither end builds their messages.
+ * The {@code SubscribeMany} method with responses as bytes, so that a client builds no messages.
  */
 public final class EncodedStreams {
-  public static final MethodDescriptor<SubscribeRequest, byte[]> SUBSCRIBE_METHOD =
-      ChangeStreamsGrpc.getSubscribeMethod().toBuilder(
-              ChangeStreamsGrpc.getSubscribeMethod().getRequestMarshaller(),
+  public static final MethodDescriptor<SubscribeManyRequest, byte[]> SUBSCRIBE_MANY_METHOD =
+      ChangeStreamsGrpc.getSubscribeManyMethod().toBuilder(
+              ChangeStreamsGrpc.getSubscribeManyMethod().getRequestMarshaller(),
               BytesMarshaller.INSTANCE)
           .build();
+
+  /** The limit of {@code SubscribeManyRequest.commands}. */
+  public static final int MAX_COMMAND_COUNT = 1024;
 
   private EncodedStreams() {}
 }

@@ -5,7 +5,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
@@ -26,9 +25,8 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialStore;
 import io.raftgraph.server.security.TlsContexts;
-import io.raftgraph.server.stream.GrpcSubscriber;
+import io.raftgraph.server.stream.GrpcStreamHandlers;
 import io.raftgraph.server.stream.HttpSubscriber;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -104,12 +102,7 @@ public final class NodeServer {
                 Math.min(
                     MAX_SEND_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / SEND_BUDGET_DIVISOR)),
             tls);
-    grpcServer =
-        new GrpcServer(
-            api,
-            Map.of(
-                ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(),
-                (call, _) -> GrpcSubscriber.startCall(api.getCurrentDispatcher(), call)));
+    grpcServer = new GrpcServer(api, GrpcStreamHandlers.createHandlers(api));
     readiness = new ReadinessMonitor(loops.size(), grpcServer::setReady);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.WireReader;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * position that the handler has reached. Used by one thread at a time.
  */
 final class BatchDispatcher {
-  private static final int SEQUENCE_TAG = Change.SEQUENCE_FIELD_NUMBER << 3;
 
   private final int shard;
   private final boolean filtered;
@@ -29,6 +29,8 @@ final class BatchDispatcher {
   private long sequence;
 
   private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
+
+  private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
 
   BatchDispatcher(int shard, boolean filtered, ChangeHandler handler, @Nullable String token) {
     this.shard = shard;
@@ -50,12 +52,29 @@ final class BatchDispatcher {
     return lastType;
   }
 
+  /** Returns the error of the last {@code ERROR} batch. */
+  ErrorDetail getLastError() {
+    return lastError;
+  }
+
+  /** Returns the first varint field with {@code fieldNumber} of the {@code message}, or 0. */
+  static long findVarintField(WireReader message, int fieldNumber) {
+    while (message.hasRemaining()) {
+      int tag = message.readVarint32();
+      if (tag == fieldNumber << 3) {
+        return message.readVarint();
+      }
+      message.skipField(tag);
+    }
+    return 0;
+  }
+
   /** Handles one encoded {@link StreamBatch}. */
-  void dispatchBatch(byte[] batch) throws Exception {
+  void dispatchBatch(byte[] array, int offset, int length) throws Exception {
     lastType = StreamBatch.Type.CHANGES;
     String token = "";
     long lastSequence = 0;
-    WireReader reader = new WireReader(batch);
+    WireReader reader = new WireReader(array, offset, length);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
       switch (WireFormat.getTagFieldNumber(tag)) {
@@ -68,6 +87,7 @@ final class BatchDispatcher {
                     StreamBatch.Type.forNumber(reader.readVarint32()), "unknown batch type");
         case StreamBatch.TOKEN_FIELD_NUMBER -> token = reader.readString();
         case StreamBatch.LAST_SEQUENCE_FIELD_NUMBER -> lastSequence = reader.readVarint();
+        case StreamBatch.ERROR_FIELD_NUMBER -> lastError = reader.readMessage(ErrorDetail.parser());
         default -> reader.skipField(tag);
       }
     }
@@ -94,13 +114,9 @@ final class BatchDispatcher {
   private void dispatchChange(WireReader reader) throws Exception {
     int length = reader.readVarint32();
     int offset = reader.skip(length);
-    changeReader.wrap(reader.array(), offset, length);
-    for (int tag = changeReader.readVarint32();
-        tag != SEQUENCE_TAG;
-        tag = changeReader.readVarint32()) {
-      changeReader.skipField(tag);
-    }
-    long changeSequence = changeReader.readVarint();
+    long changeSequence =
+        findVarintField(
+            changeReader.wrap(reader.array(), offset, length), Change.SEQUENCE_FIELD_NUMBER);
     String precedingToken = requireNonNull(batchToken, "a stream must begin with a token");
     verifySequence(changeSequence, sequence + 1);
     handler.onChange(

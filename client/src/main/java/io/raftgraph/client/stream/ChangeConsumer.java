@@ -38,7 +38,15 @@ public final class ChangeConsumer implements AutoCloseable {
             ? Executors.newSingleThreadExecutor(task -> new Thread(task, "raftgraph-consumer"))
             : null;
     Executor executor = handlerExecutor != null ? handlerExecutor : requireNonNull(ownedExecutor);
-    context = new ConsumerContext(client, options, executor, new AtomicBoolean(), this::fail);
+    context =
+        new ConsumerContext(
+            client,
+            options,
+            executor,
+            new NodeCalls(),
+            new RetryScheduler(client.getExecutor()),
+            new AtomicBoolean(),
+            this::fail);
   }
 
   /** Returns a builder of a consumer that uses {@code client}. Close the consumer first. */

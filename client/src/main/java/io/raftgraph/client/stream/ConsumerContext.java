@@ -10,7 +10,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -26,10 +25,10 @@ record ConsumerContext(
     RaftGraphClient client,
     ConsumerOptions options,
     Executor handlerExecutor,
+    NodeCalls calls,
+    RetryScheduler retries,
     AtomicBoolean hasHandlerFailed,
     Consumer<Throwable> onFailure) {
-  private static final long FIRST_BACKOFF_MS = 40;
-  private static final long MAX_BACKOFF_MS = 1000;
   private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
 
   /** Application code, which may block or throw. */
@@ -43,12 +42,6 @@ record ConsumerContext(
 
   void schedule(long delayMs, Runnable task) {
     getIoExecutor().schedule(task, delayMs, TimeUnit.MILLISECONDS);
-  }
-
-  /** Runs {@code task} after an exponential backoff with full jitter. */
-  void scheduleRetry(int failureCount, Runnable task) {
-    long boundMs = Math.min(MAX_BACKOFF_MS, FIRST_BACKOFF_MS << Math.min(failureCount, 10));
-    schedule(ThreadLocalRandom.current().nextLong(boundMs), task);
   }
 
   /**

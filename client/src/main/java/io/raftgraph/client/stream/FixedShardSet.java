@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
 
 /** The subscriptions of a consumer without a group. */
 final class FixedShardSet implements ShardSet {
-  /** Opening a call costs a node far more than a batch does, so a consumer spreads its calls. */
-  private static final int MAX_CONNECT_INTERVAL_MS = 12;
+  /** A random delay separates consumers that start together. It grows with the cost of a start. */
+  private static final int START_JITTER_PER_SHARD_MS = 16;
 
-  private static final int MAX_CONNECT_PERIOD_MS = 800;
+  private static final int MAX_START_JITTER_MS = 1000;
 
   private final ConsumerContext context;
   private final List<ShardSubscription> subscriptions = new ArrayList<>();
@@ -45,14 +45,13 @@ final class FixedShardSet implements ShardSet {
 
   @Override
   public void start(Runnable onStarted, Runnable onEnded) {
-    int periodMs =
+    int jitterMs =
         context.options().isFollowing()
-            ? Math.min(MAX_CONNECT_PERIOD_MS, MAX_CONNECT_INTERVAL_MS * (subscriptions.size() - 1))
+            ? Math.min(MAX_START_JITTER_MS, START_JITTER_PER_SHARD_MS * (subscriptions.size() - 1))
             : 0;
-    subscriptions.forEach(
-        subscription ->
-            context.schedule(
-                ThreadLocalRandom.current().nextInt(periodMs + 1), subscription::connect));
+    context.schedule(
+        ThreadLocalRandom.current().nextInt(jitterMs + 1),
+        () -> subscriptions.forEach(ShardSubscription::connect));
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getStarted, onStarted);
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getEnded, onEnded);
   }

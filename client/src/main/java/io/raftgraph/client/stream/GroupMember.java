@@ -103,7 +103,7 @@ final class GroupMember implements ShardSet {
   private void handleJoinFailure(RaftGraphException error) {
     lastJoin.complete(null);
     if (Errors.isTransient(error.getCode())) {
-      context.scheduleRetry(failureCount++, this::sendJoin);
+      context.retries().scheduleRetry(failureCount++, this::sendJoin);
     } else {
       context.onFailure().accept(error);
     }

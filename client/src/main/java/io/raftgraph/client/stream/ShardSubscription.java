@@ -1,28 +1,21 @@
 package io.raftgraph.client.stream;
 
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.raftgraph.protocol.EncodedStreams;
 import io.raftgraph.protocol.Errors;
-import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows one shard on a randomly chosen replica, and moves to the next replica after a failure. It
- * requests a batch only after the handler has finished the previous one.
+ * Follows one shard on one replica, and moves to the next replica after a failure. It returns the
+ * credit of a batch only after the handler has finished that batch.
  */
 final class ShardSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSubscription.class);
@@ -31,8 +24,9 @@ final class ShardSubscription {
   private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(2500);
 
   private static final int WARNING_FAILURE_COUNT = 10;
-  private static final CallOptions CALL_OPTIONS =
-      CallOptions.DEFAULT.withMaxInboundMessageSize(2 * Limits.MAX_CHANGE_BYTES);
+
+  /** How far the node may send ahead of the handler. */
+  private static final int WINDOW_BYTES = 512 << 10;
 
   private final ConsumerContext context;
   private final int shard;
@@ -40,10 +34,16 @@ final class ShardSubscription {
   private final BatchDispatcher dispatcher;
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+
+  /** The batches that arrived while the handler was running. */
+  private final ArrayDeque<byte[]> queuedBatches = new ArrayDeque<>();
+
   private @Nullable StartPosition start;
   private @Nullable String handledToken;
-  private @Nullable ClientCall<SubscribeRequest, byte[]> call;
-  private int replicaIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+  private @Nullable NodeCall call;
+  private long subscriptionId;
+  private int unreturnedCreditBytes;
+  private int replicaRank;
   private int failureCount;
   private long lastActivityNs;
   private long silenceTimeoutNs = SILENCE_TIMEOUT_NS;
@@ -67,6 +67,8 @@ final class ShardSubscription {
     this.dispatcher =
         new BatchDispatcher(
             shard, context.options().isFiltered(), context.options().handler(), token);
+    // A consumer that only reads history uses the history budgets of all nodes.
+    this.replicaRank = context.options().isFollowing() ? 0 : shard;
   }
 
   /** Completes when the first batch, which fixes the start position, has been handled. */
@@ -97,17 +99,12 @@ final class ShardSubscription {
       start.applyTo(request);
     }
     try {
-      List<Integer> replicas = context.client().getTopology().getReplicas(shard);
-      int nodeId = replicas.get(Math.floorMod(replicaIndex++, replicas.size()));
-      Channel channel = context.getChannel(nodeId);
-      ClientCall<SubscribeRequest, byte[]> newCall =
-          channel.newCall(EncodedStreams.SUBSCRIBE_METHOD, CALL_OPTIONS);
-      call = newCall;
+      int nodeId =
+          context.calls().chooseReplica(context.client().getTopology(), shard, replicaRank++);
+      call = context.calls().getCall(context, nodeId);
+      subscriptionId = call.openSubscription(this, request.build(), WINDOW_BYTES);
+      unreturnedCreditBytes = 0;
       lastActivityNs = System.nanoTime();
-      newCall.start(new CallListener(newCall, channel), new Metadata());
-      newCall.sendMessage(request.build());
-      newCall.halfClose();
-      newCall.request(1);
     } catch (RuntimeException e) {
       context.onFailure().accept(e);
     }
@@ -125,59 +122,87 @@ final class ShardSubscription {
 
   void stop() {
     isStopped = true;
-    cancelCall();
+    leaveCall();
     if (!isHandlerRunning) {
       ended.complete(null);
     }
   }
 
-  /** Leaves a replica that sends nothing, as when its process is paused. */
+  /** Leaves a node that sends nothing, as when its process is paused. */
   void checkSilence(long nowNs) {
-    if (call != null && !isHandlerRunning && nowNs - lastActivityNs > silenceTimeoutNs) {
+    if (call != null
+        && !isHandlerRunning
+        && Math.min(nowNs - lastActivityNs, nowNs - call.getLastMessageNs()) > silenceTimeoutNs) {
       // A large batch on a slow network also looks like silence.
       silenceTimeoutNs = Math.min(2 * silenceTimeoutNs, 16 * SILENCE_TIMEOUT_NS);
-      cancelCall();
       handleError(new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica sent no heartbeat"));
     }
   }
 
-  private void cancelCall() {
-    ClientCall<SubscribeRequest, byte[]> cancelledCall = call;
-    call = null;
-    if (cancelledCall != null) {
-      cancelledCall.cancel("the consumer left this replica", null);
+  /** Receives an encoded {@link StreamBatch} that is a range of {@code response}. */
+  void onBatch(byte[] response, int offset, int length) {
+    if (isHandlerRunning) {
+      // A copy, because the credit does not cover the other shards' batches in the response.
+      queuedBatches.add(Arrays.copyOfRange(response, offset, offset + length));
+    } else {
+      runHandler(
+          () -> dispatcher.dispatchBatch(response, offset, length), () -> finishBatch(length));
     }
   }
 
-  private void handleBatch(byte[] batch) {
-    runHandler(
-        () -> dispatcher.dispatchBatch(batch),
-        () -> {
-          if (dispatcher.getLastType() != StreamBatch.Type.ERROR) {
-            if (failureCount == 0) {
-              silenceTimeoutNs = SILENCE_TIMEOUT_NS;
-            }
-            failureCount = 0;
-            started.complete(null);
-          }
-          RaftGraphException error = deferredError;
-          deferredError = null;
-          if (dispatcher.getLastType() == StreamBatch.Type.END) {
-            stop();
-          } else if (error != null) {
-            handleError(error);
-          } else if (call != null) {
-            lastActivityNs = System.nanoTime();
-            call.request(1);
-          }
-        });
-  }
-
-  private void handleError(RaftGraphException error) {
-    ResetHandler resetHandler = context.options().resetHandler();
+  void onCallFailure(RaftGraphException error) {
+    call = null;
     if (isHandlerRunning) {
       deferredError = error;
-    } else if (Errors.isTransient(error.getCode())) {
+    } else if (!isStopped) {
+      handleError(error);
+    }
+  }
+
+  private void finishBatch(int byteCount) {
+    if (dispatcher.getLastType() == StreamBatch.Type.ERROR) {
+      handleError(new RaftGraphException(dispatcher.getLastError()));
+      return;
+    }
+    if (failureCount == 0) {
+      silenceTimeoutNs = SILENCE_TIMEOUT_NS;
+    }
+    failureCount = 0;
+    lastActivityNs = System.nanoTime();
+    started.complete(null);
+    returnCredit(byteCount);
+    if (dispatcher.getLastType() == StreamBatch.Type.END) {
+      stop();
+    } else if (!queuedBatches.isEmpty()) {
+      byte[] batch = queuedBatches.remove();
+      onBatch(batch, 0, batch.length);
+    } else if (deferredError != null) {
+      handleError(deferredError);
+    }
+  }
+
+  private void returnCredit(int byteCount) {
+    unreturnedCreditBytes += byteCount;
+    if (call != null && unreturnedCreditBytes >= WINDOW_BYTES / 2) {
+      call.addCredit(subscriptionId, unreturnedCreditBytes);
+      unreturnedCreditBytes = 0;
+    }
+  }
+
+  private void leaveCall() {
+    if (call != null) {
+      call.cancelSubscription(subscriptionId);
+      call = null;
+    }
+    queuedBatches.clear();
+    deferredError = null;
+  }
+
+  /** Must not be called while the handler is running. */
+  private void handleError(RaftGraphException error) {
+    leaveCall();
+    ResetHandler resetHandler = context.options().resetHandler();
+    if (Errors.isTransient(error.getCode())) {
       retryLater(error);
     } else if (error.getCode() == ErrorCode.FENCED) {
       fence();
@@ -191,7 +216,7 @@ final class ShardSubscription {
   }
 
   private void retryLater(RaftGraphException error) {
-    context.scheduleRetry(failureCount++, this::connect);
+    context.retries().scheduleRetry(failureCount++, this::connect);
     if (failureCount % WARNING_FAILURE_COUNT == 0) {
       LOG.warn(
           "The stream of shard {} failed {} times in a row; retrying: {}",
@@ -217,42 +242,5 @@ final class ShardSubscription {
             continuation.run();
           }
         });
-  }
-
-  /** Ignores the events of a call that is no longer the current one. */
-  private final class CallListener extends ClientCall.Listener<byte[]> {
-    private final ClientCall<SubscribeRequest, byte[]> source;
-    private final Channel channel;
-
-    CallListener(ClientCall<SubscribeRequest, byte[]> source, Channel channel) {
-      this.channel = channel;
-      this.source = source;
-    }
-
-    @Override
-    public void onMessage(byte[] batch) {
-      runIfCurrent(() -> handleBatch(batch));
-    }
-
-    @Override
-    public void onClose(Status status, Metadata trailers) {
-      runIfCurrent(
-          () -> {
-            call = null;
-            handleError(
-                ConsumerContext.convertFailure(status.asRuntimeException(trailers), channel));
-          });
-    }
-
-    private void runIfCurrent(Runnable action) {
-      context
-          .getIoExecutor()
-          .execute(
-              () -> {
-                if (source.equals(call)) {
-                  action.run();
-                }
-              });
-    }
   }
 }

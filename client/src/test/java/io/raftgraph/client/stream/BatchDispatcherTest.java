@@ -53,7 +53,8 @@ class BatchDispatcherTest {
     for (long sequence : sequences) {
       batch.addChangesBuilder().setSequence(sequence);
     }
+    byte[] encoded = batch.build().toByteArray();
     new BatchDispatcher(0, filtered, events::add, START.encode())
-        .dispatchBatch(batch.build().toByteArray());
+        .dispatchBatch(encoded, 0, encoded.length);
   }
 }

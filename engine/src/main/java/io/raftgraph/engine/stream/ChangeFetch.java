@@ -6,8 +6,6 @@ import io.raftgraph.engine.stream.FetchReply.Progress;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.Entry;
-import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,19 +62,15 @@ final class ChangeFetch implements HistoryScheduler.Read {
 
   private void scanLog(WireWriter output) {
     long startSequence = request.position().sequence();
-    boolean hasReadHistory = false;
-    while (!scanner.isFull() && scanner.getNextIndex() <= replica.getAppliedIndex()) {
-      EntryBlock block = feed.getTailCache().findBlock(scanner.getNextIndex());
-      if (block != null) {
-        scanner.scanBlock(block, output);
-      } else if (hasReadHistory || scanner.getSequence() > startSequence) {
-        break;
-      } else if (scanHistory(output)) {
-        hasReadHistory = true;
-      } else {
+    feed.getTailCache().scanEntries(scanner, output);
+    if (!scanner.isFull()
+        && scanner.getNextIndex() <= replica.getAppliedIndex()
+        && scanner.getSequence() == startSequence) {
+      if (!scanHistory(output)) {
         requestHistory(output);
         return;
       }
+      feed.getTailCache().scanEntries(scanner, output);
     }
     if (scanner.isFull() || scanner.getNextIndex() <= replica.getAppliedIndex()) {
       reply(Progress.BEHIND, output);
@@ -119,14 +113,13 @@ final class ChangeFetch implements HistoryScheduler.Read {
 
   @Override
   public int readBytes(int maxBytes) {
-    EntryBlock block = new EntryBlock().reset(scanner.getNextIndex());
+
     int readBytes =
         Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryScheduler.MIN_READ_BYTES));
-    for (LogEntry entry : segments.readEntries(scanner.getNextIndex(), readBytes)) {
-      block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload());
-    }
-    historyBlock = block;
-    return block.getByteCount();
+    historyBlock =
+        EntryBlock.copyEntries(
+            scanner.getNextIndex(), segments.readEntries(scanner.getNextIndex(), readBytes));
+    return historyBlock.getByteCount();
   }
 
   @Override

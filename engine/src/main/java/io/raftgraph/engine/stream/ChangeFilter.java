@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
@@ -47,8 +48,18 @@ record ChangeFilter(int operationMask, List<Slice> labels) {
   }
 
   boolean matches(int operationNumber, Slice label) {
-    return (operationMask & (1 << operationNumber)) != 0
-        && (labels.isEmpty() || labels.contains(label));
+    return matchesOperation(operationNumber) && (labels.isEmpty() || labels.contains(label));
+  }
+
+  /** Tests the current change of {@code entry}, and reads its label only if needed. */
+  boolean matches(EntryReader entry) {
+    return labels.isEmpty()
+        ? matchesOperation(entry.operationNumber())
+        : matches(entry.operationNumber(), entry.label());
+  }
+
+  private boolean matchesOperation(int operationNumber) {
+    return (operationMask & (1 << operationNumber)) != 0;
   }
 
   void writeTo(WireWriter output) {

@@ -1,52 +1,76 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireWriter;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Consecutive committed entries in one reusable array. An entry of Raft's own has no payload. */
+/**
+ * Consecutive committed entries in reusable arrays of fixed size. An entry of Raft's own has no
+ * payload. One thread appends; any thread may read the entries that {@link #contains} reports.
+ */
 final class EntryBlock {
   private static final int OVERHEAD_BYTES_PER_ENTRY = Integer.BYTES + Long.BYTES;
 
-  private final WireWriter payloads = new WireWriter();
-  private final IntArrayList endOffsets = new IntArrayList();
-  private final LongArrayList terms = new LongArrayList();
+  private final byte[] payloads;
+  private final int[] offsets;
+  private final long[] terms;
+  private final AtomicInteger entryCount = new AtomicInteger();
   private long firstIndex;
 
+  EntryBlock(long firstIndex, int maxPayloadBytes, int maxEntryCount) {
+    this.firstIndex = firstIndex;
+    this.payloads = new byte[maxPayloadBytes];
+    this.offsets = new int[maxEntryCount + 1];
+    this.terms = new long[maxEntryCount];
+  }
+
+  static EntryBlock copyEntries(long firstIndex, List<LogEntry> entries) {
+    int payloadBytes = entries.stream().mapToInt(entry -> entry.payload().length).sum();
+    EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size());
+    for (LogEntry entry : entries) {
+      block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload());
+    }
+    return block;
+  }
+
+  /** Empties this block, which no other thread may be reading. */
   EntryBlock reset(long newFirstIndex) {
     firstIndex = newFirstIndex;
-    payloads.clear();
-    endOffsets.clear();
-    terms.clear();
+    entryCount.set(0);
     return this;
   }
 
-  void appendEntry(long term, boolean isData, byte[] payload) {
-    endOffsets.addInt(payloads.writeRaw(payload, 0, isData ? payload.length : 0).size());
-    terms.addLong(term);
+  boolean hasCapacityFor(byte[] payload) {
+    int count = entryCount.getPlain();
+    return count < terms.length && payload.length <= payloads.length - offsets[count];
   }
 
-  /** Returns the index after the last entry. */
-  long getEndIndex() {
-    return firstIndex + terms.size();
+  void appendEntry(long term, boolean isData, byte[] payload) {
+    int count = entryCount.getPlain();
+    int length = isData ? payload.length : 0;
+    System.arraycopy(payload, 0, payloads, offsets[count], length);
+    offsets[count + 1] = offsets[count] + length;
+    terms[count] = term;
+    entryCount.setRelease(count + 1);
   }
 
   boolean contains(long index) {
-    return index >= firstIndex && index < getEndIndex();
+    return index >= firstIndex && index < firstIndex + entryCount.getAcquire();
   }
 
+  /** Returns the size of the arrays, whether or not they are full. */
   int getByteCount() {
-    return payloads.size() + OVERHEAD_BYTES_PER_ENTRY * terms.size();
+    return payloads.length + OVERHEAD_BYTES_PER_ENTRY * terms.length;
   }
 
   long getTerm(long index) {
-    return terms.getLong((int) (index - firstIndex));
+    return terms[(int) (index - firstIndex)];
   }
 
   Slice getPayload(long index, Slice target) {
     int slot = (int) (index - firstIndex);
-    int offset = slot == 0 ? 0 : endOffsets.getInt(slot - 1);
-    return target.wrap(payloads.array(), offset, endOffsets.getInt(slot) - offset);
+    return target.wrap(payloads, offsets[slot], offsets[slot + 1] - offsets[slot]);
   }
 }

@@ -18,6 +18,11 @@ record FetchOptions(
     long epoch,
     boolean hasRowTokens) {
 
+  FetchOptions limitBytes(int limitBytes) {
+    return new FetchOptions(
+        filter, endSequence, Math.min(maxBytes, limitBytes), group, epoch, hasRowTokens);
+  }
+
   void writeTo(WireWriter output) {
     filter.writeTo(output);
     output

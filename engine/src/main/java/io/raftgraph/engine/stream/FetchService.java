@@ -15,17 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves fetches from the replicas of one loop. */
 final class FetchService implements ReplicaListener {
-  private static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long TICK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final @Nullable ShardFeed[] feedsByShard;
   private final List<ShardFeed> feeds = new ArrayList<>();
+  private final SharedStreamState sharedState;
   private final HistoryScheduler history;
   private final LargeBlockCache largeBlocks = new LargeBlockCache();
   private final WireWriter output = new WireWriter();
   private final long cacheBytes;
   private final long maxLagMs;
 
-  private FetchService(EngineLoop loop) {
+  private FetchService(EngineLoop loop, SharedStreamState sharedState) {
+    this.sharedState = sharedState;
     feedsByShard = new ShardFeed[loop.getTopology().getMetadataShard() + 1];
     history = new HistoryScheduler(loop);
     cacheBytes =
@@ -33,8 +35,8 @@ final class FetchService implements ReplicaListener {
     maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
   }
 
-  static void install(EngineLoop loop) {
-    FetchService service = new FetchService(loop);
+  static void install(EngineLoop loop, SharedStreamState sharedState) {
+    FetchService service = new FetchService(loop, sharedState);
     loop.getServices().add(FetchService.class, service);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(service);
@@ -57,7 +59,7 @@ final class FetchService implements ReplicaListener {
 
   /** Returns whether {@code replica} may serve streams; if not, redirects {@code caller}. */
   boolean checkServing(Replica replica, Caller caller) {
-    boolean isServing = replica.isCurrent() && replica.getLagMs() <= maxLagMs;
+    boolean isServing = isServing(replica);
     if (!isServing) {
       caller.redirect(
           StreamErrors.createUnavailableError(
@@ -83,6 +85,26 @@ final class FetchService implements ReplicaListener {
     }
   }
 
+  @Override
+  public void onRoleChanged(Replica replica) {
+    ShardFeed feed = feedsByShard[replica.getShard()];
+    if (feed != null) {
+      feed.updateTail(isServing(replica));
+    }
+  }
+
+  @Override
+  public void onStateReplaced(Replica replica) {
+    ShardFeed feed = feedsByShard[replica.getShard()];
+    if (feed != null) {
+      feed.replaceTail();
+    }
+  }
+
+  private boolean isServing(Replica replica) {
+    return replica.isCurrent() && replica.getLagMs() <= maxLagMs;
+  }
+
   private void handleFetch(Replica replica, Caller caller, WireReader input) {
     if (!checkServing(replica, caller)) {
       return;
@@ -103,22 +125,27 @@ final class FetchService implements ReplicaListener {
   private ShardFeed openFeed(Replica replica) {
     ShardFeed feed = feedsByShard[replica.getShard()];
     if (feed == null) {
-      feed = new ShardFeed(replica);
+      feed = new ShardFeed(replica, sharedState);
+      feed.updateTail(true);
       feedsByShard[replica.getShard()] = feed;
       feeds.add(feed);
     }
-    feed.recordFetch();
+    feed.recordRead();
     return feed;
   }
 
   private void removeFeed(ShardFeed feed) {
     feedsByShard[feed.getReplica().getShard()] = null;
     feeds.remove(feed);
+    feed.close();
     largeBlocks.clear();
   }
 
   private void runTick() {
-    feeds.forEach(ShardFeed::runWaitingFetches);
+    for (ShardFeed feed : feeds) {
+      feed.updateTail(isServing(feed.getReplica()));
+      feed.runWaitingFetches();
+    }
     feeds.stream().filter(ShardFeed::isIdle).toList().forEach(this::removeFeed);
   }
 }

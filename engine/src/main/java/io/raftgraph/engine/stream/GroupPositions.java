@@ -30,7 +30,7 @@ final class GroupPositions {
 
   private record StoredPosition(long epoch, SubscribeRequest start) {}
 
-  private static final String KEY_PREFIX = "group-position/";
+  static final String KEY_PREFIX = "group-position/";
   private static final int FORMAT_VERSION = 1;
 
   /** Stream order. A snapshot's rows precede the plain position with the same sequence. */
@@ -49,7 +49,11 @@ final class GroupPositions {
 
   /** Returns whether {@code replica} has applied a claim with an epoch above {@code epoch}. */
   static boolean isFenced(Replica replica, String group, long epoch) {
-    return decodePosition(replica.getState().getSystemValue(KEY_PREFIX + group)).epoch() > epoch;
+    return decodeEpoch(replica.getState().getSystemValue(KEY_PREFIX + group)) > epoch;
+  }
+
+  static long decodeEpoch(@Nullable SystemValue position) {
+    return decodePosition(position).epoch();
   }
 
   private static void executeCommand(Replica replica, WireReader request, WireWriter reply) {

@@ -1,70 +1,59 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the next fetch of a subscription that has caught up. A message costs as much as hundreds
- * of changes in it, so the delay grows with the loop's subscriptions and with its CPU utilization.
+ * Runs the caught-up subscriptions of one call together, at most once per linger interval, so that
+ * their batches share a message.
  */
 final class LingerTimer {
-  private static final int SUBSCRIPTIONS_PER_INTERVAL = 40;
-  private static final int MAX_INTERVAL_COUNT = 15;
+  /** Longer intervals end at a multiple of this, so that calls share wake-ups. */
+  private static final long GRANULARITY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** The delay is one interval up to this utilization, and grows by one per step above it. */
-  private static final double LOW_UTILIZATION = 0.45;
-
-  /** Below this utilization, CPU is cheaper than delay, and the interval shrinks. */
-  private static final double LIGHT_UTILIZATION = 0.3;
-
-  private static final int LIGHT_LOAD_DIVISOR = 10;
-  private static final double UTILIZATION_STEP = 0.05;
-  private static final int MAX_BUSY_INTERVAL_COUNT = 8;
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
+  private final StreamService service;
   private final EngineLoop loop;
-  private final long intervalNs;
-  private final boolean isAdaptive;
-  private long sampleTimeNs;
-  private long sampleCpuTimeNs;
-  private int busyIntervalCount = 1;
-  private boolean isLightlyLoaded;
+  private final ArrayDeque<Subscription> dueSubscriptions = new ArrayDeque<>();
+  private final Runnable task = this::runSubscriptions;
+  private long earliestRunNs;
+  private boolean isScheduled;
 
-  LingerTimer(EngineLoop loop) {
+  LingerTimer(StreamService service, EngineLoop loop) {
+    this.service = service;
     this.loop = loop;
-    this.intervalNs = Math.max(1, loop.getSettings().get(StreamSettings.LINGER).toNanos());
-    this.isAdaptive = loop.getSettings().get(StreamSettings.ADAPTIVE_LINGER);
   }
 
-  /** Runs {@code task} at a multiple of the interval, so that subscriptions share wake-ups. */
-  void scheduleTask(int subscriptionCount, Runnable task) {
-    if (isAdaptive && loop.getNowNs() - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
-      sampleUtilization();
+  /** Returns whether the next run is so soon that it would probably find no change. */
+  boolean isIntervalShort() {
+    return earliestRunNs - loop.getNowNs() < 3 * GRANULARITY_NS;
+  }
+
+  /** Makes {@code subscription} fetch a batch in the next run. */
+  void addSubscription(Subscription subscription) {
+    dueSubscriptions.add(subscription);
+    if (isScheduled) {
+      return;
     }
-    int intervalCount =
-        Math.clamp(
-            subscriptionCount / SUBSCRIPTIONS_PER_INTERVAL, busyIntervalCount, MAX_INTERVAL_COUNT);
-    long intervalNs =
-        isLightlyLoaded ? Math.max(1, this.intervalNs / LIGHT_LOAD_DIVISOR) : this.intervalNs;
-    // The jitter separates subscriptions that started together, whose sends would stall the loop.
-    intervalCount -= loop.getRandom().nextInt(intervalCount / 3 + 1);
-    loop.schedule(
-        Math.min(
-            intervalCount * intervalNs - loop.getNowNs() % intervalNs,
-            Subscription.HEARTBEAT_INTERVAL_NS),
-        task);
+    isScheduled = true;
+    if (earliestRunNs <= loop.getNowNs()) {
+      loop.runAtCycleEnd(task);
+    } else {
+      loop.schedule(earliestRunNs - loop.getNowNs(), task);
+    }
   }
 
-  private void sampleUtilization() {
-    long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
-    double utilization = (double) (cpuTimeNs - sampleCpuTimeNs) / (loop.getNowNs() - sampleTimeNs);
-    busyIntervalCount =
-        Math.clamp(
-            1 + (long) ((utilization - LOW_UTILIZATION) / UTILIZATION_STEP),
-            1,
-            MAX_BUSY_INTERVAL_COUNT);
-    isLightlyLoaded = utilization < LIGHT_UTILIZATION;
-    sampleTimeNs = loop.getNowNs();
-    sampleCpuTimeNs = cpuTimeNs;
+  private void runSubscriptions() {
+    isScheduled = false;
+    long intervalNs = service.getLingerIntervalNs();
+    earliestRunNs = loop.getNowNs() + intervalNs;
+    if (!isIntervalShort()) {
+      // The jitter separates calls that started together, whose sends would stall the loop.
+      earliestRunNs -= loop.getRandom().nextLong(intervalNs / 4);
+      earliestRunNs -= earliestRunNs % GRANULARITY_NS;
+    }
+    for (int count = dueSubscriptions.size(); count > 0; count--) {
+      dueSubscriptions.remove().fetchBatch();
+    }
   }
 }

@@ -11,7 +11,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 /** Advances a stream position over blocks of entries, and copies out the matching changes. */
 final class LogScanner {
   /** Bounds the loop time of a fetch whose filter matches little. */
-  private static final int MAX_SCANNED_BYTES = 256 << 10;
+  private static final int MAX_SCANNED_BYTES = 128 << 10;
 
   private final EntryReader entry = new EntryReader();
   private final Slice payload = new Slice();
@@ -88,7 +88,7 @@ final class LogScanner {
       }
       if (entry.sequence() > sequence) {
         sequence++;
-        if (options.filter().matches(entry.operationNumber(), entry.label())) {
+        if (options.filter().matches(entry)) {
           entry.body().writeField(output, StreamBatch.CHANGES_FIELD_NUMBER);
         }
       }

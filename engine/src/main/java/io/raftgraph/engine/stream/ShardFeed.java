@@ -5,20 +5,26 @@ import io.raftgraph.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
-/** The tail cache and the waiting fetches of one replica. Exists while the replica has readers. */
+/** The shared tail and the waiting fetches of one replica. Exists while the replica has readers. */
 final class ShardFeed {
   private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
+  /** How long one {@link #updateTail} allows reads of the tail. */
+  private static final long SERVING_PERIOD_NS = 3 * FetchService.TICK_INTERVAL_NS;
+
   private final Replica replica;
-  private final TailCache tailCache = new TailCache();
+  private final SharedStreamState sharedState;
   private final ArrayDeque<ChangeFetch> waitingFetches = new ArrayDeque<>();
-  private final Runnable wakeTask = this::runWaitingFetches;
-  private long lastFetchNs;
+  private final Runnable wakeTask = this::wakeReaders;
+  private SharedTail tail;
+  private long lastReadNs;
   private long nextSequence;
   private boolean isWakeScheduled;
 
-  ShardFeed(Replica replica) {
+  ShardFeed(Replica replica, SharedStreamState sharedState) {
     this.replica = replica;
+    this.sharedState = sharedState;
+    this.tail = publishTail();
   }
 
   Replica getReplica() {
@@ -26,27 +32,53 @@ final class ShardFeed {
   }
 
   TailCache getTailCache() {
-    return tailCache;
+    return tail.getCache();
   }
 
-  void recordFetch() {
-    lastFetchNs = replica.getLoop().getNowNs();
+  void recordRead() {
+    lastReadNs = replica.getLoop().getNowNs();
   }
 
   boolean isIdle() {
-    return waitingFetches.isEmpty() && replica.getLoop().getNowNs() - lastFetchNs > IDLE_TIMEOUT_NS;
+    return waitingFetches.isEmpty() && replica.getLoop().getNowNs() - lastReadNs > IDLE_TIMEOUT_NS;
   }
 
   void addWaitingFetch(ChangeFetch fetch) {
     waitingFetches.add(fetch);
   }
 
+  /** Allows or stops the reads of the shared tail. */
+  void updateTail(boolean isServing) {
+    if (tail.getHistoryId() != replica.getHistoryId()) {
+      replaceTail();
+    }
+    if (tail.clearReadFlag()) {
+      recordRead();
+    }
+    tail.setServingDeadlineNs(isServing ? replica.getLoop().getNowNs() + SERVING_PERIOD_NS : 0);
+  }
+
+  /** Starts again with an empty tail at the replica's present state. */
+  void replaceTail() {
+    tail.close();
+    tail = publishTail();
+  }
+
+  void close() {
+    sharedState.tailsByShard().set(replica.getShard(), null);
+    tail.close();
+  }
+
   void onEntryApplied(Entry entry, long cacheBytes) {
-    tailCache.appendEntry(
-        entry.index(), entry.term(), entry.type() == Entry.COMMAND, entry.payload(), cacheBytes);
+    if (entry.index() == getTailCache().getEndIndex()) {
+      getTailCache()
+          .appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload(), cacheBytes);
+    } else {
+      replaceTail();
+    }
     boolean hasChanges = nextSequence != replica.getState().getNextSequence();
     nextSequence = replica.getState().getNextSequence();
-    if (hasChanges && !isWakeScheduled && !waitingFetches.isEmpty()) {
+    if (hasChanges && !isWakeScheduled) {
       isWakeScheduled = true;
       replica.getLoop().runAtCycleEnd(wakeTask);
     }
@@ -56,9 +88,20 @@ final class ShardFeed {
    * Continues each waiting fetch. One that has neither a change nor a passed deadline waits again.
    */
   void runWaitingFetches() {
-    isWakeScheduled = false;
     for (int count = waitingFetches.size(); count > 0; count--) {
       waitingFetches.remove().run();
     }
+  }
+
+  private void wakeReaders() {
+    isWakeScheduled = false;
+    tail.notifyListeners();
+    runWaitingFetches();
+  }
+
+  private SharedTail publishTail() {
+    SharedTail newTail = SharedTail.open(replica);
+    sharedState.tailsByShard().set(replica.getShard(), newTail);
+    return newTail;
   }
 }

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.stream;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Services;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -11,27 +11,35 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the subscriptions of one loop's client connections. */
+/** Opens the subscriptions of one loop's client connections, and holds what they share. */
 public final class StreamService {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final EngineLoop loop;
-  private final LingerTimer lingerTimer;
+  private final SharedStreamState sharedState;
+  private final LingerPolicy lingerPolicy;
+  private final CatchUpQueue catchUpQueue;
+  private final ResponseBuffer responseBuffer;
+  private final Map<Integer, TailReader> tailReadersByShard = new TreeMap<>();
   private final int batchBytes;
   private final int maxSubscriptionCount;
-  private final AtomicInteger nodeSubscriptionCount;
   private final Counter sentBatches;
   private final Counter sentBytes;
-  private final WireWriter trailer = new WireWriter();
+  private final WireWriter itemBuffer = new WireWriter();
+  private final WireWriter batchBuffer = new WireWriter();
+  private final Slice batchView = new Slice();
   private int subscriptionCount;
 
-  private StreamService(EngineLoop loop, AtomicInteger nodeSubscriptionCount) {
+  private StreamService(EngineLoop loop, SharedStreamState sharedState) {
     this.loop = loop;
-    this.nodeSubscriptionCount = nodeSubscriptionCount;
-    this.lingerTimer = new LingerTimer(loop);
+    this.sharedState = sharedState;
+    this.lingerPolicy = new LingerPolicy(loop);
+    this.catchUpQueue = new CatchUpQueue(loop);
+    this.responseBuffer = new ResponseBuffer(loop);
     this.batchBytes =
         Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
     this.maxSubscriptionCount = loop.getSettings().get(StreamSettings.MAX_SUBSCRIPTIONS);
@@ -41,22 +49,17 @@ public final class StreamService {
 
   /** Installs streams and consumer groups on {@code loop}. Loops are installed in index order. */
   public static void install(EngineLoop loop) {
-    AtomicInteger nodeSubscriptionCount;
+    Services nodeServices = loop.getNode().getServices();
     if (loop.getIndex() == 0) {
-      nodeSubscriptionCount = new AtomicInteger();
-      Gauge.builder("raftgraph.stream.subscriptions", nodeSubscriptionCount::get)
-          .register(loop.getMeterRegistry());
-    } else {
-      nodeSubscriptionCount =
-          loop.getNode()
-              .getLoops()
-              .getFirst()
-              .getServices()
-              .get(StreamService.class)
-              .nodeSubscriptionCount;
+      nodeServices.add(SharedStreamState.class, SharedStreamState.create(loop));
     }
-    loop.getServices().add(StreamService.class, new StreamService(loop, nodeSubscriptionCount));
-    FetchService.install(loop);
+    SharedStreamState sharedState = nodeServices.get(SharedStreamState.class);
+    StreamService service = new StreamService(loop, sharedState);
+    loop.getServices().add(StreamService.class, service);
+    loop.scheduleRepeating(
+        FetchService.TICK_INTERVAL_NS,
+        () -> service.tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats));
+    FetchService.install(loop, sharedState);
     PositionFinder.install(loop);
     LostSnapshotCheck.install(loop);
     SnapshotPins.install(loop);
@@ -65,16 +68,40 @@ public final class StreamService {
     GroupEndpoints.install(loop);
   }
 
+  /** Returns the encoded {@code ERROR} batch of {@code error}. */
+  public static Slice encodeErrorBatch(ErrorDetail error) {
+    return Slice.of(
+        StreamBatch.newBuilder()
+            .setType(StreamBatch.Type.ERROR)
+            .setError(error)
+            .build()
+            .toByteArray());
+  }
+
   /**
    * Starts a stream. Every error goes to {@code subscriber}, possibly before this method returns.
    * {@link EngineLoop#runCycle} must follow this call and those of the subscription.
    */
   public Subscription subscribe(SubscribeRequest request, StreamSubscriber subscriber) {
+    Subscription subscription =
+        new Subscription(this, new LingerTimer(this, loop), request, subscriber);
+    startSubscription(subscription);
+    return subscription;
+  }
+
+  /**
+   * Returns an empty set whose {@code transport} receives encoded {@code SubscribeManyResponse}s.
+   * {@link EngineLoop#runCycle} must follow the calls of the set.
+   */
+  public SubscriptionSet createSubscriptionSet(StreamSubscriber transport) {
+    return new SubscriptionSet(this, new LingerTimer(this, loop), responseBuffer, transport);
+  }
+
+  void startSubscription(Subscription subscription) {
     loop.refreshClock();
-    Subscription subscription = new Subscription(this, loop, request, subscriber);
     subscriptionCount++;
     try {
-      if (nodeSubscriptionCount.incrementAndGet() > maxSubscriptionCount) {
+      if (sharedState.subscriptionCount().incrementAndGet() > maxSubscriptionCount) {
         throw new RaftGraphException(
             ErrorCode.OVERLOADED,
             "this node has "
@@ -87,16 +114,37 @@ public final class StreamService {
     } catch (RaftGraphException e) {
       subscription.close(e.getDetail());
     }
-    return subscription;
+  }
+
+  EngineLoop getLoop() {
+    return loop;
   }
 
   int getBatchBytes() {
     return batchBytes;
   }
 
-  void onSubscriptionClosed() {
+  CatchUpQueue getCatchUpQueue() {
+    return catchUpQueue;
+  }
+
+  TailReader getTailReader(int shard) {
+    return tailReadersByShard.computeIfAbsent(shard, _ -> new TailReader(loop, shard, sharedState));
+  }
+
+  long getLingerIntervalNs() {
+    return lingerPolicy.getIntervalNs(subscriptionCount);
+  }
+
+  /** Returns the empty buffer for the items of a batch that is sent before the caller returns. */
+  WireWriter clearItemBuffer() {
+    return itemBuffer.clear();
+  }
+
+  void onSubscriptionClosed(Subscription subscription) {
     subscriptionCount--;
-    nodeSubscriptionCount.decrementAndGet();
+    sharedState.subscriptionCount().decrementAndGet();
+    catchUpQueue.removeTurn(subscription);
   }
 
   void countError(@Nullable ErrorDetail error) {
@@ -107,19 +155,14 @@ public final class StreamService {
     }
   }
 
-  void runAfterLinger(Runnable task) {
-    lingerTimer.scheduleTask(subscriptionCount, task);
-  }
-
-  byte[] encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
-    trailer.clear().writeVarintField(StreamBatch.TYPE_FIELD_NUMBER, type.getNumber());
-    trailer.writeDelimitedTag(StreamBatch.TOKEN_FIELD_NUMBER).writeString(token.encode());
-    trailer.writeVarintField(StreamBatch.LAST_SEQUENCE_FIELD_NUMBER, token.sequence());
-    byte[] batch = new byte[items.length() + trailer.size()];
-    System.arraycopy(items.array(), items.offset(), batch, 0, items.length());
-    System.arraycopy(trailer.array(), 0, batch, items.length(), trailer.size());
+  /** Returns an encoded {@code StreamBatch}, which is valid until the next call. */
+  Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
+    items.writeTo(batchBuffer.clear());
+    batchBuffer.writeVarintField(StreamBatch.TYPE_FIELD_NUMBER, type.getNumber());
+    batchBuffer.writeDelimitedTag(StreamBatch.TOKEN_FIELD_NUMBER).writeString(token.encode());
+    batchBuffer.writeVarintField(StreamBatch.LAST_SEQUENCE_FIELD_NUMBER, token.sequence());
     sentBatches.increment();
-    sentBytes.increment(batch.length);
-    return batch;
+    sentBytes.increment(batchBuffer.size());
+    return batchView.wrap(batchBuffer);
   }
 }

@@ -10,12 +10,12 @@ public final class StreamSettings {
       Setting.ofDuration(
           "stream.linger",
           "10ms",
-          "The interval between the batches of a busy stream. An idle stream sends at once.");
+          "The interval between the batches of a busy stream, at most 150ms. An idle stream sends at once.");
   static final Setting<Boolean> ADAPTIVE_LINGER =
       Setting.ofBoolean(
           "stream.linger.adaptive",
           true,
-          "Whether a busy event loop lingers up to 8 times as long, and a nearly idle one a tenth as long.");
+          "Whether a busy event loop lingers up to 10 times as long, and a lightly loaded one a tenth as long.");
   static final Setting<Long> BATCH_SIZE =
       Setting.ofSize(
           "stream.batch.size",
@@ -31,6 +31,12 @@ public final class StreamSettings {
           "stream.history.rate",
           "128MiB",
           "The bytes per second that all streams of a node may read from segments and snapshots.");
+  static final Setting<Long> CATCH_UP_RATE =
+      Setting.ofSize(
+          "stream.catch_up.rate",
+          "128MiB",
+          "The bytes per second that one event loop sends to subscriptions that are starting or behind.");
+
   static final Setting<Integer> MAX_SUBSCRIPTIONS =
       Setting.ofCount(
           "stream.subscriptions.max",
@@ -62,6 +68,7 @@ public final class StreamSettings {
           BATCH_SIZE,
           CACHE_SIZE,
           HISTORY_RATE,
+          CATCH_UP_RATE,
           MAX_SUBSCRIPTIONS,
           MAX_LAG,
           SNAPSHOT_LEASE,

@@ -1,9 +1,13 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import org.jspecify.annotations.Nullable;
 
-/** The transport of one {@link Subscription}. Called on the subscription's loop. */
+/**
+ * The transport of one {@link Subscription} or {@link SubscriptionSet}. Called on the
+ * subscription's loop.
+ */
 public interface StreamSubscriber {
   /**
    * Returns whether the transport can take another batch. After false, the subscription fetches
@@ -11,8 +15,11 @@ public interface StreamSubscriber {
    */
   boolean isReady();
 
-  /** Sends an encoded {@code StreamBatch}. The subscriber owns the array. */
-  void onBatch(byte[] batch);
+  /**
+   * Sends an encoded {@code StreamBatch}, or a set's response. {@code batch} is valid only during
+   * the call.
+   */
+  void onBatch(Slice batch);
 
   /**
    * Ends the stream, after an {@code END} batch if {@code error} is null. Not called after {@link

@@ -22,6 +22,11 @@ public final class Subscription {
   /** With the replica's timer granularity, below the time after which a silent call is retried. */
   static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  /**
+   * What a start counts against {@code stream.catch_up.rate}: its calls and a small first batch.
+   */
+  private static final int START_COST_BYTES = 2 * CatchUpQueue.MIN_TURN_BYTES;
+
   private static final Slice NO_ITEMS = new Slice();
 
   private final StreamService service;
@@ -29,6 +34,11 @@ public final class Subscription {
   private final SubscribeRequest request;
   private final StreamSubscriber subscriber;
   private final StartResolver resolver;
+  private final LingerTimer lingerTimer;
+
+  /** Null unless a replica has verified {@code position}, and that is outside a snapshot. */
+  private @Nullable TailReader tailReader;
+
   private @Nullable FetchOptions options;
   private @Nullable ResumeToken position;
   private @Nullable PinLease lease;
@@ -40,11 +50,12 @@ public final class Subscription {
 
   Subscription(
       StreamService service,
-      EngineLoop loop,
+      LingerTimer lingerTimer,
       SubscribeRequest request,
       StreamSubscriber subscriber) {
     this.service = service;
-    this.loop = loop;
+    this.loop = service.getLoop();
+    this.lingerTimer = lingerTimer;
     this.request = request;
     this.subscriber = subscriber;
     this.resolver = new StartResolver(loop, request.getShard(), this::close);
@@ -62,7 +73,7 @@ public final class Subscription {
   public void cancel() {
     if (!isClosed) {
       isClosed = true;
-      service.onSubscriptionClosed();
+      service.onSubscriptionClosed(this);
       if (lease != null) {
         lease.stopRenewals();
       }
@@ -73,6 +84,35 @@ public final class Subscription {
   void start() {
     checkRequest();
     ChangeFilter filter = ChangeFilter.fromRequest(request);
+    service.getCatchUpQueue().addTurn(this, START_COST_BYTES, () -> resolveStart(filter));
+  }
+
+  /** Fetches a batch as soon as the call's linger interval allows. */
+  void wake() {
+    lingerTimer.addSubscription(this);
+  }
+
+  boolean isHeartbeatDue() {
+    return loop.getNowNs() >= heartbeatDeadlineNs;
+  }
+
+  /** Reads the next batch from the local replica's tail, or else asks a replica for it. */
+  void fetchBatch() {
+    isAwaitingTransport = !isClosed && !subscriber.isReady();
+    if (isClosed || isAwaitingTransport) {
+      return;
+    }
+    FetchRequest fetch = createFetch();
+    FetchReply reply =
+        tailReader == null ? null : tailReader.readChanges(fetch, service.clearItemBuffer());
+    if (reply == null) {
+      fetch.send(loop, this::handleReply, this::handleFailure);
+    } else {
+      deliverReply(reply);
+    }
+  }
+
+  private void resolveStart(ChangeFilter filter) {
     resolver.resolveStart(
         request,
         start -> {
@@ -139,14 +179,14 @@ public final class Subscription {
     fetchBatch();
   }
 
-  private void fetchBatch() {
-    isAwaitingTransport = !isClosed && !subscriber.isReady();
-    if (isClosed || isAwaitingTransport) {
-      return;
-    }
-    long waitNs = hasSentStart ? Math.max(0, heartbeatDeadlineNs - loop.getNowNs()) : 0;
-    new FetchRequest(requireNonNull(position), nextIndex, waitNs, requireNonNull(options))
-        .send(loop, this::handleReply, this::handleFailure);
+  private FetchRequest createFetch() {
+    ResumeToken start = requireNonNull(position);
+    FetchOptions fetchOptions = requireNonNull(options);
+    return hasSentStart
+        ? new FetchRequest(
+            start, nextIndex, Math.max(0, heartbeatDeadlineNs - loop.getNowNs()), fetchOptions)
+        : new FetchRequest(
+            start, nextIndex, 0, fetchOptions.limitBytes(CatchUpQueue.MIN_TURN_BYTES));
   }
 
   private void handleFailure(ErrorDetail error) {
@@ -160,7 +200,12 @@ public final class Subscription {
   }
 
   private void handleReply(FetchReply reply) {
-    if (reply.progress() != Progress.AHEAD) {
+    boolean isVerified = reply.progress() != Progress.AHEAD;
+    tailReader =
+        isVerified && !reply.position().isInSnapshot()
+            ? service.getTailReader(request.getShard())
+            : null;
+    if (isVerified) {
       deliverReply(reply);
       return;
     }
@@ -229,8 +274,21 @@ public final class Subscription {
     if (hasEnded) {
       sendBatch(StreamBatch.Type.END, NO_ITEMS, current);
       close(null);
-    } else if (isCaughtUp && hasAdvanced) {
-      service.runAfterLinger(this::fetchBatch);
+    } else if (isCaughtUp) {
+      awaitChange(hasAdvanced);
+    } else if (!isClosed) {
+      service.getCatchUpQueue().addTurn(this, reply.items().length(), this::fetchBatch);
+    }
+  }
+
+  private void awaitChange(boolean hasAdvanced) {
+    // After a long interval a busy shard has a change anyway, so a notification would be wasted.
+    boolean expectsChange = hasAdvanced && !lingerTimer.isIntervalShort();
+    if (!expectsChange && tailReader != null && tailReader.awaitChange(createFetch(), this)) {
+      return;
+    }
+    if (hasAdvanced) {
+      wake();
     } else {
       fetchBatch();
     }

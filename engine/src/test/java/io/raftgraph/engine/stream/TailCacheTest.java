@@ -1,37 +1,83 @@
 package io.raftgraph.engine.stream;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TailCacheTest {
   private static final int CAPACITY_BYTES = 10_000;
+  private static final long TERM = 7;
 
-  private final TailCache cache = new TailCache();
+  private final TailCache cache = new TailCache(1);
 
   @Test
   void keepsTheNewestEntriesWithinItsCapacity() {
-    for (int index = 1; index <= 5000; index++) {
-      cache.appendEntry(index, 7, true, "%0100d".formatted(index).getBytes(UTF_8), CAPACITY_BYTES);
-    }
+    appendEntries(5000, 100);
 
-    assertThat(cache.findBlock(4800)).isNull();
-    for (int index = 4960; index <= 5000; index++) {
-      assertThat(
-              requireNonNull(cache.findBlock(index)).getPayload(index, new Slice()).toUtf8String())
-          .isEqualTo("%0100d".formatted(index));
-    }
+    assertThat(readChanges(4800)).isEmpty();
+    assertThat(readChanges(4971)).hasSize(30);
   }
 
   @Test
-  void restartsAfterAGapInIndexes() {
-    cache.appendEntry(1, 1, true, new byte[1], CAPACITY_BYTES);
-    cache.appendEntry(9, 2, true, new byte[1], CAPACITY_BYTES);
+  void holdsAnEntryThatExceedsItsCapacity() {
+    appendEntries(3, 2 * CAPACITY_BYTES);
 
-    assertThat(cache.findBlock(2)).isNull();
-    assertThat(requireNonNull(cache.findBlock(9)).getTerm(9)).isEqualTo(2);
+    assertThat(readChanges(2)).isEmpty();
+    assertThat(readChanges(3)).hasSize(1);
+  }
+
+  @Test
+  void readerOnAnotherThreadNeverSeesARecycledBlock() {
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              // The distances include that of the oldest block, which is the next to be evicted.
+              for (int changeCount = 0, distance = 0; changeCount < 100_000; distance++) {
+                changeCount +=
+                    readChanges(Math.max(1, cache.getEndIndex() - distance % 100)).size();
+              }
+            });
+    while (!reader.isDone()) {
+      appendEntries(100, 100);
+    }
+
+    reader.join();
+  }
+
+  /** Appends entries of one change each, whose sequence and key are the entry's index. */
+  private void appendEntries(int entryCount, int keyPaddingLength) {
+    for (int count = 0; count < entryCount; count++) {
+      long index = cache.getEndIndex();
+      Change.Builder change =
+          Change.newBuilder().setSequence(index).setOperation(Change.Operation.DELETE_VERTEX);
+      change.getVertexBuilder().setLabel("account").setKey(index + " ".repeat(keyPaddingLength));
+      EntryWriter entry = new EntryWriter().begin(0, index);
+      entry.appendChange(new ChangeView().decode(Slice.of(change.build().toByteArray())));
+      cache.appendEntry(TERM, true, entry.finish(), CAPACITY_BYTES);
+    }
+  }
+
+  private List<Change> readChanges(long firstIndex) {
+    FetchOptions options =
+        new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1 << 20, "", 0, false);
+    ResumeToken position = new ResumeToken(1, 0, firstIndex - 1, TERM, firstIndex - 1);
+    WireWriter output = new WireWriter();
+    cache.scanEntries(new LogScanner(new FetchRequest(position, firstIndex, 0, options)), output);
+    List<Change> changes =
+        new Slice().wrap(output).parseMessage(StreamBatch.parser()).getChangesList();
+    for (int offset = 0; offset < changes.size(); offset++) {
+      assertThat(Long.parseLong(changes.get(offset).getVertex().getKey().strip()))
+          .isEqualTo(firstIndex + offset);
+    }
+    return changes;
   }
 }

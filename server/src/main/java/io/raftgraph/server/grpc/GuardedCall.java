@@ -2,12 +2,12 @@ package io.raftgraph.server.grpc;
 
 import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.security.Principal;
 
@@ -17,12 +17,15 @@ import io.raftgraph.server.security.Principal;
  */
 final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServerCall<Q, R> {
   private final Principal principal;
+  private final boolean isChangeStream;
   private boolean isClosed;
   private boolean isAborted;
 
   GuardedCall(ServerCall<Q, R> call, Principal principal) {
     super(call);
     this.principal = principal;
+    this.isChangeStream =
+        ChangeStreamsGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
   }
 
   /** Returns the principal of a call that has passed {@link GuardInterceptor}. */
@@ -42,7 +45,7 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
   /** Ends the call with {@code error}. Its handler sees a cancellation. */
   void abort(ErrorDetail error) {
     isAborted = true;
-    if (getMethodDescriptor().getType().clientSendsOneMessage()) {
+    if (isChangeStream || getMethodDescriptor().getType().clientSendsOneMessage()) {
       closeWithError(this, error);
     } else {
       // An error code would claim that the stream's earlier writes were not applied.
@@ -51,9 +54,16 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
   }
 
   @Override
+  public void sendHeaders(Metadata headers) {
+    if (!isClosed) {
+      super.sendHeaders(headers);
+    }
+  }
+
+  @Override
   public void sendMessage(R message) {
     // A subscription has no further request at which a revoked credential could be refused.
-    if (getMethodDescriptor().getType() == MethodType.SERVER_STREAMING) {
+    if (isChangeStream) {
       ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ANY);
       if (refusal != null) {
         abort(refusal);

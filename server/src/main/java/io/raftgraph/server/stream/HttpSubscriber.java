@@ -20,6 +20,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -83,12 +84,12 @@ public final class HttpSubscriber implements StreamSubscriber {
   }
 
   @Override
-  public void onBatch(byte[] batch) {
+  public void onBatch(Slice batch) {
     if (!hasSentHeaders) {
       hasSentHeaders = true;
       channel.write(createHeaders());
     }
-    unsentBatches.add(batch);
+    unsentBatches.add(batch.toByteArray());
     if (unsentBatches.size() == 1) {
       sendNextContent();
     }

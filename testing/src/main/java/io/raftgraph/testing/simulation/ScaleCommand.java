@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
@@ -181,9 +182,8 @@ final class ScaleCommand implements Runnable {
     }
 
     @Override
-    public void onBatch(byte[] batch) {
-      deliveredChangeCount +=
-          ClientConnection.parseMessage(StreamBatch.parser(), batch).getChangesCount();
+    public void onBatch(Slice batch) {
+      deliveredChangeCount += batch.parseMessage(StreamBatch.parser()).getChangesCount();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
@@ -205,8 +206,8 @@ final class SimulatedConsumer {
     }
 
     @Override
-    public void onBatch(byte[] batch) {
-      deliverBatch(ClientConnection.parseMessage(StreamBatch.parser(), batch));
+    public void onBatch(Slice batch) {
+      deliverBatch(batch.parseMessage(StreamBatch.parser()));
     }
 
     @Override

@@ -21,6 +21,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeManyRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.server.api.ApiMethod;
@@ -241,7 +242,7 @@ class SecurityIT {
   @CsvSource({
     "read, get traverse find_paths subgraph scan_vertices",
     "write, write",
-    "stream, subscribe join_group leave_group acknowledge list_groups describe_group"
+    "stream, subscribe subscribe_many join_group leave_group acknowledge list_groups describe_group"
   })
   void roleGrantsOnlyItsEndpoints(String role, String expectedEndpoints) throws IOException {
     assertThat(findAcceptingEndpoints(createToken(role + "-only", role), "PERMISSION_DENIED"))
@@ -270,6 +271,11 @@ class SecurityIT {
               .subscribe(
                   SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.LATEST).build());
       changes.next();
+      var manyChanges = grpc.openStream(ChangeStreamsGrpc.getSubscribeManyMethod());
+      SubscribeManyRequest.Builder open = SubscribeManyRequest.newBuilder();
+      open.addCommandsBuilder().getOpenBuilder().setFrom(SubscribeRequest.From.LATEST);
+      manyChanges.write(open.build());
+      manyChanges.read();
       InputStream lines =
           httpClient
               .send(
@@ -282,6 +288,14 @@ class SecurityIT {
       assertThat(RawGrpcClient.sendBatch(batch, List.of(get)).getFirst().getError().getCode())
           .isEqualTo(ErrorCode.UNAUTHENTICATED);
       assertThatThrownBy(() -> changes.forEachRemaining(_ -> {}))
+          .extracting(RawGrpcClient::getErrorCode)
+          .isEqualTo("UNAUTHENTICATED");
+      assertThatThrownBy(
+              () -> {
+                while (manyChanges.hasNext()) {
+                  manyChanges.read();
+                }
+              })
           .extracting(RawGrpcClient::getErrorCode)
           .isEqualTo("UNAUTHENTICATED");
       assertThatThrownBy(lines::readAllBytes).isInstanceOf(IOException.class);

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -65,8 +66,8 @@ final class RecordingSubscriber implements StreamSubscriber {
   }
 
   @Override
-  public void onBatch(byte[] encodedBatch) {
-    StreamBatch batch = ClientConnection.parseMessage(StreamBatch.parser(), encodedBatch);
+  public void onBatch(Slice encodedBatch) {
+    StreamBatch batch = encodedBatch.parseMessage(StreamBatch.parser());
     if (!isFiltered && !batches.isEmpty()) {
       assertThat(batch.getLastSequence()).isEqualTo(getSequence() + batch.getChangesCount());
       assertThat(batch.getChangesList())

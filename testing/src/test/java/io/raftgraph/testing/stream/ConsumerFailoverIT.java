@@ -1,6 +1,7 @@
 package io.raftgraph.testing.stream;
 
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
+import static io.raftgraph.testing.stream.StreamFixtures.sumCounter;
 import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
 import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,6 +14,7 @@ import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.Mutation;
@@ -20,6 +22,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -38,6 +41,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The Java consumer and the transports, while real nodes fail or real sockets stall. */
 class ConsumerFailoverIT {
+  /** Each consumer chooses one of the three nodes at random, so every node gets some. */
+  private static final int CONSUMER_COUNT = 32;
+
   private static TestCluster cluster;
 
   @BeforeAll
@@ -58,7 +64,8 @@ class ConsumerFailoverIT {
 
   @Test
   void consumersLeaveAnIsolatedNodeAndAPausedNode() {
-    List<RecordingHandler> handlers = Stream.generate(RecordingHandler::new).limit(8).toList();
+    List<RecordingHandler> handlers =
+        Stream.generate(RecordingHandler::new).limit(CONSUMER_COUNT).toList();
     List<ChangeConsumer> consumers =
         handlers.stream()
             .map(
@@ -90,6 +97,33 @@ class ConsumerFailoverIT {
   }
 
   @Test
+  void consumersOfAnIsolatedLeaderNeverSeeItsUncommittedEntry() {
+    List<RecordingHandler> handlers =
+        Stream.generate(RecordingHandler::new).limit(CONSUMER_COUNT).toList();
+    ConsumerBuilder builder =
+        ChangeConsumer.newBuilder(cluster.getClient())
+            .setShards(List.of(0))
+            .setStart(StartPosition.latest());
+    List<ChangeConsumer> consumers = handlers.stream().map(builder::start).toList();
+    consumers.forEach(consumer -> consumer.getStarted().join());
+    List<VertexId> vertices = createVertexIds("isolated", 0, 4);
+    List<String> keys = vertices.stream().map(VertexId::getKey).toList();
+    int leader = cluster.getLeader(0);
+    assertThat(putOverHttp(leader, vertices.get(0), 30_000).statusCode()).isEqualTo(200);
+
+    cluster.getNetwork().isolate(leader);
+    assertThat(putOverHttp(leader, vertices.get(1), 100).getErrorCode())
+        .isEqualTo("OUTCOME_UNKNOWN");
+    cluster.getClient().write(Mutations.putVertex(vertices.get(2), Map.of()));
+
+    awaitKeys(handlers, keys.get(0), keys.get(2));
+    awaitRecovery();
+    cluster.getClient().write(Mutations.putVertex(vertices.get(3), Map.of()));
+    awaitKeys(handlers, keys.get(0), keys.get(2), keys.get(3));
+    consumers.forEach(ChangeConsumer::close);
+  }
+
+  @Test
   void snapshotResumesAfterAllNodesCrashAndHandsOverExactly() {
     // Larger than the flow control window, so the server cannot finish while the handler blocks.
     List<VertexId> vertices = createVertexIds("bootstrap", 1, 300);
@@ -108,7 +142,7 @@ class ConsumerFailoverIT {
             super.onSnapshotRow(shard, row);
           }
         };
-    double checkpointCount = sumCounter("raftgraph.checkpoints");
+    double checkpointCount = sumCounter(cluster, "raftgraph.checkpoints");
     ChangeConsumer consumer =
         ChangeConsumer.newBuilder(cluster.getClient())
             .setShards(List.of(1))
@@ -118,7 +152,7 @@ class ConsumerFailoverIT {
     consumer.getStarted().join();
     waitUntilAsserted(
         () ->
-            assertThat(sumCounter("raftgraph.checkpoints"))
+            assertThat(sumCounter(cluster, "raftgraph.checkpoints"))
                 .isGreaterThanOrEqualTo(checkpointCount + 3));
 
     cluster.getClient().write(Mutations.deleteVertex(vertices.getFirst()));
@@ -143,8 +177,8 @@ class ConsumerFailoverIT {
             .build();
     URI uri = cluster.getHttpUri(1, "");
     try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
-      double batchCount = sumCounter("raftgraph.stream.batches");
-      double byteCount = sumCounter("raftgraph.stream.bytes");
+      double batchCount = sumCounter(cluster, "raftgraph.stream.batches");
+      double byteCount = sumCounter(cluster, "raftgraph.stream.bytes");
       socket.setReceiveBufferSize(64 << 10);
       socket
           .getOutputStream()
@@ -163,22 +197,35 @@ class ConsumerFailoverIT {
         call.halfClose();
       }
       waitUntilAsserted(
-          () -> assertThat(sumCounter("raftgraph.stream.batches")).isGreaterThan(batchCount + 100));
+          () ->
+              assertThat(sumCounter(cluster, "raftgraph.stream.batches"))
+                  .isGreaterThan(batchCount + 100));
 
       for (VertexId vertex : createVertexIds("stalled", 2, 300)) {
         cluster.getClient().write(Mutations.putVertex(vertex, Map.of("text", "x".repeat(100_000))));
       }
 
       // 3 GB are undelivered. Each consumer may hold one change, and the socket a few megabytes.
-      assertThat(sumCounter("raftgraph.stream.bytes") - byteCount).isBetween(10e6, 25e6);
+      assertThat(sumCounter(cluster, "raftgraph.stream.bytes") - byteCount).isBetween(10e6, 25e6);
     } finally {
       channel.shutdownNow();
     }
   }
 
-  private static double sumCounter(String name) {
-    return cluster.getClient().getStatus().getNodesList().stream()
-        .mapToDouble(node -> node.getCountersOrDefault(name, 0))
-        .sum();
+  private static HttpResult putOverHttp(int nodeId, VertexId vertex, int timeoutMs) {
+    return cluster.sendPost(
+        nodeId,
+        "/v1/write",
+        """
+        {"timeout_ms": %d, "mutations": [{"put_vertex": {"vertex": {"label": "%s", "key": "%s"}}}]}
+        """
+            .formatted(timeoutMs, vertex.getLabel(), vertex.getKey()));
+  }
+
+  private static void awaitKeys(List<RecordingHandler> handlers, String... expectedKeys) {
+    waitUntilAsserted(
+        () ->
+            handlers.forEach(
+                handler -> assertThat(handler.getVertexKeys()).containsExactly(expectedKeys)));
   }
 }

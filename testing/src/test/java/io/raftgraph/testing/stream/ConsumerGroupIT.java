@@ -4,21 +4,28 @@ import static io.raftgraph.testing.stream.StreamFixtures.SHARD_COUNT;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
 import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
 import static io.raftgraph.testing.stream.StreamFixtures.readLines;
+import static io.raftgraph.testing.stream.StreamFixtures.sumCounter;
 import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
 import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +122,41 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void fencedMemberJoinsAgainAndMissesNothing() {
+    Queue<Integer> revokedShards = new ConcurrentLinkedQueue<>();
+    RecordingHandler handler =
+        new RecordingHandler() {
+          @Override
+          public void onRevoked(int shard) {
+            super.onRevoked(shard);
+            revokedShards.add(shard);
+          }
+        };
+    try (RaftGraphClient client = cluster.getLauncher().createClientBuilder().connect();
+        ChangeConsumer member =
+            ChangeConsumer.newBuilder(client)
+                .setGroup("rejoin")
+                .setStart(StartPosition.latest())
+                .start(handler)) {
+      member.getStarted().join();
+      CompletableFuture<Boolean> resumed = pauseIoThread(client);
+      List<String> keys;
+      try {
+        fenceOwner("rejoin");
+        keys = writeVertices(cluster, "rejoin", 0, 40);
+      } finally {
+        resumed.complete(true);
+      }
+
+      waitUntilAsserted(
+          () -> assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys));
+      assertThat(revokedShards).hasSize(SHARD_COUNT);
+      assertThat(handler.ownedShards).hasSize(SHARD_COUNT);
+      assertThat(member.getCompletion()).isNotDone();
+    }
+  }
+
+  @Test
   void commandsDescribeResetAndDeleteAGroup() {
     assertThat(consumeWithCommand()).isEmpty();
     List<String> keys = writeVertices(cluster, "cli", 0, 20);
@@ -161,6 +203,47 @@ class ConsumerGroupIT {
         .setGroup(group)
         .setLabels(group)
         .setStart(StartPosition.latest());
+  }
+
+  /** Blocks the I/O thread of {@code client} until the returned future completes. */
+  private static CompletableFuture<Boolean> pauseIoThread(RaftGraphClient client) {
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    client
+        .getExecutor()
+        .execute(
+            () -> {
+              paused.complete(true);
+              resumed.join();
+            });
+    paused.join();
+    return resumed;
+  }
+
+  /**
+   * Ends the session of the only member of {@code group}, and lets another claim all shards and
+   * leave.
+   */
+  private static void fenceOwner(String group) {
+    double errorCount = sumCounter(cluster, "raftgraph.stream.errors");
+    String owner =
+        cluster
+            .runCommand("group", "describe", group, "--format=json")
+            .parseJson()
+            .findValue("owner")
+            .asText();
+    cluster
+        .getClient()
+        .call(
+            ConsumerGroupsGrpc.getLeaveGroupMethod(),
+            LeaveGroupRequest.newBuilder().setGroup(group).setMemberId(owner).build());
+    try (ChangeConsumer successor = createMember(group).start(_ -> {})) {
+      successor.getStarted().join();
+    }
+    waitUntilAsserted(
+        () ->
+            assertThat(sumCounter(cluster, "raftgraph.stream.errors"))
+                .isEqualTo(errorCount + SHARD_COUNT));
   }
 
   private static long joinOverHttp(String member) {

@@ -49,6 +49,12 @@ final class StreamFixtures {
     return keys;
   }
 
+  static double sumCounter(TestCluster cluster, String name) {
+    return cluster.getClient().getStatus().getNodesList().stream()
+        .mapToDouble(node -> node.getCountersOrDefault(name, 0))
+        .sum();
+  }
+
   /** Reads a stream of shard 0 that does not follow. */
   static List<JsonNode> readLines(TestCluster cluster, int nodeId, String query) {
     return parseLines(cluster.sendGet(nodeId, "/v1/shards/0/changes?follow=false&" + query).body());

@@ -1,0 +1,48 @@
+package io.raftgraph.client.stream;
+
+import io.raftgraph.client.Topology;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Chooses the replicas of one consumer, and holds its call to each node. Consumers rank the racks
+ * and nodes at random, which spreads them over the cluster. Each uses one ranking for all its
+ * shards, so that it needs few connections and its batches share messages.
+ */
+final class NodeCalls {
+  private final Map<Integer, NodeCall> callsByNode = new HashMap<>();
+  private final Map<String, Integer> ranksByRack = new HashMap<>();
+  private final Map<Integer, Long> ranksByNode = new HashMap<>();
+
+  /** Returns the node at {@code rank}, modulo the replica count, among those of {@code shard}. */
+  int chooseReplica(Topology topology, int shard, int rank) {
+    List<Integer> nodeIds = new ArrayList<>(topology.getReplicas(shard));
+    if (!ranksByNode.keySet().containsAll(nodeIds)) {
+      topology.getNodes().forEach(this::rankNode);
+    }
+    nodeIds.sort(Comparator.comparing(nodeId -> ranksByNode.getOrDefault(nodeId, Long.MAX_VALUE)));
+    return nodeIds.get(Math.floorMod(rank, nodeIds.size()));
+  }
+
+  /** Returns the open call to {@code nodeId}, and starts one if there is none. */
+  NodeCall getCall(ConsumerContext context, int nodeId) {
+    NodeCall call = callsByNode.get(nodeId);
+    if (call == null || call.isClosed()) {
+      call = new NodeCall(context.getIoExecutor(), context.getChannel(nodeId));
+      callsByNode.put(nodeId, call);
+    }
+    return call;
+  }
+
+  private void rankNode(NodeInfo node) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long rackRank = ranksByRack.computeIfAbsent(node.getRack(), rack -> random.nextInt());
+    ranksByNode.putIfAbsent(
+        node.getId(), (rackRank << Integer.SIZE) + random.nextInt(Integer.MAX_VALUE));
+  }
+}

@@ -1,0 +1,74 @@
+package io.raftgraph.server.stream;
+
+import io.grpc.ServerCall;
+import io.raftgraph.engine.stream.SubscriptionSet;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.SubscribeManyRequest;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.api.RequestDispatcher;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one {@code SubscribeMany} call to a {@link SubscriptionSet}. */
+final class GrpcSetSubscriber extends GrpcStream {
+  private static final ApiMethod METHOD =
+      ApiMethods.getByRequestType(SubscribeManyRequest.getDescriptor());
+
+  private final RequestDispatcher dispatcher;
+  private @Nullable SubscriptionSet subscriptions;
+  private boolean isReadingPaused;
+
+  GrpcSetSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
+    super(call);
+    this.dispatcher = dispatcher;
+  }
+
+  @Override
+  public void onMessage(byte[] encodedRequest) {
+    try {
+      if (subscriptions == null) {
+        subscriptions = getStreamService().createSubscriptionSet(this);
+      }
+      subscriptions.executeCommands(
+          (SubscribeManyRequest)
+              dispatcher.decodeRequest(METHOD, encodedRequest, 0, encodedRequest.length));
+      isReadingPaused = true;
+      resumeReading();
+    } catch (RaftGraphException e) {
+      onCancel();
+      onClose(e.getDetail());
+    }
+  }
+
+  @Override
+  public void onHalfClose() {
+    if (subscriptions == null) {
+      onClose(null);
+    } else {
+      subscriptions.finishRequests();
+    }
+  }
+
+  @Override
+  public void onReady() {
+    resumeReading();
+    if (subscriptions != null) {
+      subscriptions.resume();
+    }
+  }
+
+  @Override
+  public void onCancel() {
+    if (subscriptions != null) {
+      subscriptions.cancel();
+    }
+  }
+
+  /** A refusal needs no credit, so a client that reads nothing must not cause any more of them. */
+  private void resumeReading() {
+    if (isReadingPaused && isReady()) {
+      isReadingPaused = false;
+      call.request(1);
+    }
+  }
+}

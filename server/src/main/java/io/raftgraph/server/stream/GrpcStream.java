@@ -1,0 +1,58 @@
+package io.raftgraph.server.stream;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.raftgraph.engine.stream.StreamService;
+import io.raftgraph.engine.stream.StreamSubscriber;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.GrpcErrors;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.loop.LoopThread;
+import org.jspecify.annotations.Nullable;
+
+/** The sending side of a call of {@code ChangeStreams}. Confined to the loop of its connection. */
+abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamSubscriber {
+  /** The unsent bytes at which the call's subscriptions stop fetching. */
+  private static final int READY_THRESHOLD_BYTES = 8 << 10;
+
+  final ServerCall<byte[], byte[]> call;
+  private boolean hasSentHeaders;
+
+  GrpcStream(ServerCall<byte[], byte[]> call) {
+    this.call = call;
+    call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
+    call.request(1);
+  }
+
+  /** Throws {@code UNAVAILABLE} until the engine has started. */
+  static StreamService getStreamService() {
+    return LoopThread.getCurrent().getEngineLoop().getServices().get(StreamService.class);
+  }
+
+  @Override
+  public boolean isReady() {
+    return call.isReady();
+  }
+
+  @Override
+  public void onBatch(Slice batch) {
+    if (!hasSentHeaders) {
+      // Sent with the first batch, so that both take one write.
+      hasSentHeaders = true;
+      call.sendHeaders(new Metadata());
+    }
+    call.sendMessage(batch.toByteArray());
+  }
+
+  @Override
+  public void onClose(@Nullable ErrorDetail error) {
+    if (error == null) {
+      call.close(Status.OK, new Metadata());
+    } else {
+      StatusRuntimeException failure = GrpcErrors.toStatusException(error);
+      call.close(failure.getStatus(), failure.getTrailers());
+    }
+  }
+}
