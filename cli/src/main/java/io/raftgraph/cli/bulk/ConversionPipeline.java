@@ -101,13 +101,14 @@ final class ConversionPipeline implements AutoCloseable {
     String reason;
     try {
       Mutation mutation = source.convertRow(row, rowIndex);
-      Slice vertex = validator.validate(mutation, 0).vertex;
+      byte[] encoded = mutation.toByteArray();
+Slice vertex = validator.validate(Slice.of(encoded), 0).vertex;
       long vertexHash = ShardRouting.hashVertex(vertex.array(), vertex.offset(), vertex.length());
       PutEdge edge = mutation.getPutEdge();
       long identityHash =
           vertexHash + 31L * edge.getTarget().getKey().hashCode() + edge.getKey().hashCode();
       return new ConvertedRow.Accepted(
-          source.getFile(), row.line(), mutation.toByteArray(), vertexHash, identityHash);
+          source.getFile(), row.line(), encoded, vertexHash, identityHash);
     } catch (InvalidRowException e) {
       reason = e.getReason();
     } catch (RaftGraphException e) {

@@ -8,6 +8,7 @@ import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -70,8 +71,7 @@ public final class EdgeExpiry {
   }
 
   private static void setTtl(EngineLoop loop, EdgeTtl ttl, RequestContext context) {
-    FieldChecks.checkKnownFields("the request", ttl);
-    FieldChecks.encodeRequiredText("label", ttl.getLabel(), Limits.MAX_LABEL_BYTES);
+    FieldChecks.checkRequiredText("label", Slice.of(ttl.getLabel()), Limits.MAX_LABEL_BYTES);
     if (ttl.getTtlMs() != 0 && ttl.getTtlMs() < MIN_TTL_MS) {
       throw FieldChecks.createInvalidError("ttl_ms", "must be 0 or at least " + MIN_TTL_MS);
     }

@@ -6,10 +6,36 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
 public final class Endpoints {
+  /**
+   * Decodes a request itself, and must refuse unknown fields. It may throw {@link
+   * RaftGraphException}. {@code bytes} is valid only during the call.
+   */
+  @FunctionalInterface
+  public interface EncodedHandler {
+    void handleRequest(byte[] bytes, int offset, int length, RequestContext context);
+  }
+
   private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = new HashMap<>();
+  private final Map<Class<?>, EncodedHandler> encodedHandlers = new HashMap<>();
+
+  /** Registers a handler for which the server need not create generated messages. */
+  public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
+    encodedHandlers.put(requestType, handler);
+    register(
+        requestType,
+        (request, context) -> {
+          byte[] encoded = request.toByteArray();
+          handler.handleRequest(encoded, 0, encoded.length, context);
+        });
+  }
+
+  public @Nullable EncodedHandler findEncodedHandler(Class<?> requestType) {
+    return encodedHandlers.get(requestType);
+  }
 
   /**
    * Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the

@@ -2,13 +2,8 @@ package io.raftgraph.engine.write;
 
 import static io.raftgraph.graph.mutation.FieldChecks.createInvalidError;
 
-import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.Limits;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,24 +17,8 @@ final class RequestRules {
   private final Set<Slice> deletedVertices = new HashSet<>();
   private final Set<Slice> verticesWithDeletedEdges = new HashSet<>();
 
-  RequestRules(WriteRequest request) {
-    allowsPartial = request.getAllowPartial();
-  }
-
-  static void checkEnvelope(WriteRequest request) {
-    FieldChecks.checkKnownFields("the request", request);
-    if (request.getMutationsCount() == 0) {
-      throw createInvalidError("mutations", "must hold at least one mutation");
-    }
-    if (request.getMutationsCount() > Limits.MAX_MUTATION_COUNT) {
-      throw new RaftGraphException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "mutations has %d elements; split the request into parts of at most %d"
-              .formatted(request.getMutationsCount(), Limits.MAX_MUTATION_COUNT));
-    }
-    if (request.getFirstAttemptTimeMs() < 0) {
-      throw createInvalidError("first_attempt_time_ms", "must not be negative");
-    }
+  RequestRules(boolean allowsPartial) {
+    this.allowsPartial = allowsPartial;
   }
 
   void checkMutation(MutationView mutation, int index) {

@@ -14,7 +14,6 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,8 @@ final class WriteCoordinator {
   private final long maxInFlightBytes;
   private final Counter mutationCounter;
   private final MutationValidator validator = new MutationValidator();
+  private final RequestEnvelope request = new RequestEnvelope();
+  private final Slice encodedRequest = new Slice();
   private final Slice encodedMutation = new Slice();
 
   /** The parts of the request that is being split. */
@@ -49,30 +50,30 @@ final class WriteCoordinator {
     partsByShard = new ShardPart[loop.getTopology().getShardCount()];
   }
 
-  void handleRequest(WriteRequest request, RequestContext context) {
-    RequestRules.checkEnvelope(request);
+  void handleRequest(byte[] bytes, int offset, int length, RequestContext context) {
+    request.decode(encodedRequest.wrap(bytes, offset, length));
     if (inFlightBytes >= maxInFlightBytes) {
       throw new RaftGraphException(
           ErrorCode.OVERLOADED, "unanswered writes exceed write.inflight.size; retry with backoff");
     }
-    RequestKey key = createKey(request, context);
-    WriteOperation operation = new WriteOperation(this, context, request.getMutationsCount());
-    int bodyHash = splitMutations(request, operation);
+    RequestKey key = createKey(context);
+    WriteOperation operation = new WriteOperation(this, context, request.mutationCount);
+    int bodyHash = splitMutations(operation);
     // Checked last, so that an oversized field is named.
     FieldChecks.checkSize("the request", operation.getByteCount(), Limits.MAX_REQUEST_BYTES);
 
-    long timeoutMs = Integer.toUnsignedLong(request.getTimeoutMs());
-    timeoutMs = timeoutMs == 0 ? defaultTimeoutMs : Math.min(timeoutMs, MAX_TIMEOUT_MS);
+    long timeoutMs =
+        request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);
     long firstAttemptTimeMs = clock.getTimeMs();
-    if (request.getFirstAttemptTimeMs() != 0) {
-      firstAttemptTimeMs = Math.min(firstAttemptTimeMs, request.getFirstAttemptTimeMs());
+    if (request.firstAttemptTimeMs != 0) {
+      firstAttemptTimeMs = Math.min(firstAttemptTimeMs, request.firstAttemptTimeMs);
     }
     inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
-    mutationCounter.increment(request.getMutationsCount());
+    mutationCounter.increment(request.mutationCount);
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     operation.setIdentity(identity, firstAttemptTimeMs, loop.getNowNs() + timeoutNs);
-    if (request.getRequestIdIsUnique() || request.getRequestId().isEmpty()) {
+    if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {
       claims.claimRequestId(operation, identity, timeoutNs);
@@ -91,22 +92,20 @@ final class WriteCoordinator {
     inFlightBytes -= operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
   }
 
-  private RequestKey createKey(WriteRequest request, RequestContext context) {
-    if (request.getRequestId().isEmpty()) {
+  private RequestKey createKey(RequestContext context) {
+    if (request.requestId.isEmpty()) {
       return new RequestKey(loop.getRandom().nextLong(), loop.getRandom().nextLong());
     }
-    return RequestKey.of(
-        context.getPrincipal(),
-        FieldChecks.encodeText("request_id", request.getRequestId(), Limits.MAX_REQUEST_ID_BYTES));
+    return RequestKey.of(context.getPrincipal(), request.requestId.toByteArray());
   }
 
   /** Adds the mutations to the parts of {@code operation}, and returns the hash of all of them. */
-  private int splitMutations(WriteRequest request, WriteOperation operation) {
-    RequestRules rules = request.getMutationsCount() > 1 ? new RequestRules(request) : null;
+  private int splitMutations(WriteOperation operation) {
+    RequestRules rules = request.mutationCount > 1 ? new RequestRules(request.allowsPartial) : null;
     int bodyHash = 0;
     try {
-      for (int index = 0; index < request.getMutationsCount(); index++) {
-        MutationView mutation = validator.validate(request.getMutations(index), index);
+      for (int index = 0; index < request.mutationCount; index++) {
+        MutationView mutation = validator.validate(request.readMutation(), index);
         if (rules != null) {
           rules.checkMutation(mutation, index);
         }

@@ -65,7 +65,8 @@ public final class Writes {
   public static void install(EngineLoop loop) {
     Mirrors.install(loop);
     Deletions.install(loop);
-    loop.getEndpoints().register(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);
+    loop.getEndpoints()
+        .registerEncoded(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);
     LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop)::handleCall);
   }
 }

@@ -2,7 +2,6 @@ package io.raftgraph.graph.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -66,7 +65,7 @@ class ShardStateModelTest {
         IntStream.range(0, 3).mapToObj(shard -> new TestShard(shard, 3)).toList();
     for (int step = 0; step < 200; step++) {
       Mutation mutation = createMutation(random);
-      Slice vertex = new MutationValidator().validate(mutation, 0).vertex;
+      Slice vertex = TestMutations.validateMutation(mutation).vertex;
       shards.get(shards.getFirst().leader.getShardOf(vertex)).evaluate(List.of(mutation));
       TestShard source = shards.get(random.nextInt(3));
       shipMirrors(
@@ -107,7 +106,7 @@ class ShardStateModelTest {
         Mutation put =
             TestMutations.parseMutation(
                 "put_edge {source <s%d> label: 'paid' target <t%d>}".formatted(number, number));
-        MutationView view = new MutationValidator().validate(put, 0);
+        MutationView view = TestMutations.validateMutation(put);
         if (source.leader.getShardOf(view.vertex) == 0
             && source.leader.getShardOf(view.target) == 1) {
           puts.add(put);
@@ -124,8 +123,7 @@ class ShardStateModelTest {
       TestShard newTarget = isSourceLost ? target : emptied;
 
       newSource.evaluate(puts.subList(0, 2));
-      puts.forEach(
-          put -> newSource.evaluator.rewriteEdge(new MutationValidator().validate(put, 0)));
+      puts.forEach(put -> newSource.evaluator.rewriteEdge(TestMutations.validateMutation(put)));
       newSource.commitAll();
       shipMirrors(newSource, newTarget, 0, Integer.MAX_VALUE);
       newTarget.commitAll();

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.log.EntryReader;
-import io.raftgraph.graph.mutation.MutationValidator;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -46,7 +45,7 @@ final class TestShard implements AutoCloseable {
 
   @Nullable RequestOutcome evaluate(List<Mutation> mutations) {
     WireWriter encoded = new WireWriter();
-    mutations.forEach(mutation -> new MutationValidator().validate(mutation, 0).encode(encoded));
+    mutations.forEach(mutation -> TestMutations.validateMutation(mutation).encode(encoded));
     RequestKey key = RequestKey.of("", ("request-" + requestCount++).getBytes(UTF_8));
     return evaluator.evaluate(
         new RequestIdentity(key, 1, 2), new WireReader(encoded.toByteArray()));

@@ -57,12 +57,16 @@ public final class WireReader {
   /** Advances by {@code length} bytes and returns their offset in {@link #array}. */
   public int skip(int length) {
     if (length < 0 || length > limit - position) {
-      throw new MalformedDataException(
-          "length " + length + " exceeds the remaining " + remaining() + " bytes");
+      throw createLengthError(length);
     }
     int offset = position;
     position += length;
     return offset;
+  }
+
+  private MalformedDataException createLengthError(int length) {
+    return new MalformedDataException(
+        "length " + length + " exceeds the remaining " + remaining() + " bytes");
   }
 
   /** Returns the next byte as an unsigned value. */
@@ -82,7 +86,28 @@ public final class WireReader {
     return (long) WireWriter.LONG.get(array, skip(Long.BYTES));
   }
 
+  /** Returns the little-endian long at {@code offset} of {@code bytes}. */
+  public static long getLong(byte[] bytes, int offset) {
+    return (long) WireWriter.LONG.get(bytes, offset);
+  }
+
   public long readVarint() {
+    if (position <= array.length - Long.BYTES) {
+      long word = getLong(array, position);
+      long stopBits = ~word & WireWriter.CONTINUATION_BITS;
+      if (stopBits != 0) {
+        skip(1 + (Long.numberOfTrailingZeros(stopBits) >>> 3));
+        // Packs the groups of 7 bits without a branch per byte.
+        word &= ~WireWriter.CONTINUATION_BITS & (stopBits ^ (stopBits - 1));
+        word = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+        word = (word & 0x00003FFF00003FFFL) | ((word & 0x3FFF00003FFF0000L) >>> 2);
+        return (word & 0x0FFFFFFFL) | ((word & 0x0FFFFFFF00000000L) >>> 4);
+      }
+    }
+    return readVarintBytewise();
+  }
+
+  private long readVarintBytewise() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       int next = readByte();
@@ -100,6 +125,10 @@ public final class WireReader {
     if (position < limit && array[position] >= 0) {
       return array[position++];
     }
+    return readMultiByteVarint32();
+  }
+
+  private int readMultiByteVarint32() {
     long value = readVarint();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedDataException("varint is outside the range of a non-negative int");

@@ -18,6 +18,7 @@ public final class WireWriter {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
   private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array;
@@ -176,7 +177,11 @@ public final class WireWriter {
 
   private void ensureCapacity(int length) {
     if (length > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+      growArray(length);
     }
+  }
+
+  private void growArray(int length) {
+    array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
   }
 }

@@ -178,8 +178,13 @@ public final class RequestDispatcher {
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
-      MessageLite request = decodeRequest(call.method, bytes, offset, length);
-      selectEndpoints(call.method).handle(request, call);
+      Endpoints endpoints = selectEndpoints(call.method);
+Endpoints.EncodedHandler handler = endpoints.findEncodedHandler(call.method.requestPrototype().getClass());
+if (handler != null) {
+  handler.handleRequest(bytes, offset, length, call);
+} else {
+  endpoints.handle(decodeRequest(call.method, bytes, offset, length), call);
+}
     } catch (RaftGraphException e) {
       call.fail(e.getDetail());
     } catch (RuntimeException e) {
