@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
   private final Replica replica;
   private final long batchIntervalNs;
+private final boolean compressesBulkEntries;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
 
@@ -23,6 +24,7 @@ final class Proposer {
 
   Proposer(Replica replica) {
     this.replica = replica;
+this.compressesBulkEntries = replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
     this.batchIntervalNs =
         replica.getLoop().getSettings().get(ShardSettings.BATCH_INTERVAL).toNanos();
   }
@@ -102,7 +104,7 @@ final class Proposer {
 
   void proposeOpenEntry() {
     if (evaluator != null && evaluator.hasOpenEntry() && replica.getRaft().isLeader()) {
-      replica.getRaft().propose(evaluator.takeEntry());
+      replica.getRaft().propose(evaluator.takeEntry(compressesBulkEntries));
       nextProposalNs = replica.getLoop().getNowNs() + batchIntervalNs;
     }
   }

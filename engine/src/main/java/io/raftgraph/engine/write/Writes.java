@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -63,7 +64,8 @@ public final class Writes {
 
   /** Requires {@link ClusterClock}. */
   public static void install(EngineLoop loop) {
-    Mirrors.install(loop);
+    EntryCompression.loadLibrary();
+Mirrors.install(loop);
     Deletions.install(loop);
     loop.getEndpoints()
         .registerEncoded(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);

@@ -16,6 +16,9 @@ import io.raftgraph.protocol.wire.WireWriter;
  * without allocation.
  */
 public final class ChangeView {
+  /** By number, which equals the ordinal. */
+  private static final Operation[] OPERATIONS = Operation.values();
+
   /** The encoded id of the vertex, or of the edge's source. */
   public final Slice source = new Slice();
 
@@ -41,7 +44,6 @@ public final class ChangeView {
   public long edgeVersion;
 
   private final WireReader fields = new WireReader();
-  private final Slice edge = new Slice();
 
   public boolean isVertex() {
     return operation == Operation.PUT_VERTEX || operation == Operation.DELETE_VERTEX;
@@ -75,48 +77,60 @@ public final class ChangeView {
     operation = isPut() ? Operation.PUT_IN_EDGE : Operation.DELETE_IN_EDGE;
   }
 
+  /** Reads what {@link #encode} wrote, and relies on its order of fields. */
   public ChangeView decode(Slice encoded) {
-    hasBefore = false;
-    cause = Cause.WRITE;
-    fields.wrap(encoded.array(), encoded.offset(), encoded.length());
-    while (fields.hasRemaining()) {
-      int tag = fields.readVarint32();
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case Change.SEQUENCE_FIELD_NUMBER -> sequence = fields.readVarint();
-        case Change.OPERATION_FIELD_NUMBER -> operation = Operation.forNumber(fields.readByte());
-        case Change.VERTEX_FIELD_NUMBER -> source.readDelimited(fields);
-        case Change.EDGE_FIELD_NUMBER -> edge.readDelimited(fields);
-        case Change.BEFORE_FIELD_NUMBER -> {
-          hasBefore = true;
-          before.readDelimited(fields);
-        }
-        case Change.AFTER_FIELD_NUMBER -> after.readDelimited(fields);
-        case Change.CAUSE_FIELD_NUMBER -> cause = Cause.forNumber(fields.readByte());
-        default -> fields.skipField(tag);
-      }
+    byte[] array = encoded.array();
+    fields.wrap(array, encoded.offset() + 1, encoded.length() - 1);
+    sequence = fields.readVarint();
+    operation = OPERATIONS[array[fields.position() + 1]];
+    int offset = fields.position() + 2;
+    offset = isVertex() ? readField(array, offset, source) : decodeEdge(array, offset);
+    hasBefore = isField(array[offset], Change.BEFORE_FIELD_NUMBER);
+    if (hasBefore) {
+      offset = readField(array, offset, before);
     }
-    if (!isVertex()) {
-      decodeEdge();
+    if (isPut()) {
+      offset = readField(array, offset, after);
     }
+    cause = isField(array[offset], Change.CAUSE_FIELD_NUMBER) ? Cause.forNumber(array[offset + 1]) : Cause.WRITE;
     return this;
   }
 
-  private void decodeEdge() {
-    key.wrap(edge.array(), 0, 0);
-    timestampMs = 0;
-    fields.wrap(edge.array(), edge.offset(), edge.length());
-    while (fields.hasRemaining()) {
-      int tag = fields.readVarint32();
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case Edge.SOURCE_FIELD_NUMBER -> source.readDelimited(fields);
-        case Edge.LABEL_FIELD_NUMBER -> label.readDelimited(fields);
-        case Edge.TARGET_FIELD_NUMBER -> target.readDelimited(fields);
-        case Edge.KEY_FIELD_NUMBER -> key.readDelimited(fields);
-        case Edge.TIMESTAMP_MS_FIELD_NUMBER -> timestampMs = fields.readVarint();
-        case Edge.VERSION_FIELD_NUMBER -> edgeVersion = fields.readVarint();
-        default -> fields.skipField(tag);
-      }
+  /** Decodes the edge field at {@code offset}, and returns the offset after it. */
+  private int decodeEdge(byte[] array, int offset) {
+    do {
+      offset++;
+    } while (array[offset] < 0);
+    offset = readField(array, offset + 1, source);
+    offset = readField(array, offset, label);
+    offset = readField(array, offset, target);
+    if (isField(array[offset], Edge.KEY_FIELD_NUMBER)) {
+      offset = readField(array, offset, key);
+    } else {
+      key.wrap(array, 0, 0);
     }
+    timestampMs = skipTag(offset).readVarint();
+    edgeVersion = skipTag(fields.position()).readVarint();
+    return fields.position();
+  }
+
+  /** Views the length-delimited field at {@code offset}, and returns the offset after it. */
+  private int readField(byte[] array, int offset, Slice result) {
+    int length = array[offset + 1];
+    if (length < 0) {
+      return result.readDelimited(skipTag(offset)).end();
+    }
+    result.wrap(array, offset + 2, length);
+    return offset + 2 + length;
+  }
+
+  private WireReader skipTag(int tagOffset) {
+    fields.skip(tagOffset + 1 - fields.position());
+    return fields;
+  }
+
+  private static boolean isField(byte tag, int fieldNumber) {
+    return WireFormat.getTagFieldNumber(tag) == fieldNumber;
   }
 
   /** Appends the encoded {@link Change}, and returns the offset of its label in {@code output}. */

@@ -7,6 +7,8 @@ package io.raftgraph.graph.log;
  * payload = version:u8 loggedTimeMs:i64 firstSequence:i64 changeCount:i32 record*
  * record  = bodyLength:u24 kind:u8 body
  * body of a change = labelOffset:u16 labelLength:u8 Change
+ * compressed payload = version:u8 loggedTimeMs:i64 firstSequence:i64 changeCount:i32
+ *     plainLength:i32 frameLength:i32 zstd(record*) padding
  * </pre>
  *
  * The kind of a change is its {@code Change.Operation} number; the others are {@link HiddenRecord}
@@ -14,8 +16,11 @@ package io.raftgraph.graph.log;
  */
 final class EntryFormat {
   static final int VERSION = 1;
+static final int COMPRESSED_VERSION = 2;
   static final int CHANGE_COUNT_OFFSET = 1 + 2 * Long.BYTES;
-  static final int KIND_SHIFT = 24;
+  static final int HEADER_BYTES = CHANGE_COUNT_OFFSET + Integer.BYTES;
+static final int FRAME_OFFSET = HEADER_BYTES + 2 * Integer.BYTES;
+static final int KIND_SHIFT = 24;
   static final int MAX_BODY_BYTES = (1 << KIND_SHIFT) - 1;
   static final int LABEL_POINTER_BYTES = 3;
   static final int FIRST_HIDDEN_KIND = 16;

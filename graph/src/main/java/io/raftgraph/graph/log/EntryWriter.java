@@ -5,7 +5,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /** Builds one entry payload at a time. Not thread-safe. */
 public final class EntryWriter {
-  private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
   private final Slice lastChange = new Slice();
   private WireWriter output = new WireWriter();
@@ -38,7 +38,11 @@ public final class EntryWriter {
     return loggedTimeMs;
   }
 
-  public long nextSequence() {
+  public int changeCount() {
+  return (int) (nextSequence - firstSequence);
+}
+
+public long nextSequence() {
     return nextSequence;
   }
 
@@ -89,7 +93,7 @@ public final class EntryWriter {
 
   /** Closes the entry and returns its payload. */
   public byte[] finish() {
-    output.setInt(EntryFormat.CHANGE_COUNT_OFFSET, (int) (nextSequence - firstSequence));
+    output.setInt(EntryFormat.CHANGE_COUNT_OFFSET, changeCount());
     byte[] payload = output.toByteArray();
     output = payload.length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter() : output.clear();
     return payload;

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.mutation.MutationView;
@@ -25,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * to a client only after everything evaluated so far is applied.
  */
 public final class Evaluator {
-  private final ShardState state;
+  /** One mutation causes at most four changes, so entries of single writes are never compressed. */
+private static final int MIN_BULK_CHANGES_PER_CALL = 5;
+
+private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
+
+private final ShardState state;
   private final LongSupplier clusterTimeMs;
   private final Runnable onEntryOpened;
   private final EntryWriter entry = new EntryWriter();
@@ -41,6 +47,9 @@ public final class Evaluator {
   private long loggedTimeMs;
   private long lastSystemValueVersion;
   private long proposedBytes;
+
+/** The requests and batches that the open entry holds. */
+private int callCount;
 
   Evaluator(ShardState state, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
     this.state = state;
@@ -77,12 +86,13 @@ public final class Evaluator {
     return proposedBytes + entry.size();
   }
 
-  /** Closes the open entry and returns its payload, which must be proposed next. */
-  public byte[] takeEntry() {
+  /** Closes the open entry and returns its payload, which must be proposed next. */ public byte[] takeEntry(boolean compressesBulkEntry) {
+boolean isBulk = entry.size() >= MIN_BULK_ENTRY_BYTES && entry.changeCount() >= MIN_BULK_CHANGES_PER_CALL * Math.max(1, callCount);
+callCount = 0;
     byte[] payload = entry.finish();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
-    return payload;
+    return isBulk && compressesBulkEntry ? EntryCompression.compress(payload) : payload;
   }
 
   /** Returns the applied or pending outcome of the request with {@code key}. */
@@ -99,7 +109,8 @@ public final class Evaluator {
    */
   public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
     openEntry();
-    int startSize = entry.size();
+    callCount++;
+int startSize = entry.size();
     long startSequence = entry.nextSequence();
     int mutationIndex = 0;
     results.begin();
@@ -142,8 +153,8 @@ public final class Evaluator {
    */
   public void deleteEdgesAtVersions(WireReader input) {
     openEntry();
-    while (input.hasRemaining()) {
-      mutations.deleteEdgeAtVersion(mutation.decode(input));
+    callCount++;
+while (input.hasRemaining()) { mutations.deleteEdgeAtVersion(mutation.decode(input));
     }
   }
 
@@ -165,7 +176,8 @@ public final class Evaluator {
    */
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
-    return mirrors.acceptBatch(header, input);
+    callCount++;
+return mirrors.acceptBatch(header, input);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.log.HiddenRecord;
@@ -43,10 +44,12 @@ public final class ShardState implements AutoCloseable {
   private final EntryReader entry = new EntryReader();
   private final ChangeView change = new ChangeView();
   private final WireReader body = new WireReader();
+private final Slice plainPayload = new Slice();
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
   private long nextSequence = 1;
   private long loggedTimeMs;
+private long compressionSavingBytes;
   private long outcomesExpiredThroughMs;
 
   public ShardState(int shard, int shardCount) {
@@ -87,7 +90,8 @@ public final class ShardState implements AutoCloseable {
 
   /** Applies the committed data entry at {@code index}. */
   public void apply(long index, byte[] payload) {
-    if (entry.wrap(payload).firstSequence() != nextSequence) {
+    Slice plain = EntryCompression.expand(plainPayload.wrap(payload));
+if (entry.wrap(plain.array(), 0, plain.length()).firstSequence() != nextSequence) {
       throw new IllegalStateException(
           "entry %d of shard %d starts at sequence %d; expected %d"
               .formatted(index, shard, entry.firstSequence(), nextSequence));
@@ -101,8 +105,8 @@ public final class ShardState implements AutoCloseable {
       }
     }
     nextSequence = entry.nextSequence();
-    if (evaluator != null) {
-      evaluator.onEntryApplied(payload.length);
+    compressionSavingBytes += plain.length() - payload.length;
+if (evaluator != null) { evaluator.onEntryApplied(plain.length());
     }
     while (!unreportedUpdates.isEmpty()) {
       SystemValueUpdate update = unreportedUpdates.remove();
@@ -151,7 +155,12 @@ public final class ShardState implements AutoCloseable {
     return nextSequence;
   }
 
-  public long getLoggedTimeMs() {
+  /** Returns by how much compression shortened the entries applied since the last {@link #freeze}. */
+public long getCompressionSavingBytes() {
+  return compressionSavingBytes;
+}
+
+public long getLoggedTimeMs() {
     return loggedTimeMs;
   }
 
@@ -209,6 +218,7 @@ public final class ShardState implements AutoCloseable {
 
   /** Captures the applied state. The caller closes the result, with or without installing it. */
   public FrozenState freeze() {
+compressionSavingBytes = 0;
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
     systemValues.encode(output);

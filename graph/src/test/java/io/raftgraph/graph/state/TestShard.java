@@ -75,7 +75,7 @@ final class TestShard implements AutoCloseable {
 
   void proposeEntry() {
     if (evaluator.hasOpenEntry()) {
-      proposedEntries.add(evaluator.takeEntry());
+      proposedEntries.add(evaluator.takeEntry(true));
     }
   }
 

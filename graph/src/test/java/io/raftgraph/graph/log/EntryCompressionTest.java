@@ -1,0 +1,80 @@
+package io.raftgraph.graph.log;
+
+import io.raftgraph.protocol.wire.MalformedDataException;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import io.raftgraph.graph.store.Slice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.raftgraph.protocol.v1.Change.Operation;
+
+class EntryCompressionTest {
+  @Test
+  void compressedEntryExpandsToThePlainOne() {
+    byte[] plain = createEntry(1_000, new byte[20]);
+    byte[] compressed = EntryCompression.compress(plain);
+
+    assertThat(compressed.length).isLessThan(plain.length / 2);
+    assertThat(EntryCompression.getExpandedLength(compressed)).isEqualTo(plain.length);
+    assertThat(EntryCompression.expand(Slice.of(compressed)).toByteArray()).isEqualTo(plain);
+  }
+
+  @Test
+  void readerKeepsItsRecordsWhileTheThreadExpandsAnotherEntry() {
+    byte[] plain = createEntry(100, new byte[20]);
+    byte[] other = EntryCompression.compress(createEntry(200, new byte[7]));
+    WireWriter block = new WireWriter().writeInt(-1).writeRaw(EntryCompression.compress(plain));
+    EntryReader actual = new EntryReader().wrap(block.array(), Integer.BYTES, block.size() - Integer.BYTES);
+
+    for (EntryReader expected = new EntryReader().wrap(plain); expected.nextChange(); ) {
+      assertThat(actual.nextChange()).isTrue();
+      EntryCompression.expand(Slice.of(other));
+      assertThat(actual.sequence()).isEqualTo(expected.sequence());
+      assertThat(actual.body()).isEqualTo(expected.body());
+    }
+    assertThat(actual.nextChange()).isFalse();
+  }
+
+  @Test
+  void paddingLimitsTheRatio() {
+    byte[] plain = createEntry(3, new byte[1 << 20]);
+    byte[] compressed = EntryCompression.compress(plain);
+
+    assertThat(compressed).hasSize(Math.ceilDiv(plain.length, 8));
+    assertThat(EntryCompression.expand(Slice.of(compressed))).isEqualTo(Slice.of(plain));
+  }
+
+  @Test
+  void incompressibleEntryStaysPlain() {
+    byte[] properties = new byte[100_000];
+    new Random(1).nextBytes(properties);
+    byte[] plain = createEntry(1, properties);
+
+    assertThat(EntryCompression.compress(plain)).isSameAs(plain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {EntryFormat.HEADER_BYTES, EntryFormat.HEADER_BYTES + 3, EntryFormat.FRAME_OFFSET - 1, EntryFormat.FRAME_OFFSET})
+  void wrongLengthOrFrameIsRefused(int offset) {
+    byte[] compressed = EntryCompression.compress(createEntry(100, new byte[20]));
+    compressed[offset]++;
+
+    assertThatThrownBy(() -> EntryCompression.expand(Slice.of(compressed))).isInstanceOf(MalformedDataException.class);
+  }
+
+  private static byte[] createEntry(int changeCount, byte[] properties) {
+    EntryWriter entry = new EntryWriter().begin(1_000, 1);
+    ChangeView change = new ChangeView();
+    change.operation = Operation.PUT_VERTEX;
+    change.after.wrap(properties);
+    for (int index = 0; index < changeCount; index++) {
+      change.source.wrap(VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());
+      entry.appendChange(change);
+    }
+    return entry.finish();
+  }
+}
