@@ -28,8 +28,8 @@ public final class BulkLoader {
     long writeMutation(WireWriter request, int item);
   }
 
-  private static final int REQUEST_BYTES = 128 << 10;
-  private static final int MAX_REQUESTS_PER_NODE = 16;
+  private static final int REQUEST_BYTES = 256 << 10;
+  private static final int MAX_REQUESTS_PER_NODE = 32;
 
   private final RaftGraphClient client;
   private final Partition partition;

@@ -10,68 +10,61 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.json.ProtoJson;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes mutations in single-shard requests. Each shard's mutations are partitioned by element, and
- * a partition has one request in flight, so the last row of an element wins despite retries. One
- * thread calls all methods.
+ * Writes mutations in single-shard requests. Two requests that name one element are never in flight
+ * together, so the last row of an element wins despite retries. One thread calls all methods.
  */
 final class BatchWriter {
-  private static final int MIN_PARTITION_COUNT = 64;
   private static final int MAX_BATCH_ROWS = 2000;
-
-  /** Bounds the batches being filled, and separately those in flight. */
-  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_UNSENT_BYTES = 16 << 20;
+  private static final int MAX_REQUESTS_PER_SHARD = 6;
+  private static final long MAX_IN_FLIGHT_BYTES_PER_NODE = 8 << 20;
+  private static final long MAX_IN_FLIGHT_BYTES = 48 << 20;
 
   private final RaftGraphClient client;
   private final ImportTotals totals;
   private final RejectsFile rejects;
-  private final int shardCount;
-  private final int partitionsPerShard;
-  private final List<Partition> partitions;
+  private final int batchBytes;
+  private final long maxInFlightBytes;
+  private final @Nullable RowBatch[] unsentBatches;
 
+  /** Oldest first. */
+  private final Deque<SentBatch> sentBatches = new ArrayDeque<>();
+
+  private final LongHashSet identities = new LongHashSet(8 * MAX_BATCH_ROWS);
   private long inFlightBytes;
 
-  private static final class Partition {
-    private List<Accepted> batch = new ArrayList<>();
-    private int batchBytes;
-    private @Nullable SentBatch inFlight;
-  }
-
-  private record SentBatch(
-      List<Accepted> rows, int sizeBytes, CompletableFuture<WriteResponse> response)
+  private record SentBatch(RowBatch rows, CompletableFuture<ImportTotals> outcomes)
       implements ResponseHandler {
-    WireWriter encodeRequest() {
-      WireWriter request = new WireWriter(sizeBytes + Integer.BYTES * rows.size());
-      for (Accepted row : rows) {
-        request.writeDelimitedTag(WriteRequest.MUTATIONS_FIELD_NUMBER).writeBytes(row.mutation());
-      }
-      return request;
-    }
-
     @Override
     public void onResponse(byte[] bytes, int offset, int length) {
       try {
-        response.complete(WriteResponse.parser().parseFrom(bytes, offset, length));
-      } catch (InvalidProtocolBufferException e) {
-        response.completeExceptionally(e);
+        ImportTotals counts = new ImportTotals();
+        for (MutationResult result :
+            WriteResponse.parser().parseFrom(bytes, offset, length).getResultsList()) {
+          counts.addOutcome(result.getOutcome());
+        }
+        outcomes.complete(counts);
+      } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+        outcomes.completeExceptionally(e);
       }
     }
 
     @Override
     public void onError(ErrorDetail error) {
-      response.completeExceptionally(new RaftGraphException(error));
+      outcomes.completeExceptionally(new RaftGraphException(error));
     }
   }
 
@@ -79,73 +72,83 @@ final class BatchWriter {
     this.client = client;
     this.totals = totals;
     this.rejects = rejects;
-    shardCount = client.getTopology().getShardCount();
-    partitionsPerShard = Math.ceilDiv(MIN_PARTITION_COUNT, shardCount);
-    partitions =
-        Stream.generate(Partition::new).limit((long) shardCount * partitionsPerShard).toList();
+    unsentBatches = new RowBatch[client.getTopology().getShardCount()];
+    batchBytes = Math.min(MAX_BATCH_BYTES, MAX_UNSENT_BYTES / unsentBatches.length);
+    maxInFlightBytes =
+        Math.min(
+            MAX_IN_FLIGHT_BYTES,
+            MAX_IN_FLIGHT_BYTES_PER_NODE * client.getTopology().getNodes().size());
   }
 
+  /** {@link #flushRows} must separate the rows of different files. */
   void addRow(Accepted row) {
-    int shard = ShardRouting.getShard(row.vertexHash(), shardCount);
-    Partition partition =
-        partitions.get(
-            shard * partitionsPerShard + Math.floorMod(row.identityHash(), partitionsPerShard));
-    partition.batch.add(row);
-    partition.batchBytes += row.mutation().length;
-    if (partition.batch.size() >= MAX_BATCH_ROWS
-        || partition.batchBytes >= MAX_BUFFERED_BYTES / partitions.size()) {
-      sendBatch(partition);
+    int shard = getShard(row.vertexHash());
+    RowBatch batch = unsentBatches[shard];
+    if (batch == null) {
+      batch = new RowBatch(row, batchBytes + batchBytes / 16);
+      unsentBatches[shard] = batch;
+    }
+    batch.addRow(row);
+    if (batch.getRowCount() >= MAX_BATCH_ROWS || batch.getRequest().size() >= batchBytes) {
+      sendBatch(shard);
     }
   }
 
   /** Returns once every added row is counted in the totals. */
   void flushRows() {
-    partitions.forEach(this::sendBatch);
-    partitions.forEach(this::awaitPartition);
+    for (int shard = 0; shard < unsentBatches.length; shard++) {
+      sendBatch(shard);
+    }
+    while (!sentBatches.isEmpty()) {
+      awaitResponse(sentBatches.getFirst());
+    }
   }
 
-  private void sendBatch(Partition partition) {
-    if (partition.batch.isEmpty()) {
+  private void sendBatch(int shard) {
+    RowBatch batch = unsentBatches[shard];
+    if (batch == null) {
       return;
     }
-    awaitPartition(partition);
-    // Only rows that are larger than a batch can reach this limit.
-    if (inFlightBytes > 2 * MAX_BUFFERED_BYTES) {
-      partitions.forEach(this::awaitPartition);
+    unsentBatches[shard] = null;
+    while (inFlightBytes >= maxInFlightBytes) {
+      awaitResponse(
+          sentBatches.stream()
+              .filter(sent -> sent.outcomes.isDone())
+              .findFirst()
+              .orElse(sentBatches.getFirst()));
     }
-    partition.inFlight = sendRequest(partition.batch, partition.batchBytes);
-    partition.batch = new ArrayList<>();
-    partition.batchBytes = 0;
+    List<SentBatch> earlierBatches =
+        sentBatches.stream().filter(sent -> getShard(sent.rows.getVertexHash()) == shard).toList();
+    identities.clear();
+    batch.collectIdentities(identities);
+    for (int index = 0; index < earlierBatches.size(); index++) {
+      SentBatch earlier = earlierBatches.get(index);
+      if (earlier.outcomes.isDone()
+          || earlierBatches.size() - index >= MAX_REQUESTS_PER_SHARD
+          || earlier.rows.containsAnyIdentity(identities)) {
+        awaitResponse(earlier);
+      }
+    }
+    sendRequest(batch);
   }
 
-  /** Copies the rows on another thread, because the calling one also parses the file. */
-  private SentBatch sendRequest(List<Accepted> rows, int sizeBytes) {
-    SentBatch sent = new SentBatch(rows, sizeBytes, new CompletableFuture<>());
-    inFlightBytes += sizeBytes;
-    CompletableFuture.runAsync(
-            () ->
-                client.sendEncoded(
-                    CallType.WRITE, rows.getFirst().vertexHash(), sent.encodeRequest(), sent))
-        .whenComplete(
-            (_, failure) ->
-                Optional.ofNullable(failure).ifPresent(sent.response::completeExceptionally));
+  private int getShard(long vertexHash) {
+    return ShardRouting.getShard(vertexHash, unsentBatches.length);
+  }
+
+  private SentBatch sendRequest(RowBatch rows) {
+    SentBatch sent = new SentBatch(rows, new CompletableFuture<>());
+    sentBatches.add(sent);
+    inFlightBytes += rows.getRequest().size();
+    client.sendEncoded(CallType.WRITE, rows.getVertexHash(), rows.getRequest(), sent);
     return sent;
   }
 
-  private void awaitPartition(Partition partition) {
-    if (partition.inFlight != null) {
-      awaitResponse(partition.inFlight);
-      partition.inFlight = null;
-    }
-  }
-
   private void awaitResponse(SentBatch sent) {
-    inFlightBytes -= sent.sizeBytes;
+    sentBatches.remove(sent);
+    inFlightBytes -= sent.rows.getRequest().size();
     try {
-      sent.response
-          .join()
-          .getResultsList()
-          .forEach(result -> totals.addOutcome(result.getOutcome()));
+      totals.addOutcomes(sent.outcomes.join());
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof RaftGraphException error)) {
         throw e;
@@ -154,7 +157,7 @@ final class BatchWriter {
           && error.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw error;
       }
-      bisectRefusedRows(sent.rows, error.getDetail());
+      bisectRefusedRows(sent.rows.decodeRows(), error.getDetail());
     }
   }
 
@@ -162,19 +165,20 @@ final class BatchWriter {
    * Finds the rows that only the stored state makes invalid, such as a merge past the size limit.
    */
   private void bisectRefusedRows(List<Accepted> rows, ErrorDetail error) {
-    if (rows.size() > 1) {
-      for (List<Accepted> half : Lists.partition(rows, Math.ceilDiv(rows.size(), 2))) {
-        awaitResponse(
-            sendRequest(half, half.stream().mapToInt(row -> row.mutation().length).sum()));
-      }
+    Accepted row = rows.getFirst();
+    if (rows.size() == 1) {
+      rejects.addRow(
+          new ConvertedRow.Rejected(
+              row.file().path().toString(),
+              row.line(),
+              RejectsFile.toReason(error),
+              List.of(ProtoJson.toText(row.decodeMutation()))));
       return;
     }
-    Accepted row = rows.getFirst();
-    rejects.addRow(
-        new ConvertedRow.Rejected(
-            row.file().path().toString(),
-            row.line(),
-            RejectsFile.toReason(error),
-            List.of(ProtoJson.toText(row.decodeMutation()))));
+    for (List<Accepted> half : Lists.partition(rows, Math.ceilDiv(rows.size(), 2))) {
+      RowBatch batch = new RowBatch(row, 0);
+      half.forEach(batch::addRow);
+      awaitResponse(sendRequest(batch));
+    }
   }
 }

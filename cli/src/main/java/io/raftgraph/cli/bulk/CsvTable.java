@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -8,14 +9,13 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.PushbackReader;
-import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,7 @@ record CsvTable(
     implements Table {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_LINE = 100;
+  private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d+");
   private static final FieldModifier STRIP_UNQUOTED =
       new FieldModifier() {
         @Override
@@ -58,24 +59,73 @@ record CsvTable(
   }
 
   @Override
-  public RowReader openRows(BufferedReader text) throws IOException {
-    // A title need not be valid CSV. Empty lines replace it, so the parser's line numbers hold.
-    PushbackReader rows = new PushbackReader(text, headerLine);
-    for (int line = 0; line < headerLine && text.readLine() != null; line++) {
-      rows.unread('\n');
+  public ChunkReader openChunks(BufferedReader text) throws IOException {
+    // A title need not be valid CSV, so it is skipped by lines.
+    for (int line = 0; line < headerLine; line++) {
+      text.readLine();
     }
-    Iterator<CsvRecord> records = parseRecords(rows, delimiter);
-    return () -> {
-      while (records.hasNext()) {
+    return new ChunkReader(file, text, headerLine + 1L, this::findLastRecordEnd);
+  }
+
+  @Override
+  public List<Row> parseRows(TextChunk chunk) {
+    long lineOffset = chunk.firstLine() - 1;
+    List<Row> rows = new ArrayList<>();
+    try {
+      for (Iterator<CsvRecord> records = parseRecords(chunk.text(), delimiter);
+          records.hasNext(); ) {
         CsvRecord record = records.next();
         List<String> fields = record.getFields();
         if (countUsedFields(fields) > 0) {
-          return new Row(
-              record.getStartingLineNumber(), fields, List.of(), findSyntaxError(fields));
+          rows.add(
+              new Row(
+                  lineOffset + record.getStartingLineNumber(),
+                  fields,
+                  List.of(),
+                  findSyntaxError(fields)));
         }
       }
-      return null;
-    };
+    } catch (CsvParseException e) {
+      throw file.createError(
+          "invalid CSV: "
+              + LINE_NUMBER
+                  .matcher(String.valueOf(Throwables.getRootCause(e).getMessage()))
+                  .replaceAll(
+                      number -> Long.toString(lineOffset + Long.parseLong(number.group()))));
+    }
+    return rows;
+  }
+
+  /** Returns the offset after the last line end of {@code text} that is outside quotes, or 0. */
+  int findLastRecordEnd(String text) {
+    int recordEnd = 0;
+    int offset = 0;
+    for (int quote = text.indexOf('"'); quote >= 0; quote = text.indexOf('"', offset)) {
+      recordEnd = Math.max(recordEnd, ChunkReader.findLastLineEnd(text, offset, quote));
+      offset = isAtFieldStart(text, quote) ? skipQuotedField(text, quote) : quote + 1;
+    }
+    return Math.max(recordEnd, ChunkReader.findLastLineEnd(text, offset, text.length()));
+  }
+
+  private boolean isAtFieldStart(String text, int offset) {
+    for (int index = offset - 1; index >= 0; index--) {
+      char character = text.charAt(index);
+      if (character == delimiter || character == '\n' || character == '\r') {
+        return true;
+      } else if (character > ' ') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the offset after the closing quote, or the length of {@code text} if it has none. */
+  private static int skipQuotedField(String text, int openingQuote) {
+    int quote = text.indexOf('"', openingQuote + 1);
+    while (quote >= 0 && text.startsWith("\"", quote + 1)) {
+      quote = text.indexOf('"', quote + 2);
+    }
+    return quote < 0 ? text.length() : quote + 1;
   }
 
   private @Nullable String findSyntaxError(List<String> fields) {
@@ -110,7 +160,7 @@ record CsvTable(
 
   private static List<String> splitLine(String line, char delimiter) {
     try {
-      Iterator<CsvRecord> records = parseRecords(Reader.of(line), delimiter);
+      Iterator<CsvRecord> records = parseRecords(line, delimiter);
       return records.hasNext()
           ? records.next().getFields().stream().map(String::strip).toList()
           : List.of();
@@ -119,7 +169,7 @@ record CsvTable(
     }
   }
 
-  private static Iterator<CsvRecord> parseRecords(Reader text, char delimiter) {
+  private static Iterator<CsvRecord> parseRecords(String text, char delimiter) {
     return CsvReader.builder()
         .fieldSeparator(delimiter)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -1,61 +1,47 @@
 package io.raftgraph.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.json.ProtoJson;
-import java.io.BufferedReader;
-import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Reads a file in the {@link ExportFormat}. */
-final class ExportSource implements ImportSource {
+final class ExportSource implements ImportSource, RowFormat {
   private final InputFile file;
   private final long rowCount;
-  private final long trailerLine;
+  private long headerLine;
+  private Row trailer = new Row(0, List.of(""));
 
-  private ExportSource(InputFile file, long rowCount, long trailerLine) {
+  /** Checks the header and the trailer of {@code file}. */
+  ExportSource(InputFile file) {
     this.file = file;
-    this.rowCount = rowCount;
-    this.trailerLine = trailerLine;
-  }
-
-  static ExportSource analyzeFile(InputFile file) {
-    return file.runPass(
-        text -> {
-          RowReader lines = RowReader.readLines(text);
-          Row lastLine = requireNonNull(lines.readRow());
-          checkVersion(file, JsonLinesTable.parseLine(lastLine).path(ExportFormat.VERSION_FIELD));
-          long lineCount = 0;
-          for (Row line = lines.readRow(); line != null; line = lines.readRow()) {
-            lastLine = line;
-            lineCount++;
-          }
-          JsonNode counts = JsonLinesTable.parseLine(lastLine).path(ExportFormat.TRAILER_FIELD);
-          if (counts.isMissingNode()) {
-            throw file.createError(lastLine.line(), "the export is truncated: it has no end line");
-          }
-          long expectedCount =
-              counts.path("vertex_count").asLong() + counts.path("edge_count").asLong();
-          if (expectedCount != lineCount - 1) {
-            throw file.createError(
-                lastLine.line(),
-                "the end line counts "
-                    + expectedCount
-                    + " rows, but the export has "
-                    + (lineCount - 1));
-          }
-          return new ExportSource(file, lineCount - 1, lastLine.line());
-        });
+    rowCount = ParallelPass.mapFile(() -> file, (lines, _) -> lines, this::observeLines) - 2;
+    JsonNode counts = JsonLinesTable.parseLine(trailer).path(ExportFormat.TRAILER_FIELD);
+    if (counts.isMissingNode()) {
+      throw file.createError(trailer.line(), "the export is truncated: it has no end line");
+    }
+    long expectedCount = counts.path("vertex_count").asLong() + counts.path("edge_count").asLong();
+    if (expectedCount != rowCount) {
+      throw file.createError(
+          trailer.line(),
+          "the end line counts " + expectedCount + " rows, but the export has " + rowCount);
+    }
   }
 
   @Override
-  public InputFile getFile() {
+  public InputFile file() {
     return file;
+  }
+
+  @Override
+  public RowFormat getFormat() {
+    return this;
   }
 
   @Override
@@ -74,17 +60,14 @@ final class ExportSource implements ImportSource {
   }
 
   @Override
-  public RowReader openRows(BufferedReader text) throws IOException {
-    RowReader lines = RowReader.readLines(text);
-    lines.readRow();
-    return () -> {
-      Row line = lines.readRow();
-      return line == null || line.line() == trailerLine ? null : line;
-    };
+  public List<Row> parseRows(TextChunk chunk) {
+    return chunk.splitLines().stream()
+        .filter(row -> row.line() != headerLine && row.line() != trailer.line())
+        .toList();
   }
 
   @Override
-  public Mutation convertRow(Row row, long rowIndex) {
+  public void writeMutation(Row row, long rowIndex, WireWriter output) {
     Mutation mutation =
         ProtoJson.parse(row.values().getFirst().getBytes(UTF_8), Mutation.newBuilder()).build();
     PutVertex vertex = mutation.getPutVertex();
@@ -97,7 +80,19 @@ final class ExportSource implements ImportSource {
       throw new InvalidRowException(
           "expected put_vertex or put_edge, without increments or expected_version");
     }
-    return mutation;
+    output.writeRaw(mutation.toByteArray());
+  }
+
+  private void observeLines(List<Row> lines) {
+    if (lines.isEmpty()) {
+      return;
+    }
+    if (headerLine == 0) {
+      headerLine = lines.getFirst().line();
+      checkVersion(
+          file, JsonLinesTable.parseLine(lines.getFirst()).path(ExportFormat.VERSION_FIELD));
+    }
+    trailer = lines.getLast();
   }
 
   private static void checkVersion(InputFile file, JsonNode version) {

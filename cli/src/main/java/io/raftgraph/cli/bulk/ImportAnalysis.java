@@ -38,7 +38,7 @@ final class ImportAnalysis {
       sources.add(
           layout.isPresent()
               ? new TableAnalysis(layout.get(), options).analyzeRows(warnings)
-              : ExportSource.analyzeFile(new InputFile(paths.get(sources.size()))));
+              : new ExportSource(new InputFile(paths.get(sources.size()))));
     }
     labelIndex.buildTable();
     sources.sort(Comparator.comparing(source -> !source.hasOnlyVertices()));

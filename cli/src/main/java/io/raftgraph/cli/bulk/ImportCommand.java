@@ -140,19 +140,20 @@ public final class ImportCommand implements Callable<Integer> {
       RejectsFile rejects)
       throws IOException {
     long rowCount = sources.stream().mapToLong(ImportSource::getRowCount).sum() - skippedRowCount;
-    try (ConversionPipeline pipeline = new ConversionPipeline();
-        ProgressBar bar = ProgressBars.createBar("Importing", rowCount, output.getErrorWriter())) {
+    try (ProgressBar bar = ProgressBars.createBar("Importing", rowCount, output.getErrorWriter())) {
       for (ImportSource source : sources) {
         if (skippedRowCount < source.getRowCount()) {
-          pipeline.convertRows(
+          ConversionPipeline.convertRows(
               source,
               skippedRowCount,
-              row -> {
-                switch (row) {
-                  case ConvertedRow.Accepted accepted -> destination.addRow(accepted);
-                  case ConvertedRow.Rejected rejected -> rejects.addRow(rejected);
+              rows -> {
+                for (ConvertedRow row : rows) {
+                  switch (row) {
+                    case ConvertedRow.Accepted accepted -> destination.addRow(accepted);
+                    case ConvertedRow.Rejected rejected -> rejects.addRow(rejected);
+                  }
                 }
-                bar.step();
+                bar.stepBy(rows.size());
               });
           destination.finishFile();
         }

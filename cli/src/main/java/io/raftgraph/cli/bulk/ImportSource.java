@@ -1,13 +1,16 @@
 package io.raftgraph.cli.bulk;
 
 import io.raftgraph.protocol.v1.Mutation;
-import java.io.BufferedReader;
-import java.io.IOException;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Map;
 
 /** An input file that has been analyzed. */
 interface ImportSource {
-  InputFile getFile();
+  RowFormat getFormat();
+
+  default InputFile getFile() {
+    return getFormat().file();
+  }
 
   long getRowCount();
 
@@ -16,13 +19,11 @@ interface ImportSource {
   /** Returns the type of each property that is read from a column. */
   Map<String, String> getPropertyTypes();
 
-  RowReader openRows(BufferedReader text) throws IOException;
-
   /**
-   * Converts one row. Thread-safe.
+   * Appends the encoded {@link Mutation} of one row to {@code output}. Thread-safe.
    *
    * @param rowIndex the index of {@code row} among the data rows of its file
    * @throws InvalidRowException if the row is rejected
    */
-  Mutation convertRow(Row row, long rowIndex);
+  void writeMutation(Row row, long rowIndex, WireWriter output);
 }

@@ -23,6 +23,12 @@ final class ImportTotals {
     }
   }
 
+  void addOutcomes(ImportTotals other) {
+    createdCount += other.createdCount;
+    updatedCount += other.updatedCount;
+    unchangedCount += other.unchangedCount;
+  }
+
   long getRowCount() {
     return createdCount + updatedCount + unchangedCount + rejectedCount + validatedCount;
   }

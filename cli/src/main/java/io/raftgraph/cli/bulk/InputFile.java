@@ -3,7 +3,6 @@ package io.raftgraph.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
-import de.siegmar.fastcsv.reader.CsvParseException;
 import io.raftgraph.cli.CommandException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 
 /** A UTF-8 text file that can be read repeatedly. A name that ends in {@code .gz} means gzip. */
@@ -50,7 +48,7 @@ record InputFile(Path path) {
         text.reset();
       }
       return pass.readText(text);
-    } catch (IOException | UncheckedIOException | CsvParseException e) {
+    } catch (IOException | UncheckedIOException e) {
       throw createError(describeFailure(e));
     }
   }
@@ -83,10 +81,6 @@ record InputFile(Path path) {
     if (cause instanceof CharacterCodingException) {
       return "the encoding is not UTF-8; save the file as UTF-8";
     }
-    return failure instanceof CsvParseException
-        ? Throwables.getCausalChain(failure).stream()
-            .map(error -> String.valueOf(error.getMessage()))
-            .collect(Collectors.joining(": ", "invalid CSV: ", ""))
-        : "cannot be read: " + cause;
+    return "cannot be read: " + cause;
   }
 }

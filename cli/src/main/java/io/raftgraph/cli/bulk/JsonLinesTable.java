@@ -7,10 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.io.BufferedReader;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,23 +39,33 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
   }
 
   static JsonLinesTable findColumns(InputFile file) {
-    return file.runPass(
-        text -> {
-          Set<String> names = new LinkedHashSet<>();
-          RowReader lines = RowReader.readLines(text);
-          for (Row line = lines.readRow(); line != null; line = lines.readRow()) {
-            parseLine(line).fieldNames().forEachRemaining(names::add);
-            if (names.size() > MAX_COLUMN_COUNT) {
-              throw file.createError(
-                  line.line(), "the file has more than " + MAX_COLUMN_COUNT + " field names");
-            }
-          }
-          return new JsonLinesTable(file, List.copyOf(names));
-        });
+    Set<String> names = new LinkedHashSet<>();
+    ParallelPass.mapFile(
+        () -> file,
+        (lines, _) -> findFirstLinesByName(lines),
+        linesByName ->
+            linesByName.forEach(
+                (name, line) -> {
+                  if (names.add(name) && names.size() > MAX_COLUMN_COUNT) {
+                    throw file.createError(
+                        line, "the file has more than " + MAX_COLUMN_COUNT + " field names");
+                  }
+                }));
+    return new JsonLinesTable(file, List.copyOf(names));
+  }
+
+  private static Map<String, Long> findFirstLinesByName(List<Row> lines) {
+    Map<String, Long> linesByName = new LinkedHashMap<>();
+    for (Row line : lines) {
+      parseLine(line)
+          .fieldNames()
+          .forEachRemaining(name -> linesByName.putIfAbsent(name, line.line()));
+    }
+    return linesByName;
   }
 
   /**
-   * Returns the value of a row of {@link RowReader#readLines}, or a missing node if it is invalid.
+   * Returns the value of a row of {@link TextChunk#splitLines}, or a missing node if it is invalid.
    */
   static JsonNode parseLine(Row line) {
     try {
@@ -65,12 +76,8 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
   }
 
   @Override
-  public RowReader openRows(BufferedReader text) {
-    RowReader lines = RowReader.readLines(text);
-    return () -> {
-      Row line = lines.readRow();
-      return line == null ? null : splitObject(line);
-    };
+  public List<Row> parseRows(TextChunk chunk) {
+    return chunk.splitLines().stream().map(this::splitObject).toList();
   }
 
   private Row splitObject(Row line) {

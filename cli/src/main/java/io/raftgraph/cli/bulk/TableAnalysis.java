@@ -2,13 +2,9 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
-import io.raftgraph.cli.CommandException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +17,9 @@ final class TableAnalysis {
   private final InputFile file;
   private final ValueParser parser;
   private final List<Column> properties;
-  private final Map<Column, TypeInference> inferences = new LinkedHashMap<>();
   private @Nullable Column timestamp;
-  private boolean hasValidTimestamp;
-  private @Nullable CommandException firstTimestampError;
+
+  private record AnalyzedChunk(TableStatistics statistics, List<Row> wellFormedRows) {}
 
   TableAnalysis(TableLayout layout, MappingOptions options) {
     this.layout = layout;
@@ -80,55 +75,30 @@ final class TableAnalysis {
       warnings.accept(
           file.path() + ":" + table.headerLine() + ": the lines above this header are skipped");
     }
-    for (Column column : properties) {
-      if (column.type() == null) {
-        inferences.put(column, new TypeInference(parser, column.index()));
-      }
-    }
-    long rowCount = file.runPass(text -> readRows(layout.table().openRows(text)));
-    if (firstTimestampError != null && !hasValidTimestamp) {
-      throw firstTimestampError;
-    }
-    inferences.forEach(
-        (column, inference) ->
-            properties.set(
-                properties.indexOf(column),
-                new Column(
-                    column.index(),
-                    column.name(),
-                    inference.chooseType(file, column.name(), warnings))));
+
+    TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
+    long rowCount =
+        ParallelPass.mapFile(
+            layout.table(),
+            (rows, _) -> analyzeChunk(rows),
+            chunk -> {
+              statistics.addLaterRows(chunk.statistics);
+              if (layout.element() instanceof TableLayout.VertexMapping vertices) {
+                chunk.wellFormedRows.forEach(vertices.observer());
+              }
+            });
     return new TableSource(
-        new TableLayout(layout.table(), layout.element(), properties), timestamp, parser, rowCount);
+        new TableLayout(
+            layout.table(), layout.element(), statistics.chooseTypes(properties, warnings)),
+        timestamp,
+        parser,
+        rowCount);
   }
 
-  private long readRows(RowReader rows) throws IOException {
-    long rowCount = 0;
-    for (Row row = rows.readRow(); row != null; row = rows.readRow()) {
-      rowCount++;
-      if (row.syntaxError() != null) {
-        continue;
-      }
-      for (TypeInference inference : inferences.values()) {
-        inference.addRow(row);
-      }
-      if (layout.element() instanceof TableLayout.VertexMapping vertices) {
-        vertices.observer().accept(row);
-      }
-      if (timestamp != null && !hasValidTimestamp) {
-        checkTimestamp(timestamp, row);
-      }
-    }
-    return rowCount;
-  }
-
-  private void checkTimestamp(Column column, Row row) {
-    try {
-      TableSource.readTimestamp(column, row, parser);
-      hasValidTimestamp = true;
-    } catch (InvalidRowException e) {
-      if (firstTimestampError == null) {
-        firstTimestampError = file.createError(row.line(), e.getReason());
-      }
-    }
+  private AnalyzedChunk analyzeChunk(List<Row> rows) {
+    List<Row> wellFormedRows = rows.stream().filter(row -> row.syntaxError() == null).toList();
+    TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
+    wellFormedRows.forEach(statistics::addRow);
+    return new AnalyzedChunk(statistics, wellFormedRows);
   }
 }

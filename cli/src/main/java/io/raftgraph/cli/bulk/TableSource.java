@@ -5,15 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.client.Elements;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
-import java.io.BufferedReader;
-import java.io.IOException;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,11 +32,18 @@ final class TableSource implements ImportSource {
   private final long rowCount;
   private final long[] headerHashes;
 
+  /** In the canonical order, so that neither the validator nor the server has to sort them. */
+  private final List<Column> sortedProperties;
+
   TableSource(TableLayout layout, @Nullable Column timestamp, ValueParser parser, long rowCount) {
     this.layout = layout;
     this.timestamp = timestamp;
     this.parser = parser;
     this.rowCount = rowCount;
+    sortedProperties =
+        layout.properties().stream()
+            .sorted(Comparator.comparing(column -> Slice.of(column.name())))
+            .toList();
     headerHashes =
         layout.table().headers().stream()
             .mapToLong(header -> HASHER.hashCharsToLong(header.toLowerCase(Locale.ROOT)))
@@ -51,8 +59,8 @@ final class TableSource implements ImportSource {
   }
 
   @Override
-  public InputFile getFile() {
-    return layout.table().file();
+  public RowFormat getFormat() {
+    return layout.table();
   }
 
   @Override
@@ -73,56 +81,67 @@ final class TableSource implements ImportSource {
   }
 
   @Override
-  public RowReader openRows(BufferedReader text) throws IOException {
-    return layout.table().openRows(text);
-  }
-
-  @Override
-  public Mutation convertRow(Row row, long rowIndex) {
+  public void writeMutation(Row row, long rowIndex, WireWriter output) {
     if (row.syntaxError() != null) {
       throw new InvalidRowException(row.syntaxError());
     }
-    Mutation.Builder mutation = Mutation.newBuilder();
+    int start =
+        output.beginDelimitedField(
+            hasOnlyVertices() ? Mutation.PUT_VERTEX_FIELD_NUMBER : Mutation.PUT_EDGE_FIELD_NUMBER);
     switch (layout.element()) {
       case TableLayout.VertexMapping vertex ->
-          mutation.setPutVertex(
-              PutVertex.newBuilder()
-                  .setVertex(vertex.id().apply(row))
-                  .addAllProperties(readProperties(row)));
-      case TableLayout.EdgeMapping edge ->
-          mutation.setPutEdge(
-              PutEdge.newBuilder()
-                  .setSource(edge.source().apply(row))
-                  .setLabel(edge.label().apply(row))
-                  .setTarget(edge.target().apply(row))
-                  .setKey(
-                      edge.key() == null
-                          ? deriveKey(row, rowIndex)
-                          : edge.key().readRequiredText(row))
-                  .setTimestampMs(timestamp == null ? 0 : readTimestamp(timestamp, row, parser))
-                  .addAllProperties(readProperties(row)));
+          writeVertexId(output, PutVertex.VERTEX_FIELD_NUMBER, vertex.id().apply(row));
+      case TableLayout.EdgeMapping edge -> {
+        writeVertexId(output, PutEdge.SOURCE_FIELD_NUMBER, edge.source().apply(row));
+        output.writeDelimitedTag(PutEdge.LABEL_FIELD_NUMBER).writeString(edge.label().apply(row));
+        writeVertexId(output, PutEdge.TARGET_FIELD_NUMBER, edge.target().apply(row));
+        output
+            .writeDelimitedTag(PutEdge.KEY_FIELD_NUMBER)
+            .writeString(
+                edge.key() == null ? deriveKey(row, rowIndex) : edge.key().readRequiredText(row));
+        output.writeVarintField(
+            PutEdge.TIMESTAMP_MS_FIELD_NUMBER,
+            timestamp == null ? 0 : readTimestamp(timestamp, row, parser));
+      }
     }
-    return mutation.build();
+    writeProperties(row, output);
+    output.endDelimited(start);
   }
 
-  private List<Property> readProperties(Row row) {
-    List<Property> properties = new ArrayList<>(layout.properties().size());
-    for (Column column : layout.properties()) {
+  private static void writeVertexId(WireWriter output, int fieldNumber, VertexId id) {
+    int start = output.beginDelimitedField(fieldNumber);
+    output.writeDelimitedTag(VertexId.LABEL_FIELD_NUMBER).writeString(id.getLabel());
+    output.writeDelimitedTag(VertexId.KEY_FIELD_NUMBER).writeString(id.getKey());
+    output.endDelimited(start);
+  }
+
+  /** {@link PutVertex} and {@link PutEdge} have the same field number for properties. */
+  private static void writeProperty(WireWriter output, String name, Object value) {
+    int start = output.beginDelimitedField(PutEdge.PROPERTIES_FIELD_NUMBER);
+    output.writeDelimitedTag(Property.NAME_FIELD_NUMBER).writeString(name);
+    if (value instanceof String text) {
+      output.writeDelimitedTag(Property.STRING_VALUE_FIELD_NUMBER).writeString(text);
+    } else {
+      output.writeRaw(Elements.createValue(value).toByteArray());
+    }
+    output.endDelimited(start);
+  }
+
+  private void writeProperties(Row row, WireWriter output) {
+    for (Column column : sortedProperties) {
       String text = column.readText(row);
       if (!row.hasValue(column.index())
           || (text.isEmpty() && !ColumnType.STRING.equals(column.type()))) {
         continue;
       }
       try {
-        properties.add(
-            Elements.createProperty(
-                column.name(), parser.parseValue(text, requireNonNull(column.type()))));
+        writeProperty(
+            output, column.name(), parser.parseValue(text, requireNonNull(column.type())));
       } catch (InvalidRowException e) {
         String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--type";
         throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
       }
     }
-    return properties;
   }
 
   /**

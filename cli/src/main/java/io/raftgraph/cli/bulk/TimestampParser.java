@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -14,6 +15,7 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Converts ISO-style dates and times, and epoch numbers, to epoch milliseconds. */
@@ -43,14 +45,16 @@ final class TimestampParser {
 
   /** The unit of a numeric timestamp. */
   enum EpochUnit {
-    S(3),
-    MS(0),
-    US(-3),
-    NS(-6);
+    S(3, TimeUnit.SECONDS),
+    MS(0, TimeUnit.MILLISECONDS),
+    US(-3, TimeUnit.MICROSECONDS),
+    NS(-6, TimeUnit.NANOSECONDS);
 
     private final int exponentToMs;
+    private final TimeUnit timeUnit;
 
-    EpochUnit(int exponentToMs) {
+    EpochUnit(int exponentToMs, TimeUnit timeUnit) {
+      this.timeUnit = timeUnit;
       this.exponentToMs = exponentToMs;
     }
   }
@@ -61,9 +65,16 @@ final class TimestampParser {
     if (unit == null) {
       throw new InvalidRowException("is a number; add --timestamp-unit s or ms");
     }
-    double approximateMs = Double.parseDouble(number) * Math.pow(10, unit.exponentToMs);
+    Long integer = Longs.tryParse(number);
+    double approximateMs =
+        integer != null
+            ? (double) unit.timeUnit.toMillis(integer)
+            : Double.parseDouble(number) * Math.pow(10, unit.exponentToMs);
     if (Math.abs(approximateMs) >= MAX_EPOCH_MS) {
       throw new InvalidRowException("is beyond the year 9999; check --timestamp-unit");
+    }
+    if (integer != null && integer >= 0) {
+      return unit.timeUnit.toMillis(integer);
     }
     // Rounding a BigDecimal with a huge negative exponent would take unbounded time.
     return Math.abs(approximateMs) < 0.5

@@ -3,6 +3,7 @@ package io.raftgraph.cli.bulk;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,6 +29,16 @@ final class TypeInference {
   TypeInference(ValueParser parser, int columnIndex) {
     this.parser = parser;
     this.columnIndex = columnIndex;
+  }
+
+  void addLaterRows(TypeInference later) {
+    Arrays.setAll(counts, index -> counts[index] + later.counts[index]);
+    valueCount += later.valueCount;
+    ambiguousCount += later.ambiguousCount;
+    hasIdentifier |= later.hasIdentifier;
+    hasOnlyQuantities &= later.hasOnlyQuantities;
+    firstAmbiguousRow = firstAmbiguousRow != null ? firstAmbiguousRow : later.firstAmbiguousRow;
+    firstTextRow = firstTextRow != null ? firstTextRow : later.firstTextRow;
   }
 
   void addRow(Row row) {

@@ -105,11 +105,12 @@ final class Checkpointer {
     long logBytes =
         Math.abs(getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong()));
     SystemValue appliedMarker = replica.getState().getSystemValue(Checkpoint.MARKER_KEY);
-// The size of the delta and the time of a replay follow the uncompressed size.
-if (marker == null || (appliedMarker != null && appliedMarker.version() == marker.version())) {
-  logBytes += replica.getState().getCompressionSavingBytes();
-}
-return logBytes > thresholdFactor
+    // The size of the delta and the time of a replay follow the uncompressed size.
+    if (marker == null || (appliedMarker != null && appliedMarker.version() == marker.version())) {
+      logBytes += replica.getState().getCompressionSavingBytes();
+    }
+    return logBytes
+        > thresholdFactor
             * Math.max(
                 minLogBytes,
                 replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);

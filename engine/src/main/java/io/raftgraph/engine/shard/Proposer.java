@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
   private final Replica replica;
   private final long batchIntervalNs;
-private final boolean compressesBulkEntries;
+  private final boolean compressesBulkEntries;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
 
@@ -24,7 +24,8 @@ private final boolean compressesBulkEntries;
 
   Proposer(Replica replica) {
     this.replica = replica;
-this.compressesBulkEntries = replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
+    this.compressesBulkEntries =
+        replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
     this.batchIntervalNs =
         replica.getLoop().getSettings().get(ShardSettings.BATCH_INTERVAL).toNanos();
   }

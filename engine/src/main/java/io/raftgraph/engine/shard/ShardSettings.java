@@ -31,8 +31,11 @@ public final class ShardSettings {
       Setting.ofDuration(
           "log.batch.interval", "0ms", "The least time between two entries of a shard.");
   public static final Setting<Boolean> BULK_COMPRESSION =
-  Setting.ofBoolean("log.bulk.compression", true, "Whether a leader compresses the log entries of large requests, such as imports.");
-public static final Setting<Long> SEGMENT_SIZE =
+      Setting.ofBoolean(
+          "log.bulk.compression",
+          true,
+          "Whether a leader compresses the log entries of large requests, such as imports.");
+  public static final Setting<Long> SEGMENT_SIZE =
       Setting.ofSize(
           "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");
   public static final Setting<Long> WAL_FILE_SIZE =
@@ -66,7 +69,9 @@ public static final Setting<Long> SEGMENT_SIZE =
           ELECTION_TIMEOUT,
           TAIL_SIZE,
           MAX_REPLAY_ENTRIES,
-          BATCH_INTERVAL, BULK_COMPRESSION, SEGMENT_SIZE,
+          BATCH_INTERVAL,
+          BULK_COMPRESSION,
+          SEGMENT_SIZE,
           WAL_FILE_SIZE,
           WAL_REUSE_SIZE,
           CHECKPOINT_LOG_SIZE,

@@ -1,12 +1,12 @@
 package io.raftgraph.engine.write;
 
-import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class Writes {
   /** Requires {@link ClusterClock}. */
   public static void install(EngineLoop loop) {
     EntryCompression.loadLibrary();
-Mirrors.install(loop);
+    Mirrors.install(loop);
     Deletions.install(loop);
     loop.getEndpoints()
         .registerEncoded(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);

@@ -92,7 +92,10 @@ public final class ChangeView {
     if (isPut()) {
       offset = readField(array, offset, after);
     }
-    cause = isField(array[offset], Change.CAUSE_FIELD_NUMBER) ? Cause.forNumber(array[offset + 1]) : Cause.WRITE;
+    cause =
+        isField(array[offset], Change.CAUSE_FIELD_NUMBER)
+            ? Cause.forNumber(array[offset + 1])
+            : Cause.WRITE;
     return this;
   }
 

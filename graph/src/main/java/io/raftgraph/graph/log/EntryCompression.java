@@ -1,14 +1,14 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.lang.ref.Cleaner;
 
 /**
@@ -16,13 +16,16 @@ import java.lang.ref.Cleaner;
  * compresses, so replicas store equal bytes whatever their version of the library.
  */
 public final class EntryCompression {
-  /** Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work. */
+  /**
+   * Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work.
+   */
   private static final int MAX_RATIO = 8;
 
-  private static final int LEVEL = Integer.getInteger("level", 1);
+  private static final int LEVEL = 1;
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final ThreadLocal<EntryCompression> INSTANCES = ThreadLocal.withInitial(EntryCompression::new);
+  private static final ThreadLocal<EntryCompression> INSTANCES =
+      ThreadLocal.withInitial(EntryCompression::new);
 
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
@@ -43,9 +46,17 @@ public final class EntryCompression {
     EntryCompression instance = INSTANCES.get();
     int recordBytes = payload.length - EntryFormat.HEADER_BYTES;
     int capacity = (int) Zstd.compressBound(recordBytes);
-    WireWriter output = instance.reserveBuffer(EntryFormat.FRAME_OFFSET + capacity, payload, 0, EntryFormat.COMPRESSED_VERSION);
-    int frameBytes = instance.compressor.compressByteArray(
-        output.array(), EntryFormat.FRAME_OFFSET, capacity, payload, EntryFormat.HEADER_BYTES, recordBytes);
+    WireWriter output =
+        instance.reserveBuffer(
+            EntryFormat.FRAME_OFFSET + capacity, payload, 0, EntryFormat.COMPRESSED_VERSION);
+    int frameBytes =
+        instance.compressor.compressByteArray(
+            output.array(),
+            EntryFormat.FRAME_OFFSET,
+            capacity,
+            payload,
+            EntryFormat.HEADER_BYTES,
+            recordBytes);
     int length = EntryFormat.FRAME_OFFSET + frameBytes;
     if (length >= payload.length) {
       return payload;
@@ -81,14 +92,26 @@ public final class EntryCompression {
     int frameBytes = input.readInt();
     int recordBytes = plainLength - EntryFormat.HEADER_BYTES;
     if (plainLength < EntryFormat.HEADER_BYTES || plainLength / MAX_RATIO > payload.length()) {
-      throw new MalformedDataException("a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
+      throw new MalformedDataException(
+          "a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
     }
-    WireWriter output = reserveBuffer(plainLength, payload.array(), payload.offset(), EntryFormat.VERSION);
+    WireWriter output =
+        reserveBuffer(plainLength, payload.array(), payload.offset(), EntryFormat.VERSION);
     try {
-      int actualBytes = decompressor.decompressByteArray(
-          output.array(), EntryFormat.HEADER_BYTES, recordBytes, payload.array(), input.skip(frameBytes), frameBytes);
+      int actualBytes =
+          decompressor.decompressByteArray(
+              output.array(),
+              EntryFormat.HEADER_BYTES,
+              recordBytes,
+              payload.array(),
+              input.skip(frameBytes),
+              frameBytes);
       if (actualBytes != recordBytes) {
-        throw new MalformedDataException("a compressed entry holds " + actualBytes + " bytes of records; expected " + recordBytes);
+        throw new MalformedDataException(
+            "a compressed entry holds "
+                + actualBytes
+                + " bytes of records; expected "
+                + recordBytes);
       }
     } catch (ZstdException e) {
       throw new MalformedDataException("a compressed entry has an invalid frame", e);
@@ -98,7 +121,8 @@ public final class EntryCompression {
 
   /** Returns a buffer of {@code length} bytes that starts with the header of a payload. */
   private WireWriter reserveBuffer(int length, byte[] payload, int offset, int version) {
-    WireWriter output = length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(length) : buffer.clear();
+    WireWriter output =
+        length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(length) : buffer.clear();
     output.writeByte(version).writeRaw(payload, offset + 1, EntryFormat.HEADER_BYTES - 1);
     output.reserve(length - EntryFormat.HEADER_BYTES);
     return output;

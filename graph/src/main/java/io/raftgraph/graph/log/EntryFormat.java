@@ -16,11 +16,11 @@ package io.raftgraph.graph.log;
  */
 final class EntryFormat {
   static final int VERSION = 1;
-static final int COMPRESSED_VERSION = 2;
+  static final int COMPRESSED_VERSION = 2;
   static final int CHANGE_COUNT_OFFSET = 1 + 2 * Long.BYTES;
   static final int HEADER_BYTES = CHANGE_COUNT_OFFSET + Integer.BYTES;
-static final int FRAME_OFFSET = HEADER_BYTES + 2 * Integer.BYTES;
-static final int KIND_SHIFT = 24;
+  static final int FRAME_OFFSET = HEADER_BYTES + 2 * Integer.BYTES;
+  static final int KIND_SHIFT = 24;
   static final int MAX_BODY_BYTES = (1 << KIND_SHIFT) - 1;
   static final int LABEL_POINTER_BYTES = 3;
   static final int FIRST_HIDDEN_KIND = 16;

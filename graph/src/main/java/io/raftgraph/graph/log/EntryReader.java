@@ -5,8 +5,9 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 
 /**
- * A reusable cursor over the records of an entry payload. It parses no protobuf, and copies only a compressed payload, when it reaches the first record;
- * returned slices are valid until the cursor moves.
+ * A reusable cursor over the records of an entry payload. It parses no protobuf, and copies only a
+ * compressed payload, when it reaches the first record; returned slices are valid until the cursor
+ * moves.
  */
 public final class EntryReader {
   private final WireReader input = new WireReader();
@@ -17,7 +18,7 @@ public final class EntryReader {
   private int changeCount;
   private long sequence;
   private int kind;
-private boolean isCompressed;
+  private boolean isCompressed;
 
   /** Reads the header of {@code payload} and positions this reader before the first record. */
   public EntryReader wrap(byte[] payload) {
@@ -27,7 +28,7 @@ private boolean isCompressed;
   public EntryReader wrap(byte[] array, int offset, int length) {
     int version = input.wrap(array, offset, length).readByte();
     isCompressed = version == EntryFormat.COMPRESSED_VERSION;
-if (version != EntryFormat.VERSION && !isCompressed) {
+    if (version != EntryFormat.VERSION && !isCompressed) {
       throw new MalformedDataException(
           "log entry format version " + version + " is unknown to this release");
     }
@@ -67,10 +68,13 @@ if (version != EntryFormat.VERSION && !isCompressed) {
   }
 
   public boolean nextRecord() {
-if (isCompressed) {
-  body.wrap(input.array(), input.position() - EntryFormat.HEADER_BYTES, input.remaining() + EntryFormat.HEADER_BYTES);
-  wrap(EntryCompression.expand(body).toByteArray());
-}
+    if (isCompressed) {
+      body.wrap(
+          input.array(),
+          input.position() - EntryFormat.HEADER_BYTES,
+          input.remaining() + EntryFormat.HEADER_BYTES);
+      wrap(EntryCompression.expand(body).toByteArray());
+    }
     if (!input.hasRemaining()) {
       return false;
     }

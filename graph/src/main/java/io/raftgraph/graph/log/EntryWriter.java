@@ -39,10 +39,10 @@ public final class EntryWriter {
   }
 
   public int changeCount() {
-  return (int) (nextSequence - firstSequence);
-}
+    return (int) (nextSequence - firstSequence);
+  }
 
-public long nextSequence() {
+  public long nextSequence() {
     return nextSequence;
   }
 

@@ -65,10 +65,11 @@ public final class MutationValidator {
   }
 
   private void beginKind(KindCase kind) {
-// Protobuf implementations disagree on what remains of an earlier member of a oneof.
-if (view.kind != KindCase.KIND_NOT_SET) {
-  throw createInvalidError("the mutation", "has more than one kind; send one mutation for each");
-}
+    // Protobuf implementations disagree on what remains of an earlier member of a oneof.
+    if (view.kind != KindCase.KIND_NOT_SET) {
+      throw createInvalidError(
+          "the mutation", "has more than one kind; send one mutation for each");
+    }
     view.reset(kind).key.wrap(view.key.array(), 0, 0);
     view.label.wrap(view.label.array(), 0, 0);
     view.timestampMs = 0;

@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Evaluator {
   /** One mutation causes at most four changes, so entries of single writes are never compressed. */
-private static final int MIN_BULK_CHANGES_PER_CALL = 5;
+  private static final int MIN_BULK_CHANGES_PER_CALL = 5;
 
-private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
+  private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
 
-private final ShardState state;
+  private final ShardState state;
   private final LongSupplier clusterTimeMs;
   private final Runnable onEntryOpened;
   private final EntryWriter entry = new EntryWriter();
@@ -48,8 +48,8 @@ private final ShardState state;
   private long lastSystemValueVersion;
   private long proposedBytes;
 
-/** The requests and batches that the open entry holds. */
-private int callCount;
+  /** The requests and batches that the open entry holds. */
+  private int callCount;
 
   Evaluator(ShardState state, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
     this.state = state;
@@ -86,9 +86,12 @@ private int callCount;
     return proposedBytes + entry.size();
   }
 
-  /** Closes the open entry and returns its payload, which must be proposed next. */ public byte[] takeEntry(boolean compressesBulkEntry) {
-boolean isBulk = entry.size() >= MIN_BULK_ENTRY_BYTES && entry.changeCount() >= MIN_BULK_CHANGES_PER_CALL * Math.max(1, callCount);
-callCount = 0;
+  /** Closes the open entry and returns its payload, which must be proposed next. */
+  public byte[] takeEntry(boolean compressesBulkEntry) {
+    boolean isBulk =
+        entry.size() >= MIN_BULK_ENTRY_BYTES
+            && entry.changeCount() >= MIN_BULK_CHANGES_PER_CALL * Math.max(1, callCount);
+    callCount = 0;
     byte[] payload = entry.finish();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
@@ -110,7 +113,7 @@ callCount = 0;
   public @Nullable RequestOutcome evaluate(RequestIdentity identity, WireReader input) {
     openEntry();
     callCount++;
-int startSize = entry.size();
+    int startSize = entry.size();
     long startSequence = entry.nextSequence();
     int mutationIndex = 0;
     results.begin();
@@ -154,7 +157,8 @@ int startSize = entry.size();
   public void deleteEdgesAtVersions(WireReader input) {
     openEntry();
     callCount++;
-while (input.hasRemaining()) { mutations.deleteEdgeAtVersion(mutation.decode(input));
+    while (input.hasRemaining()) {
+      mutations.deleteEdgeAtVersion(mutation.decode(input));
     }
   }
 
@@ -177,7 +181,7 @@ while (input.hasRemaining()) { mutations.deleteEdgeAtVersion(mutation.decode(inp
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
     callCount++;
-return mirrors.acceptBatch(header, input);
+    return mirrors.acceptBatch(header, input);
   }
 
   /**

@@ -126,8 +126,10 @@ public final class MirrorLink {
       Slice remaining =
           new Slice().wrap(outbox.array(), getBufferOffset(head), (int) getBytesAfter(head));
       // A busy link keeps its buffer. Its last trim leaves nothing, and so releases it.
-boolean isBusy = !remaining.isEmpty() && outbox.size() > outbox.array().length / 4;
-outbox = outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy ? new WireWriter(MAX_RETAINED_BUFFER_BYTES)
+      boolean isBusy = !remaining.isEmpty() && outbox.size() > outbox.array().length / 4;
+      outbox =
+          outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy
+              ? new WireWriter(MAX_RETAINED_BUFFER_BYTES)
               : outbox.clear();
       remaining.writeTo(outbox);
       trimmedVersion = head.version;

@@ -1,7 +1,7 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.outcome.OutcomeTable;
@@ -44,12 +44,12 @@ public final class ShardState implements AutoCloseable {
   private final EntryReader entry = new EntryReader();
   private final ChangeView change = new ChangeView();
   private final WireReader body = new WireReader();
-private final Slice plainPayload = new Slice();
+  private final Slice plainPayload = new Slice();
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
   private long nextSequence = 1;
   private long loggedTimeMs;
-private long compressionSavingBytes;
+  private long compressionSavingBytes;
   private long outcomesExpiredThroughMs;
 
   public ShardState(int shard, int shardCount) {
@@ -91,7 +91,7 @@ private long compressionSavingBytes;
   /** Applies the committed data entry at {@code index}. */
   public void apply(long index, byte[] payload) {
     Slice plain = EntryCompression.expand(plainPayload.wrap(payload));
-if (entry.wrap(plain.array(), 0, plain.length()).firstSequence() != nextSequence) {
+    if (entry.wrap(plain.array(), 0, plain.length()).firstSequence() != nextSequence) {
       throw new IllegalStateException(
           "entry %d of shard %d starts at sequence %d; expected %d"
               .formatted(index, shard, entry.firstSequence(), nextSequence));
@@ -106,7 +106,8 @@ if (entry.wrap(plain.array(), 0, plain.length()).firstSequence() != nextSequence
     }
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plain.length() - payload.length;
-if (evaluator != null) { evaluator.onEntryApplied(plain.length());
+    if (evaluator != null) {
+      evaluator.onEntryApplied(plain.length());
     }
     while (!unreportedUpdates.isEmpty()) {
       SystemValueUpdate update = unreportedUpdates.remove();
@@ -155,12 +156,14 @@ if (evaluator != null) { evaluator.onEntryApplied(plain.length());
     return nextSequence;
   }
 
-  /** Returns by how much compression shortened the entries applied since the last {@link #freeze}. */
-public long getCompressionSavingBytes() {
-  return compressionSavingBytes;
-}
+  /**
+   * Returns by how much compression shortened the entries applied since the last {@link #freeze}.
+   */
+  public long getCompressionSavingBytes() {
+    return compressionSavingBytes;
+  }
 
-public long getLoggedTimeMs() {
+  public long getLoggedTimeMs() {
     return loggedTimeMs;
   }
 
@@ -218,7 +221,7 @@ public long getLoggedTimeMs() {
 
   /** Captures the applied state. The caller closes the result, with or without installing it. */
   public FrozenState freeze() {
-compressionSavingBytes = 0;
+    compressionSavingBytes = 0;
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
     systemValues.encode(output);

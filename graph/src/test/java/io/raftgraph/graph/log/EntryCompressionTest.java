@@ -1,16 +1,17 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.raftgraph.graph.store.Slice;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.protocol.wire.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Operation;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntryCompressionTest {
   @Test
@@ -28,7 +29,8 @@ class EntryCompressionTest {
     byte[] plain = createEntry(100, new byte[20]);
     byte[] other = EntryCompression.compress(createEntry(200, new byte[7]));
     WireWriter block = new WireWriter().writeInt(-1).writeRaw(EntryCompression.compress(plain));
-    EntryReader actual = new EntryReader().wrap(block.array(), Integer.BYTES, block.size() - Integer.BYTES);
+    EntryReader actual =
+        new EntryReader().wrap(block.array(), Integer.BYTES, block.size() - Integer.BYTES);
 
     for (EntryReader expected = new EntryReader().wrap(plain); expected.nextChange(); ) {
       assertThat(actual.nextChange()).isTrue();
@@ -58,12 +60,19 @@ class EntryCompressionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {EntryFormat.HEADER_BYTES, EntryFormat.HEADER_BYTES + 3, EntryFormat.FRAME_OFFSET - 1, EntryFormat.FRAME_OFFSET})
+  @ValueSource(
+      ints = {
+        EntryFormat.HEADER_BYTES,
+        EntryFormat.HEADER_BYTES + 3,
+        EntryFormat.FRAME_OFFSET - 1,
+        EntryFormat.FRAME_OFFSET
+      })
   void wrongLengthOrFrameIsRefused(int offset) {
     byte[] compressed = EntryCompression.compress(createEntry(100, new byte[20]));
     compressed[offset]++;
 
-    assertThatThrownBy(() -> EntryCompression.expand(Slice.of(compressed))).isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(() -> EntryCompression.expand(Slice.of(compressed)))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   private static byte[] createEntry(int changeCount, byte[] properties) {
@@ -72,7 +81,8 @@ class EntryCompressionTest {
     change.operation = Operation.PUT_VERTEX;
     change.after.wrap(properties);
     for (int index = 0; index < changeCount; index++) {
-      change.source.wrap(VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());
+      change.source.wrap(
+          VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());
       entry.appendChange(change);
     }
     return entry.finish();

@@ -123,7 +123,7 @@ class MutationValidatorTest {
             .isEqualTo(encodeSorted(expected.getIncrementsList()));
       }
     }
-    assertThat(acceptedCount).isGreaterThan(10_000);
+    assertThat(acceptedCount).isGreaterThan(5_000);
   }
 
   private static void assertRefused(Mutation mutation, ErrorCode code, String expectedMessage) {

@@ -179,12 +179,13 @@ public final class RequestDispatcher {
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
       Endpoints endpoints = selectEndpoints(call.method);
-Endpoints.EncodedHandler handler = endpoints.findEncodedHandler(call.method.requestPrototype().getClass());
-if (handler != null) {
-  handler.handleRequest(bytes, offset, length, call);
-} else {
-  endpoints.handle(decodeRequest(call.method, bytes, offset, length), call);
-}
+      Endpoints.EncodedHandler handler =
+          endpoints.findEncodedHandler(call.method.requestPrototype().getClass());
+      if (handler != null) {
+        handler.handleRequest(bytes, offset, length, call);
+      } else {
+        endpoints.handle(decodeRequest(call.method, bytes, offset, length), call);
+      }
     } catch (RaftGraphException e) {
       call.fail(e.getDetail());
     } catch (RuntimeException e) {

@@ -1,0 +1,94 @@
+package io.raftgraph.cli.bulk;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.util.Arrays;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts text between records without parsing them, so that several threads can parse one file. */
+final class ChunkReader {
+  /** The rows of this much text fit the second-level cache. */
+  static final int CHUNK_CHARACTERS = 64 << 10;
+
+  private static final int MAX_RECORD_CHARACTERS = 16 << 20;
+
+  private final InputFile file;
+  private final Reader input;
+  private final ToIntFunction<String> recordEndFinder;
+  private char[] buffer = new char[CHUNK_CHARACTERS];
+  private int length;
+  private long nextLine;
+
+  /**
+   * Reads {@code input}, which is at the start of a record in line {@code firstLine}.
+   *
+   * @param recordEndFinder returns the offset after the last complete record of a text, or 0
+   */
+  ChunkReader(InputFile file, Reader input, long firstLine, ToIntFunction<String> recordEndFinder) {
+    this.file = file;
+    this.input = input;
+    this.nextLine = firstLine;
+    this.recordEndFinder = recordEndFinder;
+  }
+
+  /** Returns the offset after the last line terminator from {@code start} to {@code end}, or 0. */
+  static int findLastLineEnd(String text, int start, int end) {
+    for (int offset = end; offset > start; offset--) {
+      char character = text.charAt(offset - 1);
+      // A line feed may follow a final carriage return.
+      if (character == '\n' || (character == '\r' && offset < text.length())) {
+        return offset;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the next chunk, or null at the end. */
+  @Nullable TextChunk readChunk() throws IOException {
+    while (true) {
+      boolean isAtEnd = fillBuffer();
+      String text = new String(buffer, 0, length);
+      int end = isAtEnd ? length : recordEndFinder.applyAsInt(text);
+      if (end > 0) {
+        length -= end;
+        System.arraycopy(buffer, end, buffer, 0, length);
+        TextChunk chunk = new TextChunk(text.substring(0, end), nextLine);
+        nextLine += countLineEnds(chunk.text());
+        return chunk;
+      } else if (isAtEnd) {
+        return null;
+      } else if (length >= MAX_RECORD_CHARACTERS) {
+        throw file.createError(
+            nextLine,
+            "the record has more than "
+                + MAX_RECORD_CHARACTERS
+                + " characters; check for an unclosed quote");
+      }
+      buffer = Arrays.copyOf(buffer, 2 * length);
+    }
+  }
+
+  /** Returns whether the input has ended. */
+  private boolean fillBuffer() throws IOException {
+    while (length < buffer.length) {
+      int count = input.read(buffer, length, buffer.length - length);
+      if (count < 0) {
+        return true;
+      }
+      length += count;
+    }
+    return false;
+  }
+
+  private static int countLineEnds(String text) {
+    int count = 0;
+    for (int index = text.indexOf('\n'); index >= 0; index = text.indexOf('\n', index + 1)) {
+      count++;
+    }
+    for (int index = text.indexOf('\r'); index >= 0; index = text.indexOf('\r', index + 1)) {
+      count += text.startsWith("\n", index + 1) ? 0 : 1;
+    }
+    return count;
+  }
+}
