@@ -152,7 +152,10 @@ final class GraphCsvLayout {
       label = label == null ? options.vertexLabel : label;
       if (label == null) {
         throw endpoint.column.createRejection(
-            row, "is in no vertex file; add that file, or --vertex-label");
+            row,
+            labelIndex.hasStoredVertices()
+                ? "is not the key of exactly one stored vertex; add its vertex file, or --vertex-label"
+                : "is in no vertex file; add that file, or --vertex-label");
       }
       return Elements.createVertexId(label, key);
     };

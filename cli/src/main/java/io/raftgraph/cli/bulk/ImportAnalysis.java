@@ -1,6 +1,7 @@
 package io.raftgraph.cli.bulk;
 
 import io.raftgraph.cli.CommandException;
+import io.raftgraph.client.RaftGraphClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Analyzes all files of an import. */
 final class ImportAnalysis {
@@ -15,13 +17,16 @@ final class ImportAnalysis {
 
   /**
    * Returns the sources in import order: vertex files first, so that each vertex is written once.
+   *
+   * @param client null in a dry run
    */
   static List<ImportSource> analyzeFiles(
       List<Path> paths,
       MappingOptions options,
       VertexLabelIndex labelIndex,
+      @Nullable RaftGraphClient client,
       Consumer<String> warnings)
-      throws IOException {
+      throws IOException, InterruptedException {
     // An empty layout stands for an export.
     List<Optional<TableLayout>> layouts = new ArrayList<>();
     for (Path path : paths) {
@@ -33,6 +38,26 @@ final class ImportAnalysis {
             .flatMap(Optional::stream)
             .flatMap(layout -> layout.properties().stream())
             .toList());
+    boolean hasOnlyEdgeTables =
+        layouts.stream()
+            .allMatch(
+                layout ->
+                    layout.isPresent()
+                        && layout.get().element() instanceof TableLayout.EdgeMapping);
+    if (hasOnlyEdgeTables && options.edgesFile == null && options.vertexLabel == null) {
+      if (client != null) {
+        StoredVertexReader.readVertices(client, labelIndex);
+      }
+      if (!labelIndex.hasStoredVertices()) {
+        throw new InputFile(paths.getFirst())
+            .createError(
+                "the labels of the endpoints are unknown, because "
+                    + (client == null
+                        ? "--dry-run reads no stored vertices"
+                        : "the cluster has no vertices")
+                    + "; add the vertex files, or --vertex-label");
+      }
+    }
     List<ImportSource> sources = new ArrayList<>();
     for (Optional<TableLayout> layout : layouts) {
       sources.add(

@@ -75,18 +75,18 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     checkOptions();
     if (isDryRun) {
       ImportTotals totals = new ImportTotals();
-      return importFiles(totals, 0, _ -> row -> previewRow(row, totals));
+      return importFiles(null, totals, 0, _ -> row -> previewRow(row, totals));
     }
     try (RaftGraphClient client = connection.connect()) {
       return importIntoCluster(client);
     }
   }
 
-  private int importIntoCluster(RaftGraphClient client) throws IOException {
+  private int importIntoCluster(RaftGraphClient client) throws IOException, InterruptedException {
     long historyId = client.getTopology().routing().getClusterMap().getHistoryId();
     ProgressFile progress =
         new ProgressFile(
@@ -97,6 +97,7 @@ public final class ImportCommand implements Callable<Integer> {
         saved.map(ProgressFile.SavedProgress::totals).orElseGet(ImportTotals::new);
     try {
       return importFiles(
+          client,
           totals,
           saved.map(ProgressFile.SavedProgress::rejectsBytes).orElse(0L),
           rejects -> new ClusterDestination(client, progress, totals, rejects, rowsPerSecond));
@@ -109,10 +110,11 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private int importFiles(
+      @Nullable RaftGraphClient client,
       ImportTotals totals,
       long rejectsBytes,
       Function<RejectsFile, ImportDestination> destinationFactory)
-      throws IOException {
+      throws IOException, InterruptedException {
     PrintWriter errorOutput = output.getErrorWriter();
     try (Arena arena = Arena.ofShared();
         VertexLabelIndex labelIndex = new VertexLabelIndex(arena);
@@ -123,6 +125,7 @@ public final class ImportCommand implements Callable<Integer> {
               getInputs(),
               mapping,
               labelIndex,
+              client,
               warning -> errorOutput.println("warning: " + warning));
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();

@@ -54,10 +54,10 @@ final class ParallelPass<T> {
   private long mapChunks(ChunkReader chunks, ExecutorService workers) throws IOException {
     CompletableFuture<Long> rowCount = CompletableFuture.completedFuture(0L);
     while (true) {
-TextChunk chunk = chunks.readChunk();
-if (chunk == null) {
-  break;
-}
+      TextChunk chunk = chunks.readChunk();
+      if (chunk == null) {
+        break;
+      }
       CompletableFuture<List<Row>> rows = new CompletableFuture<>();
       pendingChunks.add(
           new PendingChunk<>(

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.VertexId;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
@@ -37,10 +38,13 @@ final class VertexLabelIndex implements Closeable {
       new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(entryFile)));
   private long entryCount;
 
+  /** Whether the entries come from a cluster, which knows no id spaces. */
+  private boolean hasStoredVertices;
+
   /** Each entry is a length-prefixed key and a length-prefixed label. */
   private MemorySegment entries = MemorySegment.NULL;
 
-  /** A linear-probing table of entry offsets plus 1. */
+  /** A linear-probing table of entry offsets plus 1, negated if stored vertices share the key. */
   private MemorySegment slots = MemorySegment.NULL;
 
   VertexLabelIndex(Arena arena) throws IOException {
@@ -60,6 +64,15 @@ final class VertexLabelIndex implements Closeable {
     entryCount++;
   }
 
+  void addStoredVertex(VertexId vertex) {
+    hasStoredVertices = true;
+    addVertex("", vertex.getKey(), vertex.getLabel());
+  }
+
+  boolean hasStoredVertices() {
+    return hasStoredVertices;
+  }
+
   void buildTable() throws IOException {
     entryOutput.flush();
     entries = entryFile.map(FileChannel.MapMode.READ_ONLY, 0, entryFile.size(), arena);
@@ -70,12 +83,16 @@ final class VertexLabelIndex implements Closeable {
       long slot = findSlot(readField(offset));
       if (slots.getAtIndex(JAVA_LONG, slot) == 0) {
         slots.setAtIndex(JAVA_LONG, slot, offset + 1);
+      } else if (hasStoredVertices) {
+        slots.setAtIndex(JAVA_LONG, slot, -(offset + 1));
       }
     }
   }
 
+  /** Returns null if {@code id} is unknown, or is the key of several stored vertices. */
   @Nullable String findLabel(String idSpace, String id) {
-    long offset = slots.getAtIndex(JAVA_LONG, findSlot(encodeKey(idSpace, id))) - 1;
+    long offset =
+        slots.getAtIndex(JAVA_LONG, findSlot(encodeKey(hasStoredVertices ? "" : idSpace, id))) - 1;
     return offset < 0 ? null : new String(readField(skipField(offset)), UTF_8);
   }
 
@@ -88,7 +105,7 @@ final class VertexLabelIndex implements Closeable {
   private long findSlot(byte[] key) {
     long slot = Math.floorMod(Slice.of(key).hash64(), getSlotCount());
     while (slots.getAtIndex(JAVA_LONG, slot) != 0
-        && !Arrays.equals(key, readField(slots.getAtIndex(JAVA_LONG, slot) - 1))) {
+        && !Arrays.equals(key, readField(Math.abs(slots.getAtIndex(JAVA_LONG, slot)) - 1))) {
       slot = (slot + 1) % getSlotCount();
     }
     return slot;

@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.raftgraph.cli.Main;
 import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.VertexId;
@@ -119,16 +121,7 @@ class ImportExportIT {
           CompletableFuture.supplyAsync(
               () -> importTransfers(cluster, transfers, "--rate=200", "--timeout=5s"),
               Thread::startVirtualThread);
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .ignoreExceptions()
-          .until(
-              () ->
-                  new ObjectMapper()
-                          .readTree(progressFile.toFile())
-                          .at("/totals/created_count")
-                          .asInt()
-                      > 0);
+      awaitSavedProgress();
       cluster.killNodes(1, 2, 3);
       assertThat(interrupted.join().errorOutput()).contains("--resume");
       cluster.startNodes(1, 2, 3);
@@ -148,6 +141,105 @@ class ImportExportIT {
           .filteredOn(line -> line.contains("put_edge"))
           .hasSize(50_000);
     }
+  }
+
+  @Test
+  void killedImportResumesWithEveryRowCountedAndRejectedOnce()
+      throws IOException, InterruptedException {
+    StringBuilder rows = new StringBuilder("from,to\n");
+    for (int index = 0; index < 50_000; index++) {
+      rows.append(index % 10 == 0 ? "invalid\n" : index % ACCOUNT_COUNT + ",0\n");
+    }
+    Path file = Files.writeString(directory.resolve("transfers.csv"), rows);
+    List<String> options =
+        List.of(
+            "--edges=" + file,
+            "--label=transfer",
+            "--source=account:from",
+            "--target=account:to",
+            "--resume");
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      List<String> command =
+          new ArrayList<>(
+              List.of(
+                  ProcessHandle.current().info().command().orElseThrow(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Main.class.getName()));
+      command.addAll(createArguments(options));
+      command.addAll(
+          List.of("--rate=1000", "--address=" + cluster.getLauncher().getNode(1).grpcAddress()));
+      Process importer =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("importer.log").toFile())
+              .start();
+      try {
+        awaitSavedProgress();
+      } finally {
+        importer.destroyForcibly().waitFor();
+      }
+
+      CommandResult resumed = runImport(cluster, options);
+
+      JsonNode totals = resumed.parseJson();
+      assertThat(resumed.errorOutput()).containsPattern("Resuming after [1-9]");
+      assertThat(totals.get("created_count").asInt() + totals.get("unchanged_count").asInt())
+          .isEqualTo(45_000);
+      assertThat(totals.get("rejected_count").asInt()).isEqualTo(5_000);
+      assertThat(Files.readAllLines(directory.resolve("rejects.jsonl")))
+          .hasSize(5_000)
+          .doesNotHaveDuplicates();
+      assertThat(exportSortedLines(cluster))
+          .filteredOn(line -> line.contains("put_edge"))
+          .hasSize(45_000);
+    }
+  }
+
+  @Test
+  void edgeFileWithoutVertexFileTakesTheLabelsOfStoredVertices() throws IOException {
+    List<String> edgeFile =
+        List.of(
+            Files.writeString(
+                    directory.resolve("edges.csv"),
+                    "~id,~from,~to,~label\n1,US,ATL,contains\n2,US,absent,contains\n3,shared,ATL,contains\n")
+                .toString());
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      assertThat(runImport(cluster, edgeFile).errorOutput())
+          .contains("the cluster has no vertices");
+      for (String id : List.of("country:US", "airport:ATL", "country:shared", "airport:shared")) {
+        int separator = id.indexOf(':');
+        cluster
+            .getClient()
+            .write(
+                Mutations.putVertex(
+                    Elements.createVertexId(
+                        id.substring(0, separator), id.substring(separator + 1)),
+                    Map.of()));
+      }
+
+      assertThat(runImport(cluster, edgeFile).errorOutput())
+          .contains("edges.csv:3:", "edges.csv:4:", "exactly one stored vertex");
+
+      assertThat(exportSortedLines(cluster))
+          .filteredOn(line -> line.contains("put_edge"))
+          .singleElement()
+          .asString()
+          .containsSubsequence("country", "US", "contains", "airport", "ATL");
+    }
+  }
+
+  private void awaitSavedProgress() {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () ->
+                new ObjectMapper()
+                        .readTree(directory.resolve("progress.json").toFile())
+                        .at("/totals/created_count")
+                        .asInt()
+                    > 0);
   }
 
   /** Writes one invalid row followed by {@code rowCount} valid ones, some of which are equal. */
@@ -176,6 +268,10 @@ class ImportExportIT {
   }
 
   private CommandResult runImport(TestCluster cluster, List<String> options) {
+    return cluster.runCommand(createArguments(options).toArray(String[]::new));
+  }
+
+  private List<String> createArguments(List<String> options) {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -187,7 +283,7 @@ class ImportExportIT {
     if (options.stream().noneMatch(option -> option.startsWith("--timeout="))) {
       arguments.add("--timeout=60s");
     }
-    return cluster.runCommand(arguments.toArray(String[]::new));
+    return arguments;
   }
 
   private String getProgressOption() {
