@@ -1,32 +1,34 @@
 package io.raftgraph.engine.retention;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.storage.NodeStorage;
-import io.raftgraph.storage.file.FileSystem;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import io.raftgraph.storage.file.FileSystem;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.storage.NodeStorage;
+import io.raftgraph.engine.runtime.Platform;
+import java.util.concurrent.TimeUnit;
 /** The free space of a node's disk, sampled in the background. Thread-safe. */
-public final class DiskSpace {
+final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_AUTO_RESERVE_BYTES = 1L << 30;
+  private static final long MAX_BASE_RESERVE_BYTES = 1L << 30;
 
   private final FileSystem fileSystem;
   private final NodeStorage storage;
   private final long configuredReserveBytes;
-  private volatile long freeBytes;
-  private volatile long totalBytes;
+  private final AtomicLongArray checkpointBytesByLoop;
+  private volatile long spareBytes;
   private volatile boolean isFull;
 
   DiskSpace(Node node) {
     fileSystem = node.getPlatform().getFileSystem();
     storage = node.getServices().get(NodeStorage.class);
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
+    checkpointBytesByLoop = new AtomicLongArray(node.getLoops().size());
     node.getPlatform()
         .getMeterRegistry()
         .gauge("raftgraph.disk.full", this, space -> space.isFull ? 1 : 0);
@@ -35,15 +37,18 @@ public final class DiskSpace {
   }
 
   /** Returns whether writes that grow data must be refused. The reserve remains for deletes. */
-  public boolean isFull() {
+  boolean isFull() {
     return isFull;
   }
 
-  /**
-   * Returns the size cap for a log of {@code logBytes} on a disk with {@code replicaCount} logs.
-   */
-  long getLogShare(long logBytes, long replicaCount) {
-    return Math.max(totalBytes / 16 / replicaCount, (freeBytes / replicaCount + logBytes) / 3);
+  /** Returns the free space above the reserve. */
+  long getSpareBytes() {
+    return spareBytes;
+  }
+
+  /** Sets the size of the largest snapshot that a replica of {@code loop} would write now. */
+  void setCheckpointBytes(EngineLoop loop, long byteCount) {
+    checkpointBytesByLoop.set(loop.getIndex(), byteCount);
   }
 
   private void scheduleSample(EngineLoop loop) {
@@ -58,12 +63,9 @@ public final class DiskSpace {
   }
 
   private void takeSample() {
-    freeBytes = fileSystem.getFreeBytes();
-    totalBytes = fileSystem.getTotalBytes();
-    long reserveBytes =
-        configuredReserveBytes == RetentionSettings.AUTO
-            ? Math.min(MAX_AUTO_RESERVE_BYTES, totalBytes / 4)
-            : configuredReserveBytes;
+    long freeBytes = fileSystem.getFreeBytes();
+    long reserveBytes = getReserveBytes();
+    spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
     isFull = freeBytes < reserveBytes || storage.getWal().isStalled();
     if (isFull != wasFull) {
@@ -72,5 +74,14 @@ public final class DiskSpace {
           freeBytes,
           isFull ? "refused" : "accepted again");
     }
+  }
+
+  /** Neither a delete nor retention frees space before a checkpoint, so one must always fit. */
+  private long getReserveBytes() {
+    if (configuredReserveBytes != RetentionSettings.AUTO) {
+      return configuredReserveBytes;
+    }
+    return Math.min(MAX_BASE_RESERVE_BYTES, fileSystem.getTotalBytes() / 4)
+        + IntStream.range(0, checkpointBytesByLoop.length()).mapToLong(checkpointBytesByLoop::get).max().orElse(0);
   }
 }

@@ -18,6 +18,8 @@ final class FloorAdvancer {
   private final Replica replica;
   private final SegmentLog log;
   private boolean isSearching;
+private long sampledOffset;
+private long sampledSequence;
 
   /** The last entry that no replica holds any more. */
   private long lostIndex;
@@ -25,6 +27,17 @@ final class FloorAdvancer {
   FloorAdvancer(Replica replica) {
     this.replica = replica;
     this.log = replica.getLog();
+    takeWrittenBytes();
+  }
+
+  /** Returns the growth of the log since the last call, or 0 if that holds no change. */
+  long takeWrittenBytes() {
+    long offset = log.getEnd().offset();
+    long sequence = replica.getState().getNextSequence();
+    long writtenBytes = sequence == sampledSequence ? 0 : Math.max(0, offset - sampledOffset);
+    sampledOffset = offset;
+    sampledSequence = sequence;
+    return writtenBytes;
   }
 
   void markLost(long index) {

@@ -21,21 +21,22 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Applies the retention policy to the replicas of one loop. */
-public final class RetentionService implements ReplicaListener, Topology.Listener {
+public final class RetentionService implements ReplicaListener{
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record ReplicaRetention(
-      Replica replica, FloorAdvancer advancer, SegmentCleaner cleaner) {}
+      Replica replica, FloorAdvancer advancer, SegmentCleaner cleaner, AutoSizeLimit autoSize) {}
 
   private final EngineLoop loop;
   private final DiskSpace diskSpace;
   private final RetentionPolicies policies;
   private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
-  private long hostReplicaCount;
+  private final ClusterDisks disks;
 
   private RetentionService(EngineLoop loop, DiskSpace diskSpace) {
     this.loop = loop;
     this.diskSpace = diskSpace;
+this.disks = new ClusterDisks(loop, diskSpace);
     this.policies = new RetentionPolicies(loop);
   }
 
@@ -45,11 +46,10 @@ public final class RetentionService implements ReplicaListener, Topology.Listene
     node.getServices().add(DiskSpace.class, diskSpace);
     for (EngineLoop loop : node.getLoops()) {
       RetentionService service = new RetentionService(loop, diskSpace);
-      service.onMapChanged();
+      loop.getServices().add(ClusterDisks.class, service.disks);
       loop.getServices().add(RetentionService.class, service);
       loop.getServices().add(RetentionPolicies.class, service.policies);
       loop.getServices().get(Replicas.class).addListener(service);
-      loop.getTopology().addListener(service);
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
   }
@@ -66,7 +66,7 @@ public final class RetentionService implements ReplicaListener, Topology.Listene
   public void onOpened(Replica replica) {
     retentionByShard.put(
         replica.getShard(),
-        new ReplicaRetention(replica, new FloorAdvancer(replica), new SegmentCleaner(replica)));
+        new ReplicaRetention(replica, new FloorAdvancer(replica), new SegmentCleaner(replica), new AutoSizeLimit()));
   }
 
   @Override
@@ -82,46 +82,24 @@ public final class RetentionService implements ReplicaListener, Topology.Listene
     }
   }
 
-  /** Nodes with one host name are assumed to share a disk, as those of a local cluster do. */
-  @Override
-  public void onMapChanged() {
-    Topology topology = loop.getTopology();
-    Map<Integer, String> hosts =
-        topology.getClusterMap().getNodesList().stream()
-            .collect(
-                Collectors.toMap(
-                    NodeInfo::getId, node -> node.getPeerAddress().replaceFirst(":\\d+$", "")));
-    hostReplicaCount =
-        Math.max(
-            1,
-            IntStream.range(0, topology.getShardCount())
-                .mapToObj(topology::getReplicaNodes)
-                .flatMap(List::stream)
-                .filter(nodeId -> Objects.equals(hosts.get(nodeId), hosts.get(loop.getNodeId())))
-                .count());
-  }
-
   private void applyPolicy() {
     ClusterClock clock = loop.getServices().get(ClusterClock.class);
     RepairSource repairSource = loop.getServices().get(RepairSource.class);
     RetentionPolicy policy = policies.getPolicy();
     long timeMs = clock.getTimeMs();
+    long checkpointBytes = 0;
     for (ReplicaRetention retention : retentionByShard.values()) {
       Replica replica = retention.replica();
+      long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
+      long spareBytes = disks.getSpareBytes(replica.getShard());
+      long autoSizeBytes = retention.autoSize().updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
       if (replica.isLeader() && clock.isConfirmed() && policies.isLoaded()) {
-        long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
-        long sizeBytes =
-            policy.getSizeBytes() == RetentionSettings.AUTO
-                ? diskSpace.getLogShare(logBytes, hostReplicaCount)
-                : policy.getSizeBytes();
+        long sizeBytes = policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
         retention.advancer().advance(timeMs, policy.getTimeMs(), sizeBytes);
       }
-      retention
-          .cleaner()
-          .clean(
-              Math.min(
-                  retention.advancer().getPinnedIndex(timeMs),
-                  repairSource.getPinnedIndex(replica)));
+      retention.cleaner().clean(Math.min(retention.advancer().getPinnedIndex(timeMs), repairSource.getPinnedIndex(replica)), logBytes > spareBytes);
+      checkpointBytes = Math.max(checkpointBytes, replica.getState().getGraph().getMemoryBytes());
     }
+    diskSpace.setCheckpointBytes(loop, checkpointBytes);
   }
 }

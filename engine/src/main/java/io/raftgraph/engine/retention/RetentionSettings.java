@@ -18,13 +18,13 @@ public final class RetentionSettings {
       new Setting<>(
           "log.retention.size",
           "auto",
-          "The retained log per shard. auto lets all logs on a host use a third of the space available to them, and at least 1/16 of the disk.",
+          "The retained log per shard. auto lets all logs on a host use a third of the space available to them, on the fullest disk of the shard.",
           RetentionSettings::parseSize);
   public static final Setting<Long> DISK_RESERVE =
       new Setting<>(
           "disk.reserve",
           "auto",
-          "The free disk space below which puts get STORAGE_FULL. auto is 1GiB, or a quarter of a smaller disk than 4GiB.",
+          "The free disk space below which puts get STORAGE_FULL. auto is the size of the node's largest replica plus 1GiB, or plus a quarter of a disk that is smaller than 4GiB.",
           RetentionSettings::parseSize);
 
   public static final List<Setting<?>> SETTINGS = List.of(TIME, SIZE, DISK_RESERVE);

@@ -11,7 +11,10 @@ final class SegmentCleaner {
   /** Checkpoints that only serve retention write at most this much per shard on average. */
   private static final long CHECKPOINT_BYTES_PER_SECOND = 256 << 10;
 
-  private final Replica replica;
+  /** On a low disk, a checkpoint writes at most this many bytes per byte of log that it frees. */
+private static final int MAX_WRITE_AMPLIFICATION = 8;
+
+private final Replica replica;
   private final SegmentLog log;
   private boolean isBusy;
   private long sequenceAtLastSeal = 1;
@@ -23,7 +26,8 @@ final class SegmentCleaner {
     this.log = replica.getLog();
   }
 
-  void clean(long pinnedIndex) {
+  /** With {@code isDiskLow}, a checkpoint that lets much log be deleted is requested at once. */
+void clean(long pinnedIndex, boolean isDiskLow) {
     RetentionFloor floor = RetentionFloor.read(replica.getState());
     long retainedIndex = Math.min(floor.index(), pinnedIndex);
     if (isBusy || retainedIndex <= log.getFirstIndex() || replica.getRaft().isRepairing()) {
@@ -48,7 +52,8 @@ final class SegmentCleaner {
       replica.getLoop().getMeterRegistry().counter("raftgraph.retention.truncations").increment();
       runTask(() -> log.truncatePrefix(Math.min(retainedIndex, snapshotIndex + 1)));
     } else {
-      requestCheckpointIfDue(oldestEndIndex);
+      long expiredBytes = ranges.stream().filter(range -> range.end().index() < retainedIndex).mapToLong(SegmentRange::getSizeBytes).sum();
+requestCheckpointIfDue(oldestEndIndex, isDiskLow && expiredBytes * MAX_WRITE_AMPLIFICATION >= replica.getState().getGraph().getSnapshotBytes());
     }
   }
 
@@ -57,7 +62,7 @@ final class SegmentCleaner {
     requestedCheckpointIndex = 0;
   }
 
-  private void requestCheckpointIfDue(long neededIndex) {
+  private void requestCheckpointIfDue(long neededIndex, boolean isUrgent) {
     long nowNs = replica.getLoop().getNowNs();
     blockedSinceNs = Math.min(blockedSinceNs, nowNs);
     long delayNs =
@@ -65,7 +70,7 @@ final class SegmentCleaner {
             replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);
     if (replica.isWritable()
         && requestedCheckpointIndex < neededIndex
-        && nowNs - blockedSinceNs >= delayNs) {
+        && (isUrgent || nowNs - blockedSinceNs >= delayNs)) {
       replica.requestCheckpoint();
       requestedCheckpointIndex = replica.getLastEvaluatedIndex();
     }

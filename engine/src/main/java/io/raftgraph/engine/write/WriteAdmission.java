@@ -1,8 +1,9 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.engine.retention.ClusterDisks;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.mirror.MirrorSender;
-import io.raftgraph.engine.retention.DiskSpace;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
@@ -18,7 +19,7 @@ final class WriteAdmission {
 
   private final ClusterClock clock;
   private final MemoryLimit memoryLimit;
-  private final DiskSpace diskSpace;
+  private final ClusterDisks disks;
   private final long windowMs;
   private final long maxOutcomeBytes;
   private final long maxUncommittedBytes;
@@ -28,7 +29,7 @@ final class WriteAdmission {
     Settings settings = loop.getSettings();
     clock = loop.getServices().get(ClusterClock.class);
     memoryLimit = MemoryLimit.install(loop);
-    diskSpace = loop.getNode().getServices().get(DiskSpace.class);
+    disks = loop.getServices().get(ClusterDisks.class);
     windowMs = settings.get(Writes.DEDUPLICATION_WINDOW).toMillis();
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);
@@ -57,18 +58,21 @@ final class WriteAdmission {
       throw createOverloadError(leader, "the queue of delete_vertex and delete_edges is full");
     }
     if (summary.hasPut()) {
-      checkStorage(leader);
+      checkStorage(leader, summary.targetShards());
       checkOutbox(leader, sender, summary.targetShards());
     }
   }
 
-  private void checkStorage(Replica leader) {
-    if (diskSpace.isFull()) {
-      throw new RaftGraphException(
-          ErrorCode.STORAGE_FULL,
-          "node %d, the leader of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
-              .formatted(leader.getLoop().getNodeId(), leader.getShard()));
-    }
+  private void checkDisks(int shard) {
+  int fullNodeId = disks.findFullNode(shard);
+  if (fullNodeId != Topology.NO_NODE) { throw new RaftGraphException( ErrorCode.STORAGE_FULL, "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry" .formatted(fullNodeId, shard)); }
+}
+
+private void checkStorage(Replica leader, BitSet targetShards) {
+  if (disks.hasFullNode()) {
+    checkDisks(leader.getShard());
+    targetShards.stream().forEach(this::checkDisks);
+  }
     if (memoryLimit.isExceeded()) {
       throw new RaftGraphException(
           ErrorCode.STORAGE_FULL,

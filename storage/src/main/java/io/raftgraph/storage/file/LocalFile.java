@@ -1,5 +1,6 @@
 package io.raftgraph.storage.file;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -7,11 +8,16 @@ import java.nio.channels.FileChannel;
 
 /** An open file of a {@link LocalFileSystem}. */
 final class LocalFile implements StorageFile {
-  private final LocalFileSystem fileSystem;
+  private static final int LARGE_SYNC_BYTES = 256 << 10;
+
+private final LocalFileSystem fileSystem;
   private final String path;
   private final FileChannel channel;
+private final boolean isDirect;
+private final AtomicLong unsyncedBytes = new AtomicLong();
 
-  LocalFile(LocalFileSystem fileSystem, String path, FileChannel channel) {
+  LocalFile(LocalFileSystem fileSystem, String path, FileChannel channel, boolean isDirect) {
+this.isDirect = isDirect;
     this.fileSystem = fileSystem;
     this.path = path;
     this.channel = channel;
@@ -35,6 +41,7 @@ final class LocalFile implements StorageFile {
   @Override
   public void write(long position, ByteBuffer source) {
     long end = position + source.remaining();
+unsyncedBytes.addAndGet(source.remaining());
     while (source.hasRemaining()) {
       fileSystem.allocate(path, () -> channel.write(source, end - source.remaining()));
     }
@@ -47,6 +54,19 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void sync() {
+    if (unsyncedBytes.getAndSet(0) < LARGE_SYNC_BYTES || isDirect) {
+      forceData();
+      return;
+    }
+    fileSystem.largeSyncLock.lock();
+    try {
+      forceData();
+    } finally {
+      fileSystem.largeSyncLock.unlock();
+    }
+  }
+
+  private void forceData() {
     fileSystem.execute(
         path,
         () -> {

@@ -14,6 +14,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,10 @@ public final class LocalFileSystem implements FileSystem {
   /** Java reports ENOSPC only as localized text, so a failure with less space is taken for it. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
-  private final Path root;
+  /** Admits one large sync at a time, so a WAL sync queues behind at most one. See journal/repair.md. */
+final ReentrantLock largeSyncLock = new ReentrantLock(true);
+
+private final Path root;
 
   interface IoOperation<T> {
     T run() throws IOException;
@@ -46,7 +50,7 @@ public final class LocalFileSystem implements FileSystem {
           case WRITE -> allocate(path, () -> FileChannel.open(file, READ, WRITE, CREATE));
           case DIRECT_WRITE -> allocate(path, () -> openDirect(file));
         };
-    return new LocalFile(this, path, channel);
+    return new LocalFile(this, path, channel, mode == OpenMode.DIRECT_WRITE);
   }
 
   private static FileChannel openDirect(Path file) throws IOException {
@@ -124,7 +128,7 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public FileSystem.Lock lock(String path) {
     FileChannel channel = allocate(path, () -> FileChannel.open(root.resolve(path), WRITE, CREATE));
-    LocalFile file = new LocalFile(this, path, channel);
+    LocalFile file = new LocalFile(this, path, channel, false);
     if (!execute(path, () -> tryLock(channel))) {
       file.close();
       throw new UncheckedIOException(

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.process;
 
+import java.util.Map;
 import static io.raftgraph.testing.process.RepairFixture.flipBit;
 import static io.raftgraph.testing.process.RepairFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** P10: old, damaged, lost and full disks. */
 class BadDiskIT {
-  @TempDir Path directory;
+  private static final String PUT_REQUEST = "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}";
+
+@TempDir Path directory;
 
   @Test
   void restoredDiskElectsNobodyWhileTheOtherHolderOfAWriteIsDown() {
@@ -195,7 +198,28 @@ class BadDiskIT {
   }
 
   @Test
-  void diskBelowItsReserveRefusesOnlyPuts() {
+  void followerBelowItsReserveRefusesPutsUntilItStops() {
+    try (RepairFixture fixture = new RepairFixture(directory)) {
+      TestCluster cluster = fixture.cluster;
+      int leader = cluster.getLeader(0);
+      int follower = leader % 3 + 1;
+      cluster.killNodes(follower);
+      cluster.getLauncher().updateSettings(follower, Map.of("disk.reserve", "100000TiB"));
+      cluster.startNodes(follower);
+
+      waitUntil(
+          "the leader refuses a put",
+          () -> cluster.sendPost(leader, "/v1/write", PUT_REQUEST).body().contains("node " + follower + ", a replica of shard 0, has less free disk space"));
+
+      cluster.killNodes(follower);
+      fixture.writeVertices(4);
+      cluster.startNodes(follower);
+      fixture.assertAllReplicasHoldAllWrites();
+    }
+  }
+
+@Test
+void diskBelowItsReserveRefusesOnlyPuts() {
     try (RepairFixture fixture = new RepairFixture(directory, "disk.reserve=100000TiB")) {
       RaftGraphClient client = fixture.cluster.getClient();
       VertexId vertex = RepairFixture.createVertexId(0);
@@ -205,7 +229,7 @@ class BadDiskIT {
                   .sendPost(
                       1,
                       "/v1/write",
-                      "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}")
+                      PUT_REQUEST)
                   .getErrorCode())
           .isEqualTo("STORAGE_FULL");
       assertThat(client.get(vertex).getFound()).isFalse();

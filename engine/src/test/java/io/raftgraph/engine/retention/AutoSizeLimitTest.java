@@ -1,0 +1,34 @@
+package io.raftgraph.engine.retention;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class AutoSizeLimitTest {
+  private final AutoSizeLimit limit = new AutoSizeLimit();
+
+  @Test
+  void logYieldsToSnapshotsUntilTheyNearlyFillTheDisk() {
+    long diskBytes = 24_000;
+    long logBytes = 0;
+    for (long snapshotBytes = 0; snapshotBytes < 23_000; snapshotBytes += 40) {
+      logBytes += 100;
+      long spareBytes = diskBytes - snapshotBytes - logBytes;
+      assertThat(spareBytes).isPositive();
+      logBytes = Math.min(logBytes, limit.updateLimit(logBytes, spareBytes, 100));
+    }
+  }
+
+  @Test
+  void diskFilledByAnotherProgramExpiresNothing() {
+    limit.updateLimit(5000, 100_000, 100);
+
+    assertThat(limit.updateLimit(5000, 0, 0)).isEqualTo(5000);
+    assertThat(limit.updateLimit(5010, 0, 0)).isEqualTo(5010);
+  }
+
+  @Test
+  void oversizedLogShrinksInProportionToNewChanges() {
+    assertThat(limit.updateLimit(5000, 1000, 100)).isEqualTo(4800);
+    assertThat(limit.updateLimit(5100, 900, 100)).isEqualTo(4600);
+    assertThat(limit.updateLimit(5100, 900, 3000)).isEqualTo(2000);
+  }
+}
