@@ -8,6 +8,7 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.loop.LoopThreads;
@@ -99,6 +100,8 @@ final class ServerPlatform implements Platform {
     }
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
     peers.start();
+    HeapWarmUp.start(
+        engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
   }
 
   @Override

@@ -92,9 +92,13 @@ public final class NodeStorage implements AutoCloseable {
             fileSystem, options.segmentSize(), host::runInBackground, this::fail);
     Map<Integer, SegmentLog> segmentLogs = new TreeMap<>();
     List<WalRecord> records = new ArrayList<>();
+    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runInBackground);
+    walStates.keySet().forEach(shard -> recoveries.submit(() -> verifySegments(fileSystem, shard)));
     walStates.forEach(
         (shard, walState) -> {
-          segmentLogs.put(shard, recoverShard(shard, walState, segmentEnvironment, options));
+          segmentLogs.put(
+              shard,
+              recoverShard(shard, walState, recoveries.takeResult(), segmentEnvironment, options));
           records.addAll(walState.toRecords(shard));
         });
     var walEnvironment =
@@ -117,19 +121,22 @@ public final class NodeStorage implements AutoCloseable {
     wal.setReuseListener(reuse::releaseBefore);
   }
 
+  private static SegmentRecovery verifySegments(FileSystem fileSystem, int shard) {
+    String directory = ShardLog.getDirectory(shard);
+    SnapshotId snapshot =
+        Objects.requireNonNullElse(
+            new SnapshotFiles(fileSystem, directory).getLatest(), new SnapshotId(0, 0));
+    return new SegmentRecovery(fileSystem, directory, snapshot.index(), snapshot.term());
+  }
+
   /** Opens the segments of {@code shard}, and reduces {@code walState} to what follows them. */
   private SegmentLog recoverShard(
       int shard,
       ShardWalState walState,
+      SegmentRecovery recovery,
       SegmentLog.Environment environment,
       StorageOptions options) {
     String directory = ShardLog.getDirectory(shard);
-    SnapshotId snapshot =
-        Objects.requireNonNullElse(
-            new SnapshotFiles(environment.fileSystem(), directory).getLatest(),
-            new SnapshotId(0, 0));
-    SegmentRecovery recovery =
-        new SegmentRecovery(environment.fileSystem(), directory, snapshot.index(), snapshot.term());
     LogPosition end = recovery.getEnd();
     // The WAL vouches for the other files: a missing, old or damaged one leaves a gap before it.
     boolean hasGap = !walState.isReachedBy(end.index(), end.term());

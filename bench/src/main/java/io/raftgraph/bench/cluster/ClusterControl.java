@@ -21,6 +21,9 @@ public interface ClusterControl extends Closeable {
   /** Starts {@code nodeIds} on their existing data, and returns when they answer. */
   void restartNodes(List<Integer> nodeIds) throws IOException, InterruptedException;
 
+  /** Like {@link #restartNodes}, but does not wait for an answer. */
+  void launchNodes(List<Integer> nodeIds);
+
   /** Changes settings of a node from its next start on. */
   void updateSettings(int nodeId, Map<String, String> changes);
 

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +77,9 @@ public final class RepairBenchmark {
     return new RepairReport(
         peers == null || replay == null
             ? null
+            : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
+        peers == null || replay == null
+            ? null
             : (double) replay.catchUpMs() / Math.max(1, peers.catchUpMs()),
         peers == null ? null : peers.leaderByteShare(),
         peers == null ? null : peers.liveP99Ratio(),
@@ -119,16 +121,12 @@ public final class RepairBenchmark {
     Schedule schedule = new Schedule(plan.rate(), plan.steadyTime().dividedBy(5), MAX_RUN_TIME);
     PaymentRun run = session.startRun(schedule);
     run.waitUntil(plan.steadyTime());
-    session.getControl().restartNodes(nodeIds);
+    session.getControl().launchNodes(nodeIds);
+    CatchUpTimeline timeline = new CatchUpTimeline(nodeIds);
     awaitStatus(
         run::sampleStatus,
-        status ->
-            RepairScenario.listReplicas(status, nodeIds).stream()
-                .anyMatch(replica -> replica.getAppliedIndex() > 0));
-    Duration loadedTime = schedule.getMeasuredTime();
-    StatusResponse finalStatus = awaitStatus(run::sampleStatus, ClusterStatuses::isFullyReplicated);
-    Duration repairedTime = schedule.getMeasuredTime();
-    int endSecond = (int) repairedTime.toSeconds() + 1;
+        status -> timeline.addStatus(status, schedule.getMeasuredTime().minus(plan.steadyTime())));
+    int endSecond = (int) schedule.getMeasuredTime().toSeconds() + 1;
     run.waitUntil(Duration.ofSeconds(endSecond));
     run.stopLoad();
     PaymentRun.Result result = run.finish();
@@ -138,26 +136,22 @@ public final class RepairBenchmark {
         PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
     PaymentsReport.Period during =
         PaymentsReport.Period.summarize(result, restartSecond, endSecond);
-    ToDoubleFunction<String> sumOverReceivers =
-        name ->
-            finalStatus.getNodesList().stream()
-                .filter(node -> nodeIds.contains(node.getId()))
-                .mapToDouble(node -> node.getCountersOrDefault(name, 0))
-                .sum();
+
     double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
     double leaderBytes =
         result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
-    long catchUpMs = repairedTime.minus(plan.steadyTime()).toMillis();
+    long catchUpMs = timeline.getTimeMs(CatchUpTimeline.Stage.CURRENT);
     session.reportProgress("Caught up in %,d ms".formatted(catchUpMs));
     return new RepairReport.Trial(
         scenario,
         method,
         RepairScenario.listReplicas(initialStatus, nodeIds).size(),
-        loadedTime.minus(plan.steadyTime()).toMillis(),
+        timeline.getTimeMs(CatchUpTimeline.Stage.ALL_OPEN),
+        catchUpMs - timeline.getTimeMs(CatchUpTimeline.Stage.FIRST_OPEN),
         catchUpMs,
+        timeline.getTimeMs(CatchUpTimeline.Stage.BACKLOG_APPLIED) - catchUpMs,
         (long) sentBytes,
-        (long) sumOverReceivers.applyAsDouble("raftgraph.repair.snapshots"),
-        (long) (1000 * sumOverReceivers.applyAsDouble("raftgraph.repair.apply.seconds")),
+        (long) timeline.sumCounter("raftgraph.repair.snapshots"),
         sentBytes == 0 ? 1 : leaderBytes / sentBytes,
         Math.max(
             during.write().p99Ms() / before.write().p99Ms(),

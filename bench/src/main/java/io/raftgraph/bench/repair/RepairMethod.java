@@ -7,9 +7,9 @@ public enum RepairMethod {
   /** The default: the replica pulls files from all peers. */
   PEERS(Map.of("repair.sources", "all")),
   /** The replica pulls files from the leader only. */
-  LEADER(Map.of("repair.sources", "leader", "repair.at_start", "false")),
+  LEADER(Map.of("repair.sources", "leader")),
   /** The leader resends entries through Raft. Last, because no other method undoes its setting. */
-  REPLAY(Map.of("raft.replay.entries", "999999999", "repair.at_start", "false"));
+  REPLAY(Map.of("raft.replay.entries", "999999999"));
 
   @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.
   final Map<String, String> settings;

@@ -5,13 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of {@code raftgraph bench repair}. The first three figures describe the method {@code
+ * The result of {@code raftgraph bench repair}. The first four figures describe the method {@code
  * PEERS} in the largest scenario, and are null if the trials that they need were not selected.
  *
- * @param speedup the catch-up time of {@code REPLAY} divided by that of {@code PEERS}
+ * @param speedup the {@code repairMs} of {@code REPLAY} divided by that of {@code PEERS}
+ * @param speedupFromLaunch the same for {@code catchUpMs}, which includes the restart
  */
 public record RepairReport(
     @Nullable Double speedup,
+    @Nullable Double speedupFromLaunch,
     @Nullable Double leaderByteShare,
     @Nullable Double liveP99Ratio,
     long violationCount,
@@ -24,22 +26,24 @@ public record RepairReport(
   /**
    * One failure and catch-up.
    *
-   * @param firstOpenMs from launching the nodes until their first replica is open
-   * @param catchUpMs from launching the nodes until all replicas follow the live log
+   * @param restartMs from launching the nodes until all their replicas are open
+   * @param repairMs from the first open replica until all follow the live log and answer reads
+   * @param catchUpMs the same, from launching the nodes
+   * @param backlogMs the time after that until no replica has a backlog
    * @param copiedBytes the file bytes that peers sent; 0 for {@code REPLAY}
-   * @param applyMs the event loop time spent on applying copied entries, summed over the replicas
-   * @param liveP99Ratio the p99 during the repair over the p99 before it; the worse of writes and
-   *     checks
+   * @param liveP99Ratio the p99 from the launch until the end of the backlog, over the p99 before
+   *     it; the worse of writes and checks
    */
   public record Trial(
       RepairScenario scenario,
       RepairMethod method,
       int replicaCount,
-      long firstOpenMs,
+      long restartMs,
+      long repairMs,
       long catchUpMs,
+      long backlogMs,
       long copiedBytes,
       long snapshotCount,
-      long applyMs,
       double leaderByteShare,
       double liveP99Ratio,
       PaymentsReport.Period before,

@@ -39,6 +39,11 @@ final class DisposableCluster implements ClusterControl {
   }
 
   @Override
+  public void launchNodes(List<Integer> nodeIds) {
+    cluster.launchNodes(nodeIds);
+  }
+
+  @Override
   public void updateSettings(int nodeId, Map<String, String> changes) {
     cluster.updateSettings(nodeId, changes);
   }

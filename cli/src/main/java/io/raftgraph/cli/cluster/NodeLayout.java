@@ -19,11 +19,6 @@ import java.util.stream.Stream;
 public final class NodeLayout {
   private static final int PORTS_PER_NODE = 3;
   private static final int MAX_EVENT_LOOPS = 4;
-  private static final long INITIAL_HEAP_MIB = 64;
-
-  /** Leaves the initial size to the percentage in the default options. */
-  private static final long DEFAULT_INITIAL_HEAP = 0;
-
   private static final long MIN_HEAP_MIB = 256;
   private static final long MAX_HEAP_MIB = 4096;
 
@@ -38,11 +33,11 @@ public final class NodeLayout {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     long heapMib = Math.clamp(memoryMib / 4 / options.nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
-    // Only nodes with CPUs of their own take their whole heap at start, as production nodes do.
-    long initialMib = options.cpuListByNode.isEmpty() ? INITIAL_HEAP_MIB : DEFAULT_INITIAL_HEAP;
+    // Only nodes with CPUs of their own take their heap in advance, as production nodes do.
+    String preTouchOption =
+        options.cpuListByNode.isEmpty() ? "-XX:-AlwaysPreTouch" : "-XX:+AlwaysPreTouch";
     return Stream.concat(
-            Stream.of("-Xms" + initialMib + "m", "-Xmx" + heapMib + "m"),
-            options.jvmOptions.stream())
+            Stream.of(preTouchOption, "-Xmx" + heapMib + "m"), options.jvmOptions.stream())
         .toList();
   }
 

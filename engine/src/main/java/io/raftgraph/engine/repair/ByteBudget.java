@@ -18,10 +18,6 @@ final class ByteBudget {
     return bytesPerSecond;
   }
 
-  synchronized boolean isIdleSince(long timeNs) {
-    return spentUntilNs <= timeNs;
-  }
-
   synchronized void setRate(long bytesPerSecond, long nowNs) {
     long newRate = Math.max(1, bytesPerSecond);
     // The outstanding bytes move to the new rate, so that a refund cancels its reservation exactly.

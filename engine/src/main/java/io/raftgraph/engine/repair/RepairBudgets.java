@@ -11,13 +11,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * The budgets of one node. Thread-safe.
  *
- * <p>The sending rate halves while an event loop runs late, and recovers linearly. Sending and
- * receiving stay above twice the write rate, so that a repair gains on the log.
+ * <p>The sending rate halves while commit latency is above its usual level, which shows queues in
+ * the event loops, the disk and the network alike. Sending and receiving stay above a multiple of
+ * the write rate, so that a repair gains on the log.
  */
 final class RepairBudgets {
-  private static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_LOOP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final int RATE_STEP_COUNT = 16;
+  private static final long LATENCY_TOLERANCE_NS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final double MAX_LATENCY_RATIO = 1.25;
+  private static final double RATE_GROWTH_FACTOR = 1.25;
+  private static final int BASELINE_PERIOD_COUNT = 32;
+  private static final int INITIAL_RATE_DIVISOR = 4;
+  private static final int MIN_RATE_DIVISOR = 32;
 
   final ByteBudget sending;
   final ByteBudget receiving;
@@ -26,9 +32,13 @@ final class RepairBudgets {
 
   private final long configuredRate;
   private long writtenBytes;
+  private long sentBytes;
   private long writeRate;
   private long peerWriteRate;
-  private boolean isCongested;
+  private long latencySumNs;
+  private int latencyCount;
+  private long baselineLatencyNs;
+  private boolean hasLateLoop;
 
   RepairBudgets(Settings settings) {
     configuredRate = settings.get(RepairSettings.RATE);
@@ -38,7 +48,7 @@ final class RepairBudgets {
     scrub = new ByteBudget(settings.get(RepairSettings.SCRUB_RATE));
   }
 
-  /** Starts to sample the timer delay and the live writes of {@code loop}. */
+  /** Starts to sample the timer delay, the commit latency and the live writes of {@code loop}. */
   void monitor(EngineLoop loop) {
     var counter =
         new ReplicaListener() {
@@ -49,12 +59,16 @@ final class RepairBudgets {
             byteCount += replica.getRaft().isRepairing() ? 0 : entry.sizeBytes();
           }
         };
-    loop.getServices().get(Replicas.class).addListener(counter);
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    replicas.addListener(counter);
     loop.scheduleRepeating(
         PERIOD_NS,
         () -> {
           // Repeating timers are due at multiples of their period.
-          addSample(counter.byteCount, loop.getNowNs() % PERIOD_NS);
+          addSample(
+              counter.byteCount,
+              loop.getNowNs() % PERIOD_NS,
+              replicas.getCommitLatency().takeMeanNs());
           counter.byteCount = 0;
           if (loop.getIndex() == 0) {
             adjustRates(loop.getNowNs());
@@ -72,22 +86,57 @@ final class RepairBudgets {
     peerWriteRate = bytesPerSecond;
   }
 
-  synchronized void addSample(long byteCount, long loopDelayNs) {
+  synchronized void addSentBytes(long byteCount) {
+    sentBytes += byteCount;
+  }
+
+  /** {@code commitLatencyNs} is 0 if the loop committed nothing. */
+  synchronized void addSample(long byteCount, long loopDelayNs, long commitLatencyNs) {
     writtenBytes += byteCount;
-    isCongested |= loopDelayNs > MAX_LOOP_DELAY_NS;
+    hasLateLoop |= loopDelayNs > Math.max(MAX_LOOP_DELAY_NS, baselineLatencyNs);
+    latencySumNs += commitLatencyNs;
+    latencyCount += Long.signum(commitLatencyNs);
   }
 
   synchronized void adjustRates(long nowNs) {
-    writeRate = (3 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 4;
-    long step = configuredRate / RATE_STEP_COUNT;
-    // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
-    boolean slowsDown = isCongested || sending.isIdleSince(nowNs - PERIOD_NS);
-    long rate =
-        Math.clamp(
-            slowsDown ? sending.getRate() / 2 : sending.getRate() + step, step, configuredRate);
+    writeRate = (7 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 8;
+    long sentRate = TimeUnit.SECONDS.toNanos(sentBytes) / PERIOD_NS;
+    long minRate = Math.clamp(4 * writeRate, configuredRate / MIN_RATE_DIVISOR, configuredRate);
+    long latencyNs = latencySumNs / Math.max(1, latencyCount);
+    long rate = Math.clamp(chooseRate(sentRate, latencyNs), minRate, configuredRate);
     sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
+    // Latency at the lowest rate is not caused by repair, or cannot be avoided.
+    if (latencyNs > 0 && sentRate <= minRate) {
+      updateBaseline(latencyNs);
+    }
     writtenBytes = 0;
-    isCongested = false;
+    sentBytes = 0;
+    latencySumNs = 0;
+    latencyCount = 0;
+    hasLateLoop = false;
+  }
+
+  private long chooseRate(long sentRate, long latencyNs) {
+    long rate = sending.getRate();
+    boolean isCongested =
+        hasLateLoop || latencyNs > MAX_LATENCY_RATIO * baselineLatencyNs + LATENCY_TOLERANCE_NS;
+    if (isCongested && sentRate > 0) {
+      return rate / 2;
+    }
+    // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
+    return Math.min(
+        (long) (RATE_GROWTH_FACTOR * rate),
+        Math.max(2 * sentRate, configuredRate / INITIAL_RATE_DIVISOR));
+  }
+
+  /** A sample is capped, so that one stall does not raise the baseline for seconds. */
+  private void updateBaseline(long latencyNs) {
+    baselineLatencyNs =
+        baselineLatencyNs == 0
+            ? latencyNs
+            : baselineLatencyNs
+                + (Math.min(latencyNs, 2 * baselineLatencyNs) - baselineLatencyNs)
+                    / BASELINE_PERIOD_COUNT;
   }
 }

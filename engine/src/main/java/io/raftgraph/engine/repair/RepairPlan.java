@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, long logBytes) {
   /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
-  private static final int LOG_BYTE_COST = 4;
+  private static final double LOG_BYTE_COST = 1.5;
 
   /**
    * Replicas write a snapshot at different times; one that only the leader has loads the leader.
@@ -23,12 +23,11 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
    * Returns the cheapest plan, or null if no peer can extend a log that ends at {@code
    * appliedIndex}.
    *
-   * @param unappliedBytes the local log that must still be applied unless a snapshot is taken
    * @param prefersLog whether to take a snapshot only if no peer holds the log. Each round of log
    *     is shorter than the last, whereas one snapshot after another need never catch up
    */
   static @Nullable RepairPlan choose(
-      List<Manifest> manifests, long appliedIndex, long unappliedBytes, boolean prefersLog) {
+      List<Manifest> manifests, long appliedIndex, boolean prefersLog) {
     boolean skipsSnapshots =
         prefersLog
             && manifests.stream()
@@ -42,9 +41,8 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
       for (RepairPlan plan : listPlans(manifest, appliedIndex)) {
         // Comparing the cost per entry keeps a source that itself lags from looking cheap.
         double cost =
-            (double)
-                    ((plan.logBytes + (plan.snapshot == null ? unappliedBytes : 0)) * LOG_BYTE_COST
-                        + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
+            (plan.logBytes * LOG_BYTE_COST
+                    + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
                 * (lastIndex - appliedIndex)
                 / (plan.lastIndex - appliedIndex);
         if (cost < bestCost && (plan.snapshot == null || !skipsSnapshots)) {

@@ -2,23 +2,19 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Repairer;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.raft.Configuration;
-import io.raftgraph.storage.ShardLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
 public final class RepairService implements Repairer {
-  /** Applying saturates the loop; a second repair fills the pauses of the first. */
+  /** A second repair fills the pauses of the first. */
   private static final int MAX_RUNNING_COUNT = 2;
 
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -70,12 +66,6 @@ public final class RepairService implements Repairer {
     session.publishProgress();
     waiting.add(session);
     loop.runNextCycle(this::startWaitingRepairs);
-  }
-
-  @Override
-  public void repairBeforeOpening(
-      int shard, ShardLog log, Consumer<Optional<AppliedState>> onFinished) {
-    StartupRepair.start(loop, shard, log, budgets.receiving, onFinished);
   }
 
   private void startWaitingRepairs() {

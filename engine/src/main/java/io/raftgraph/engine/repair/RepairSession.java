@@ -57,6 +57,7 @@ final class RepairSession {
 
   void start() {
     startNs = loop.getNowNs();
+    replica.getLog().setCopying(true);
     startRound();
   }
 
@@ -79,8 +80,7 @@ final class RepairSession {
   }
 
   private void executePlan(List<Manifest> manifests) {
-    RepairPlan plan =
-        RepairPlan.choose(manifests, replica.getAppliedIndex(), 0, hasInstalledSnapshot);
+    RepairPlan plan = RepairPlan.choose(manifests, replica.getAppliedIndex(), hasInstalledSnapshot);
     if (plan == null || replica.isClosed()) {
       syncAndFinish();
       return;
@@ -176,6 +176,7 @@ final class RepairSession {
           .installCommittedPrefix(
               applied.getIndex(), applied.getTerm(), applied.getConfiguration());
     }
+    replica.getLog().setCopying(false);
     replica.setRepairProgress(null);
     onFinished.accept(this);
     replica.getRaft().finishRepair();

@@ -19,7 +19,7 @@ public final class RepairSettings {
   public static final Setting<Long> RATE =
       Setting.ofSize(
           "repair.rate",
-          "512MiB",
+          "1GiB",
           "The repair bytes per second that a node sends, and that it receives. A busy node sends less, but at least twice its write rate.");
   public static final Setting<Long> BACKFILL_RATE =
       Setting.ofSize(
@@ -34,11 +34,7 @@ public final class RepairSettings {
           "repair.sources",
           SourcePolicy.ALL,
           "The replicas that a repair copies from: all or leader.");
-  public static final Setting<Boolean> AT_START =
-      Setting.ofBoolean(
-          "repair.at_start",
-          true,
-          "Whether a starting node copies a peer's snapshot if that is cheaper than applying its own log.");
+
   public static final Setting<Long> SCRUB_RATE =
       Setting.ofSize(
           "scrub.rate",
@@ -48,7 +44,7 @@ public final class RepairSettings {
       Setting.ofDuration("scrub.interval", "30s", "The pause between two passes of the scrub.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, AT_START, SCRUB_RATE, SCRUB_INTERVAL);
+      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, SCRUB_RATE, SCRUB_INTERVAL);
 
   private RepairSettings() {}
 }

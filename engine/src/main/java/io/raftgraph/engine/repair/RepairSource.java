@@ -204,6 +204,7 @@ public final class RepairSource implements ReplicaListener {
                 .run(
                     read,
                     content -> {
+                      budgets.addSentBytes(content.length);
                       budgets.sending.reserve(
                           (long) content.length - expectedBytes, loop.getNowNs());
                       loop.getMeterRegistry()

@@ -1,17 +1,18 @@
 package io.raftgraph.engine.retention;
 
-import java.util.BitSet;
-import java.util.stream.Collectors;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.protocol.v1.NodeInfo;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import io.raftgraph.engine.runtime.Topology;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One loop's view of the disks of all nodes. Every replica of a shard stores the same data, so the
  * smallest disk decides what a leader admits and retains. A node that stops reporting is ignored.
@@ -47,7 +48,10 @@ public final class ClusterDisks {
           }
         });
     if (loop.getIndex() == 0) {
-      loop.getMessenger().register(DISK_REPORT, (nodeId, _, _, body) -> onReport(nodeId, body.readBoolean(), body.readVarint()));
+      loop.getMessenger()
+          .register(
+              DISK_REPORT,
+              (nodeId, _, _, body) -> onReport(nodeId, body.readBoolean(), body.readVarint()));
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::sendReportIfDue);
     }
   }
@@ -57,10 +61,14 @@ public final class ClusterDisks {
     return localDisk.isFull() || !fullPeers.isEmpty();
   }
 
-  /** Returns a voter of {@code shard} whose disk is below its reserve, or {@link Topology#NO_NODE}. */
+  /**
+   * Returns a voter of {@code shard} whose disk is below its reserve, or {@link Topology#NO_NODE}.
+   */
   public int findFullNode(int shard) {
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
-      if (nodeId == loop.getNodeId() ? localDisk.isFull() : findReport(nodeId) != null && fullPeers.get(nodeId)) {
+      if (nodeId == loop.getNodeId()
+          ? localDisk.isFull()
+          : findReport(nodeId) != null && fullPeers.get(nodeId)) {
         return nodeId;
       }
     }
@@ -90,11 +98,13 @@ public final class ClusterDisks {
 
   private void onReport(int nodeId, boolean isFull, long spareBytesPerReplica) {
     Report report = new Report(spareBytesPerReplica, loop.getNowNs() + REPORT_LIFETIME_NS);
-    loop.getNode().broadcast(target -> {
-      ClusterDisks disks = target.getServices().get(ClusterDisks.class);
-      disks.reportsByNode.put(nodeId, report);
-      disks.fullPeers.set(nodeId, isFull);
-    });
+    loop.getNode()
+        .broadcast(
+            target -> {
+              ClusterDisks disks = target.getServices().get(ClusterDisks.class);
+              disks.reportsByNode.put(nodeId, report);
+              disks.fullPeers.set(nodeId, isFull);
+            });
   }
 
   private void sendReportIfDue() {
@@ -104,7 +114,8 @@ public final class ClusterDisks {
     }
     for (NodeInfo node : topology.getClusterMap().getNodesList()) {
       // Any leader can write the in half of an edge to a shard of this node.
-      if (node.getId() != loop.getNodeId() && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
+      if (node.getId() != loop.getNodeId()
+          && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
         loop.getMessenger()
             .sendToLoop(node.getId(), 0, DISK_REPORT)
             .writeBoolean(isFull)
@@ -119,12 +130,17 @@ public final class ClusterDisks {
   private void readPlacement() {
     Map<Integer, String> hosts =
         topology.getClusterMap().getNodesList().stream()
-            .collect(Collectors.toMap(NodeInfo::getId, node -> node.getPeerAddress().replaceFirst(":\\d+$", "")));
+            .collect(
+                Collectors.toMap(
+                    NodeInfo::getId, node -> node.getPeerAddress().replaceFirst(":\\d+$", "")));
     long replicaCount = 0;
     shardPeers.clear();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       List<Integer> nodeIds = topology.getReplicaNodes(shard);
-      replicaCount += nodeIds.stream().filter(nodeId -> Objects.equals(hosts.get(nodeId), hosts.get(loop.getNodeId()))).count();
+      replicaCount +=
+          nodeIds.stream()
+              .filter(nodeId -> Objects.equals(hosts.get(nodeId), hosts.get(loop.getNodeId())))
+              .count();
       if (nodeIds.contains(loop.getNodeId())) {
         nodeIds.forEach(shardPeers::set);
       }

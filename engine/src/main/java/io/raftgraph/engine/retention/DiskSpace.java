@@ -1,16 +1,17 @@
 package io.raftgraph.engine.retention;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import io.raftgraph.engine.runtime.EngineLoop;
-import java.util.concurrent.Executors;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.file.FileSystem;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.storage.NodeStorage;
-import io.raftgraph.engine.runtime.Platform;
-import java.util.concurrent.TimeUnit;
+
 /** The free space of a node's disk, sampled in the background. Thread-safe. */
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
@@ -82,6 +83,9 @@ final class DiskSpace {
       return configuredReserveBytes;
     }
     return Math.min(MAX_BASE_RESERVE_BYTES, fileSystem.getTotalBytes() / 4)
-        + IntStream.range(0, checkpointBytesByLoop.length()).mapToLong(checkpointBytesByLoop::get).max().orElse(0);
+        + IntStream.range(0, checkpointBytesByLoop.length())
+            .mapToLong(checkpointBytesByLoop::get)
+            .max()
+            .orElse(0);
   }
 }

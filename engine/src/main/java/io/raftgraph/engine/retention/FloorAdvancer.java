@@ -18,8 +18,8 @@ final class FloorAdvancer {
   private final Replica replica;
   private final SegmentLog log;
   private boolean isSearching;
-private long sampledOffset;
-private long sampledSequence;
+  private long sampledOffset;
+  private long sampledSequence;
 
   /** The last entry that no replica holds any more. */
   private long lostIndex;

@@ -6,22 +6,16 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.repair.RepairSource;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Applies the retention policy to the replicas of one loop. */
-public final class RetentionService implements ReplicaListener{
+public final class RetentionService implements ReplicaListener {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record ReplicaRetention(
@@ -36,7 +30,7 @@ public final class RetentionService implements ReplicaListener{
   private RetentionService(EngineLoop loop, DiskSpace diskSpace) {
     this.loop = loop;
     this.diskSpace = diskSpace;
-this.disks = new ClusterDisks(loop, diskSpace);
+    this.disks = new ClusterDisks(loop, diskSpace);
     this.policies = new RetentionPolicies(loop);
   }
 
@@ -66,7 +60,8 @@ this.disks = new ClusterDisks(loop, diskSpace);
   public void onOpened(Replica replica) {
     retentionByShard.put(
         replica.getShard(),
-        new ReplicaRetention(replica, new FloorAdvancer(replica), new SegmentCleaner(replica), new AutoSizeLimit()));
+        new ReplicaRetention(
+            replica, new FloorAdvancer(replica), new SegmentCleaner(replica), new AutoSizeLimit()));
   }
 
   @Override
@@ -92,12 +87,22 @@ this.disks = new ClusterDisks(loop, diskSpace);
       Replica replica = retention.replica();
       long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
       long spareBytes = disks.getSpareBytes(replica.getShard());
-      long autoSizeBytes = retention.autoSize().updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
+      long autoSizeBytes =
+          retention
+              .autoSize()
+              .updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
       if (replica.isLeader() && clock.isConfirmed() && policies.isLoaded()) {
-        long sizeBytes = policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
+        long sizeBytes =
+            policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
         retention.advancer().advance(timeMs, policy.getTimeMs(), sizeBytes);
       }
-      retention.cleaner().clean(Math.min(retention.advancer().getPinnedIndex(timeMs), repairSource.getPinnedIndex(replica)), logBytes > spareBytes);
+      retention
+          .cleaner()
+          .clean(
+              Math.min(
+                  retention.advancer().getPinnedIndex(timeMs),
+                  repairSource.getPinnedIndex(replica)),
+              logBytes > spareBytes);
       checkpointBytes = Math.max(checkpointBytes, replica.getState().getGraph().getMemoryBytes());
     }
     diskSpace.setCheckpointBytes(loop, checkpointBytes);

@@ -12,9 +12,9 @@ final class SegmentCleaner {
   private static final long CHECKPOINT_BYTES_PER_SECOND = 256 << 10;
 
   /** On a low disk, a checkpoint writes at most this many bytes per byte of log that it frees. */
-private static final int MAX_WRITE_AMPLIFICATION = 8;
+  private static final int MAX_WRITE_AMPLIFICATION = 8;
 
-private final Replica replica;
+  private final Replica replica;
   private final SegmentLog log;
   private boolean isBusy;
   private long sequenceAtLastSeal = 1;
@@ -27,7 +27,7 @@ private final Replica replica;
   }
 
   /** With {@code isDiskLow}, a checkpoint that lets much log be deleted is requested at once. */
-void clean(long pinnedIndex, boolean isDiskLow) {
+  void clean(long pinnedIndex, boolean isDiskLow) {
     RetentionFloor floor = RetentionFloor.read(replica.getState());
     long retainedIndex = Math.min(floor.index(), pinnedIndex);
     if (isBusy || retainedIndex <= log.getFirstIndex() || replica.getRaft().isRepairing()) {
@@ -52,8 +52,16 @@ void clean(long pinnedIndex, boolean isDiskLow) {
       replica.getLoop().getMeterRegistry().counter("raftgraph.retention.truncations").increment();
       runTask(() -> log.truncatePrefix(Math.min(retainedIndex, snapshotIndex + 1)));
     } else {
-      long expiredBytes = ranges.stream().filter(range -> range.end().index() < retainedIndex).mapToLong(SegmentRange::getSizeBytes).sum();
-requestCheckpointIfDue(oldestEndIndex, isDiskLow && expiredBytes * MAX_WRITE_AMPLIFICATION >= replica.getState().getGraph().getSnapshotBytes());
+      long expiredBytes =
+          ranges.stream()
+              .filter(range -> range.end().index() < retainedIndex)
+              .mapToLong(SegmentRange::getSizeBytes)
+              .sum();
+      requestCheckpointIfDue(
+          oldestEndIndex,
+          isDiskLow
+              && expiredBytes * MAX_WRITE_AMPLIFICATION
+                  >= replica.getState().getGraph().getSnapshotBytes());
     }
   }
 

@@ -24,6 +24,11 @@ final class ReplicaRaftHost implements RaftHost {
   private long writtenPosition;
   private long durablePosition;
 
+  /** The entry whose commit latency is being measured, or 0. */
+  private long sampledIndex;
+
+  private long sampleStartNs;
+
   ReplicaRaftHost(Replica replica, Replicas replicas) {
     this.replica = replica;
     this.replicas = replicas;
@@ -78,6 +83,10 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public long persistEntry(Entry entry) {
+    if (sampledIndex == 0) {
+      sampledIndex = entry.index();
+      sampleStartNs = loop.getNowNs();
+    }
     writtenPosition = log.appendEntry(toLogEntry(entry));
     replicas.requestWalFlush();
     return writtenPosition;
@@ -111,6 +120,10 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public void applyEntry(Entry entry) {
+    if (sampledIndex != 0 && entry.index() >= sampledIndex) {
+      sampledIndex = 0;
+      replicas.getCommitLatency().addSample(loop.getNowNs() - sampleStartNs);
+    }
     replica.applyEntry(entry);
   }
 

@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +44,7 @@ public final class Replicas implements Topology.Listener {
   private List<Replica> openReplicas = List.of();
 
   private final WaiterQueue durabilityWaiters = new WaiterQueue();
+  private final CommitLatency commitLatency = new CommitLatency();
   private boolean isWalFlushRequested;
   private volatile boolean isLoopCatchingUp;
 
@@ -69,6 +69,10 @@ public final class Replicas implements Topology.Listener {
     return replicasByShard[shard];
   }
 
+  public CommitLatency getCommitLatency() {
+    return commitLatency;
+  }
+
   public List<Replica> getAll() {
     return openReplicas;
   }
@@ -77,7 +81,7 @@ public final class Replicas implements Topology.Listener {
    * Returns whether any replica of this node was loading its files or being repaired at its last
    * tick.
    */
-  boolean isCatchingUp() {
+  public boolean isCatchingUp() {
     return loop.getNode().getLoops().stream()
         .anyMatch(other -> other.getServices().get(Replicas.class).isLoopCatchingUp);
   }
@@ -195,17 +199,10 @@ public final class Replicas implements Topology.Listener {
   private void load(int shard) {
     busyShards.set(shard);
     ShardLog log = storage.getShard(shard);
-    loop.getServices()
-        .get(Repairer.class)
-        .repairBeforeOpening(shard, log, repaired -> load(shard, log, repaired));
-  }
 
-  private void load(int shard, ShardLog log, Optional<AppliedState> repaired) {
     loop.runInBackground(
         Platform.Pool.BULK,
-        () ->
-            repaired.orElseGet(
-                () -> AppliedState.load(platform, log, shard, topology.getShardCount())),
+        () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
         applied -> {
           open(applied);
           finishBackgroundWork(shard);

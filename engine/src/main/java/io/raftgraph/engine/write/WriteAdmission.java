@@ -1,11 +1,11 @@
 package io.raftgraph.engine.write;
 
-import io.raftgraph.engine.retention.ClusterDisks;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.mirror.MirrorSender;
-import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.retention.ClusterDisks;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.graph.state.ShardState;
@@ -64,15 +64,20 @@ final class WriteAdmission {
   }
 
   private void checkDisks(int shard) {
-  int fullNodeId = disks.findFullNode(shard);
-  if (fullNodeId != Topology.NO_NODE) { throw new RaftGraphException( ErrorCode.STORAGE_FULL, "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry" .formatted(fullNodeId, shard)); }
-}
-
-private void checkStorage(Replica leader, BitSet targetShards) {
-  if (disks.hasFullNode()) {
-    checkDisks(leader.getShard());
-    targetShards.stream().forEach(this::checkDisks);
+    int fullNodeId = disks.findFullNode(shard);
+    if (fullNodeId != Topology.NO_NODE) {
+      throw new RaftGraphException(
+          ErrorCode.STORAGE_FULL,
+          "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
+              .formatted(fullNodeId, shard));
+    }
   }
+
+  private void checkStorage(Replica leader, BitSet targetShards) {
+    if (disks.hasFullNode()) {
+      checkDisks(leader.getShard());
+      targetShards.stream().forEach(this::checkDisks);
+    }
     if (memoryLimit.isExceeded()) {
       throw new RaftGraphException(
           ErrorCode.STORAGE_FULL,

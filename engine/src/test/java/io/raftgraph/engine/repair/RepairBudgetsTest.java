@@ -20,10 +20,22 @@ class RepairBudgetsTest {
 
   @Test
   void sendingYieldsToALateLoopAndRecovers() {
-    runPeriods(0, 10_000_000);
-    assertThat(budgets.sending.getRate()).isEqualTo(1000);
-    runPeriods(0, 0);
+    runPeriods(0, 10_000_000, 0);
+    assertThat(budgets.sending.getRate()).isEqualTo(500);
+
+    runPeriods(0, 0, 0);
     assertThat(budgets.sending.getRate()).isEqualTo(16_000);
+  }
+
+  @Test
+  void sendingYieldsOnlyToCommitLatencyAboveItsBaseline() {
+    budgets.addSample(0, 0, 8_000_000);
+    budgets.adjustRates(0);
+    runPeriods(0, 0, 9_000_000);
+    assertThat(budgets.sending.getRate()).isEqualTo(16_000);
+
+    runPeriods(0, 0, 20_000_000);
+    assertThat(budgets.sending.getRate()).isEqualTo(500);
   }
 
   @Test
@@ -31,19 +43,22 @@ class RepairBudgetsTest {
     for (int second = 1; second <= 4; second++) {
       budgets.adjustRates(TimeUnit.SECONDS.toNanos(second));
     }
-    assertThat(budgets.sending.getRate()).isEqualTo(1000);
+
+    assertThat(budgets.sending.getRate()).isEqualTo(4000);
   }
 
   @Test
   void sendingStaysAboveTheWriteRate() {
-    runPeriods(5000, 10_000_000);
+    runPeriods(2500, 10_000_000, 0);
+    runPeriods(2500, 10_000_000, 0);
     assertThat(budgets.sending.getRate()).isBetween(95_000L, 100_000L);
   }
 
-  private void runPeriods(long bytesPerPeriod, long loopDelayNs) {
+  private void runPeriods(long bytesPerPeriod, long loopDelayNs, long commitLatencyNs) {
     for (int period = 0; period < 20; period++) {
-      budgets.addSample(bytesPerPeriod, loopDelayNs);
-      budgets.sending.reserve(budgets.sending.getRate() / 10, 0);
+      budgets.addSample(bytesPerPeriod, loopDelayNs, commitLatencyNs);
+      budgets.addSentBytes(
+          budgets.sending.getRate() * RepairBudgets.PERIOD_NS / TimeUnit.SECONDS.toNanos(1));
       budgets.adjustRates(0);
     }
   }

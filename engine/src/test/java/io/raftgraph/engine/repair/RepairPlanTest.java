@@ -17,7 +17,6 @@ class RepairPlanTest {
         RepairPlan.choose(
             List.of(createManifest(false, 1000, createPosition(990), createOffer(995))),
             990,
-            0,
             false);
     assertThat(plan).isEqualTo(new RepairPlan(null, 1000, 10 * ENTRY_BYTES));
   }
@@ -28,13 +27,12 @@ class RepairPlanTest {
             RepairPlan.choose(
                     List.of(createManifest(false, 1000, createPosition(10), createOffer(995))),
                     10,
-                    0,
                     false)
                 .snapshot())
         .isNotNull();
     assertThat(
             RepairPlan.choose(
-                    List.of(createManifest(false, 1000, null, createOffer(995))), 990, 0, false)
+                    List.of(createManifest(false, 1000, null, createOffer(995))), 990, false)
                 .snapshot())
         .isNotNull();
   }
@@ -45,13 +43,13 @@ class RepairPlanTest {
         List.of(
             createManifest(true, 1000, null, createOffer(995)),
             createManifest(false, 1000, null, createOffer(950)));
-    assertThat(RepairPlan.choose(manifests, 0, 0, false).snapshot().getId().index()).isEqualTo(950);
+    assertThat(RepairPlan.choose(manifests, 0, false).snapshot().getId().index()).isEqualTo(950);
   }
 
   @Test
   void secondSnapshotIsNotTakenWhileTheLogIsAvailable() {
     Manifest manifest = createManifest(false, 1000, createPosition(10), createOffer(995));
-    assertThat(RepairPlan.choose(List.of(manifest), 10, 0, true).snapshot()).isNull();
+    assertThat(RepairPlan.choose(List.of(manifest), 10, true).snapshot()).isNull();
   }
 
   @Test
@@ -60,7 +58,6 @@ class RepairPlanTest {
             RepairPlan.choose(
                 List.of(createManifest(false, 500, createPosition(500), createOffer(400))),
                 500,
-                0,
                 false))
         .isNull();
   }

@@ -1,7 +1,9 @@
 package io.raftgraph.engine.retention;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class AutoSizeLimitTest {
   private final AutoSizeLimit limit = new AutoSizeLimit();
 

@@ -6,7 +6,25 @@ import java.util.zip.CRC32C;
 
 /** The byte order and checksum that all file formats share. */
 public final class Buffers {
+  private static final int MAX_SCRATCH_BYTES = 4 << 20;
+  private static final ThreadLocal<ByteBuffer> SCRATCH_BUFFERS =
+      ThreadLocal.withInitial(() -> allocate(0));
+
   private Buffers() {}
+
+  /**
+   * Returns an empty buffer of at least {@code capacity} bytes, valid until this thread's next
+   * call.
+   */
+  public static ByteBuffer getScratchBuffer(int capacity) {
+    if (capacity > MAX_SCRATCH_BYTES) {
+      return allocate(capacity);
+    }
+    if (capacity > SCRATCH_BUFFERS.get().capacity()) {
+      SCRATCH_BUFFERS.set(allocate(capacity + capacity / 4));
+    }
+    return SCRATCH_BUFFERS.get().clear();
+  }
 
   /** Allocates a little-endian heap buffer. */
   public static ByteBuffer allocate(int capacity) {

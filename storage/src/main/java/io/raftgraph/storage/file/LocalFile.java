@@ -1,23 +1,22 @@
 package io.raftgraph.storage.file;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** An open file of a {@link LocalFileSystem}. */
 final class LocalFile implements StorageFile {
-  private static final int LARGE_SYNC_BYTES = 256 << 10;
 
-private final LocalFileSystem fileSystem;
+  private final LocalFileSystem fileSystem;
   private final String path;
   private final FileChannel channel;
-private final boolean isDirect;
-private final AtomicLong unsyncedBytes = new AtomicLong();
+  private final boolean isDirect;
+  private final AtomicLong unsyncedBytes = new AtomicLong();
 
   LocalFile(LocalFileSystem fileSystem, String path, FileChannel channel, boolean isDirect) {
-this.isDirect = isDirect;
+    this.isDirect = isDirect;
     this.fileSystem = fileSystem;
     this.path = path;
     this.channel = channel;
@@ -41,10 +40,27 @@ this.isDirect = isDirect;
   @Override
   public void write(long position, ByteBuffer source) {
     long end = position + source.remaining();
-unsyncedBytes.addAndGet(source.remaining());
+    unsyncedBytes.addAndGet(source.remaining());
     while (source.hasRemaining()) {
       fileSystem.allocate(path, () -> channel.write(source, end - source.remaining()));
     }
+  }
+
+  /** Whole blocks use direct I/O. They share no block with the buffered writes around them. */
+  @Override
+  public void writeUncached(long position, ByteBuffer source) {
+    int headLength = Math.min(source.remaining(), Math.floorMod(-position, FileSystem.BLOCK_SIZE));
+    int directLength = (source.remaining() - headLength) & -FileSystem.BLOCK_SIZE;
+    write(position, source.slice(source.position(), headLength));
+    try (StorageFile directFile = fileSystem.open(path, FileSystem.OpenMode.DIRECT_WRITE)) {
+      fileSystem.largeWrites.writeDirect(
+          directFile,
+          position + headLength,
+          source.slice(source.position() + headLength, directLength));
+    }
+    write(
+        position + headLength + directLength,
+        source.position(source.position() + headLength + directLength));
   }
 
   @Override
@@ -54,15 +70,10 @@ unsyncedBytes.addAndGet(source.remaining());
 
   @Override
   public void sync() {
-    if (unsyncedBytes.getAndSet(0) < LARGE_SYNC_BYTES || isDirect) {
+    if (unsyncedBytes.getAndSet(0) < LargeWrites.MIN_BYTES || isDirect) {
       forceData();
-      return;
-    }
-    fileSystem.largeSyncLock.lock();
-    try {
-      forceData();
-    } finally {
-      fileSystem.largeSyncLock.unlock();
+    } else {
+      fileSystem.largeWrites.runExclusively(this::forceData);
     }
   }
 

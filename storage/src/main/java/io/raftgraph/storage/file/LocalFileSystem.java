@@ -14,7 +14,6 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +25,9 @@ public final class LocalFileSystem implements FileSystem {
   /** Java reports ENOSPC only as localized text, so a failure with less space is taken for it. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
-  /** Admits one large sync at a time, so a WAL sync queues behind at most one. See journal/repair.md. */
-final ReentrantLock largeSyncLock = new ReentrantLock(true);
+  final LargeWrites largeWrites = new LargeWrites();
 
-private final Path root;
+  private final Path root;
 
   interface IoOperation<T> {
     T run() throws IOException;

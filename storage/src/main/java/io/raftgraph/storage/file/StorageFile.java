@@ -18,6 +18,14 @@ public interface StorageFile extends AutoCloseable {
   /** Writes all remaining bytes of {@code source} at {@code position}; a gap reads as zeros. */
   void write(long position, ByteBuffer source);
 
+  /**
+   * Like {@link #write} at the end of the file, for a large {@code source} that should bypass the
+   * page cache.
+   */
+  default void writeUncached(long position, ByteBuffer source) {
+    write(position, source);
+  }
+
   void truncate(long size);
 
   /** Makes the content and size durable (fdatasync). A failed sync must never be retried. */

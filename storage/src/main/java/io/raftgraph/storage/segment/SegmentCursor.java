@@ -3,8 +3,13 @@ package io.raftgraph.storage.segment;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.StorageFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Reads and verifies the records of one segment file in order. Not thread-safe. */
+/**
+ * Reads and verifies the records of one segment file in order. It uses the scratch buffer of one
+ * thread, which may do nothing else with that buffer meanwhile.
+ */
 final class SegmentCursor {
   private static final int READ_SIZE = 128 << 10;
 
@@ -54,7 +59,7 @@ final class SegmentCursor {
     }
     int readSize = (int) Math.min(availableBytes, Math.max(length, READ_SIZE));
     if (readSize > buffer.capacity()) {
-      buffer = Buffers.allocate(readSize);
+      buffer = Buffers.getScratchBuffer(readSize);
     }
     file.read(segment.toFileOffset(position), buffer.clear().limit(readSize));
     recordOffset = 0;
@@ -73,8 +78,35 @@ final class SegmentCursor {
     return position;
   }
 
-  /** Returns the encoded current record, which is valid until the next {@link #advance}. */
-  ByteBuffer getEncodedRecord() {
-    return buffer.slice(recordOffset, recordSize);
+  /** Returns the stored bytes of the records that {@link #readEntries} would return. */
+  byte[] readEncodedRecords(long fromIndex, long toIndex, int maxBytes) {
+    int length = visitRecords(fromIndex, toIndex, maxBytes, () -> {});
+    // A second read from the page cache costs less than growing and trimming an array.
+    return file.readBuffer(segment.toFileOffset(position) - length, length).array();
+  }
+
+  /**
+   * Returns the entries from {@code fromIndex} through {@code toIndex}, at most one past {@code
+   * maxBytes}.
+   */
+  List<LogEntry> readEntries(long fromIndex, long toIndex, int maxBytes) {
+    List<LogEntry> entries = new ArrayList<>();
+    visitRecords(
+        fromIndex,
+        toIndex,
+        maxBytes,
+        () -> entries.add(SegmentRecord.decode(buffer, recordOffset).entry()));
+    return entries;
+  }
+
+  private int visitRecords(long fromIndex, long toIndex, int maxBytes, Runnable onRecord) {
+    int length = 0;
+    while (length < maxBytes && position.index() < toIndex && advance()) {
+      if (position.index() >= fromIndex) {
+        onRecord.run();
+        length += recordSize;
+      }
+    }
+    return length;
   }
 }

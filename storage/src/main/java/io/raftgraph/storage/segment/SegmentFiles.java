@@ -4,12 +4,9 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,22 +38,17 @@ final class SegmentFiles {
     byte[] records =
         scan(
             position -> position.index() < fromIndex,
-            cursor -> {
-              ExpandableArrayBuffer output = new ExpandableArrayBuffer();
-              int length = 0;
-              while (length < maxBytes
-                  && cursor.getPosition().index() < toIndex
-                  && cursor.advance()) {
-                if (cursor.getPosition().index() >= fromIndex) {
-                  ByteBuffer record = cursor.getEncodedRecord();
-                  output.checkLimit(length + record.limit());
-                  record.get(output.byteArray(), length, record.limit());
-                  length += record.limit();
-                }
-              }
-              return Arrays.copyOf(output.byteArray(), length);
-            });
+            cursor -> cursor.readEncodedRecords(fromIndex, toIndex, maxBytes));
     return records == null ? new byte[0] : records;
+  }
+
+  /** Like {@link #readRecords}, but decodes the entries. */
+  List<LogEntry> readEntries(long fromIndex, long toIndex, int maxBytes) {
+    List<LogEntry> entries =
+        scan(
+            position -> position.index() < fromIndex,
+            cursor -> cursor.readEntries(fromIndex, toIndex, maxBytes));
+    return entries == null ? List.of() : entries;
   }
 
   /** Returns the last written position that satisfies {@code isAtOrBefore}, if any does. */

@@ -1,6 +1,7 @@
 package io.raftgraph.storage.segment;
 
 import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFullException;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class SegmentLog implements AutoCloseable {
   private LogPosition writtenEnd;
   private LogPosition end;
   private boolean flushScheduled;
+  private volatile boolean isCopying;
 
   /** Creates an empty log; its directory is created with the first file. */
   public SegmentLog(Environment environment, String directory) {
@@ -114,12 +116,22 @@ public final class SegmentLog implements AutoCloseable {
       end = end.advance(record);
       if (flushScheduled
           || end.offset() - writtenEnd.offset()
-              < Math.min(MAX_WRITE_BUFFER_BYTES, environment.segmentSize() / 2)) {
+              < Math.min(
+                  isCopying ? ChecksummedFileWriter.SYNC_INTERVAL_BYTES : MAX_WRITE_BUFFER_BYTES,
+                  environment.segmentSize() / 2)) {
         return;
       }
       flushScheduled = true;
     }
     environment.executor().execute(this::flushInBackground);
+  }
+
+  /**
+   * Sets whether a repair appends. Its entries are written in larger units and bypass the page
+   * cache.
+   */
+  public void setCopying(boolean isCopying) {
+    this.isCopying = isCopying;
   }
 
   private void flushInBackground() {
@@ -139,7 +151,7 @@ public final class SegmentLog implements AutoCloseable {
       position = writtenEnd;
     }
     for (int writtenCount = 0; writtenCount < records.size(); ) {
-      int count = writer.write(position, records.subList(writtenCount, records.size()));
+      int count = writer.write(position, records.subList(writtenCount, records.size()), isCopying);
       writtenCount += count;
       position = files.getSegments().getLast().getEnd();
       synchronized (this) {
@@ -200,13 +212,15 @@ public final class SegmentLog implements AutoCloseable {
    * that index, and at most one past {@code maxBytes}. May stop early at the end of a segment.
    */
   public List<LogEntry> readEntries(long fromIndex, int maxBytes) {
-    List<SegmentRecord> records = getUnwrittenRecords(fromIndex, Long.MAX_VALUE, maxBytes);
-    if (records == null) {
-      records =
-          SegmentRecord.decodeAll(
-              directory, files.readRecords(fromIndex, Long.MAX_VALUE, maxBytes), fromIndex);
-    }
-    return records.stream().map(SegmentRecord::entry).toList();
+    return readEntries(fromIndex, Long.MAX_VALUE, maxBytes);
+  }
+
+  /** Like {@link #readEntries(long, int)}, but stops after {@code toIndex}. */
+  public List<LogEntry> readEntries(long fromIndex, long toIndex, int maxBytes) {
+    List<SegmentRecord> records = getUnwrittenRecords(fromIndex, toIndex, maxBytes);
+    return records == null
+        ? files.readEntries(fromIndex, toIndex, maxBytes)
+        : records.stream().map(SegmentRecord::entry).toList();
   }
 
   /** Like {@link #readEntries}, but stops after {@code toIndex} and returns the stored bytes. */

@@ -30,12 +30,19 @@ public record SegmentRecord(LogEntry entry, long timeMs) {
     target.putInt(start, computeChecksum(target, start, getEncodedSize()));
   }
 
-  static ByteBuffer encodeAll(List<SegmentRecord> records) {
+  public static int sumEncodedSizes(List<SegmentRecord> records) {
     int size = 0;
     for (SegmentRecord record : records) {
       size += record.getEncodedSize();
     }
-    ByteBuffer buffer = Buffers.allocate(size);
+    return size;
+  }
+
+  static ByteBuffer encodeAll(List<SegmentRecord> records) {
+    return encodeAll(records, Buffers.allocate(sumEncodedSizes(records)));
+  }
+
+  static ByteBuffer encodeAll(List<SegmentRecord> records, ByteBuffer buffer) {
     for (SegmentRecord record : records) {
       record.encode(buffer);
     }

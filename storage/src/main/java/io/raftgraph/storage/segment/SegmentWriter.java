@@ -1,8 +1,10 @@
 package io.raftgraph.storage.segment;
 
+import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class SegmentWriter {
   /** Older segments are rarely read, so their sparse index is rebuilt on demand. */
   static final int INDEXED_SEGMENT_COUNT = 16;
+
+  private static final int MIN_UNCACHED_BYTES = 256 << 10;
 
   private final FileSystem fileSystem;
   private final String directory;
@@ -31,11 +35,11 @@ final class SegmentWriter {
   }
 
   /**
-   * Writes the first of {@code records}, which follow {@code start}, with one system call.
+   * Writes the first of {@code records}, which follow {@code start}.
    *
    * @return the number of records written
    */
-  int write(LogPosition start, List<SegmentRecord> records) {
+  int write(LogPosition start, List<SegmentRecord> records, boolean isUncached) {
     if (files.getSegments().isEmpty() || isFull(files.getSegments().getLast(), start)) {
       startSegment(start);
     }
@@ -51,8 +55,15 @@ final class SegmentWriter {
     if (activeFile == null) {
       activeFile = fileSystem.open(segment.getPath(), FileSystem.OpenMode.WRITE);
     }
-    activeFile.write(
-        segment.toFileOffset(start), SegmentRecord.encodeAll(records.subList(0, count)));
+    ByteBuffer encoded =
+        SegmentRecord.encodeAll(
+            records.subList(0, count),
+            Buffers.getScratchBuffer((int) (end.offset() - start.offset())));
+    if (isUncached && encoded.remaining() >= MIN_UNCACHED_BYTES) {
+      activeFile.writeUncached(segment.toFileOffset(start), encoded);
+    } else {
+      activeFile.write(segment.toFileOffset(start), encoded);
+    }
     segment.setEnd(end);
     unsyncedBytes += end.offset() - start.offset();
     if (unsyncedBytes >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {

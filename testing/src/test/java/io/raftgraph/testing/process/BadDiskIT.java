@@ -1,6 +1,5 @@
 package io.raftgraph.testing.process;
 
-import java.util.Map;
 import static io.raftgraph.testing.process.RepairFixture.flipBit;
 import static io.raftgraph.testing.process.RepairFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,9 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** P10: old, damaged, lost and full disks. */
 class BadDiskIT {
-  private static final String PUT_REQUEST = "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}";
+  private static final String PUT_REQUEST =
+      "{\"mutations\": [{\"put_vertex\": {\"vertex\": {\"label\": \"padded\", \"key\": \"v0\"}}}]}";
 
-@TempDir Path directory;
+  @TempDir Path directory;
 
   @Test
   void restoredDiskElectsNobodyWhileTheOtherHolderOfAWriteIsDown() {
@@ -209,7 +209,12 @@ class BadDiskIT {
 
       waitUntil(
           "the leader refuses a put",
-          () -> cluster.sendPost(leader, "/v1/write", PUT_REQUEST).body().contains("node " + follower + ", a replica of shard 0, has less free disk space"));
+          () ->
+              cluster
+                  .sendPost(leader, "/v1/write", PUT_REQUEST)
+                  .body()
+                  .contains(
+                      "node " + follower + ", a replica of shard 0, has less free disk space"));
 
       cluster.killNodes(follower);
       fixture.writeVertices(4);
@@ -218,19 +223,12 @@ class BadDiskIT {
     }
   }
 
-@Test
-void diskBelowItsReserveRefusesOnlyPuts() {
+  @Test
+  void diskBelowItsReserveRefusesOnlyPuts() {
     try (RepairFixture fixture = new RepairFixture(directory, "disk.reserve=100000TiB")) {
       RaftGraphClient client = fixture.cluster.getClient();
       VertexId vertex = RepairFixture.createVertexId(0);
-      assertThat(
-              fixture
-                  .cluster
-                  .sendPost(
-                      1,
-                      "/v1/write",
-                      PUT_REQUEST)
-                  .getErrorCode())
+      assertThat(fixture.cluster.sendPost(1, "/v1/write", PUT_REQUEST).getErrorCode())
           .isEqualTo("STORAGE_FULL");
       assertThat(client.get(vertex).getFound()).isFalse();
       assertThat(client.write(Mutations.deleteVertex(vertex)).getResultsCount()).isOne();
