@@ -1,5 +1,8 @@
 package io.raftgraph.bench.cluster;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import io.raftgraph.client.RaftGraphClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,14 +61,41 @@ public final class CpuPlan {
     setAffinity(0);
   }
 
-  private void setAffinity(int firstIndex) throws IOException, InterruptedException {
-    if (coresPerNode == 0) {
+  /**
+   * Reserves half of the generator's CPUs for the I/O threads of {@code clients}, so that the
+   * latencies they measure do not include waits for the other threads of this process. Has no effect
+   * if nothing is pinned or the generator has one CPU.
+   */
+  public void isolateClients(List<RaftGraphClient> clients) throws IOException, InterruptedException {
+    if (coresPerNode == 0 || getGeneratorCoreCount() < 2) {
       return;
     }
-    String cpuList = formatCpuList(firstIndex, allowedCpus.size());
+    int firstIndex = nodeCount * coresPerNode;
+    int endIndex = firstIndex + getGeneratorCoreCount() / 2;
+    setAffinity(endIndex);
+    for (RaftGraphClient client : clients) {
+      runTaskset("-p", formatCpuList(firstIndex, endIndex), readThreadId(client.getExecutor()));
+    }
+  }
+
+  private static String readThreadId(ExecutorService thread) throws IOException, InterruptedException {
+    try {
+      return thread.submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")).toFile().getName()).get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot read /proc/thread-self", e);
+    }
+  }
+
+  private void setAffinity(int firstIndex) throws IOException, InterruptedException {
+    if (coresPerNode > 0) {
+      runTaskset("-ap", formatCpuList(firstIndex, allowedCpus.size()), Long.toString(ProcessHandle.current().pid()));
+    }
+  }
+
+  private static void runTaskset(String options, String cpuList, String taskId) throws IOException, InterruptedException {
     ProcessBuilder taskset =
         new ProcessBuilder(
-                "taskset", "-a", "-p", "-c", cpuList, Long.toString(ProcessHandle.current().pid()))
+                "taskset", options, "-c", cpuList, taskId)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     // taskset fails if a thread exits while it iterates over them.

@@ -72,8 +72,8 @@ public final class ReconnectBenchmark {
         startConsumers(clients);
         stopConsumers(expiredConsumers);
         run = session.startRun(schedule);
-        crashNode(run);
-        run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT)));
+        session.getCpuPlan().isolateClients(session.getRequestClients());
+crashNode(run); run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT)));
         stopConsumers(behindConsumers);
         run.waitUntil(Duration.ofSeconds(getSecond(STORM_PERCENT)));
         session.reportProgress("Reconnecting all consumers");
@@ -199,7 +199,7 @@ public final class ReconnectBenchmark {
   }
 
   private ClientGroup connectClients() {
-    int threadCount = Math.clamp(session.getCpuPlan().getGeneratorCoreCount() - 2, 1, 6);
+    int threadCount = Math.clamp(session.getCpuPlan().getGeneratorCoreCount() / 2, 1, 6);
     return new ClientGroup(
         RaftGraphClient.newBuilder(session.getControl().getGrpcAddresses()),
         consumers.size(),
