@@ -7,13 +7,13 @@ import io.raftgraph.protocol.wire.WireReader;
 /** Hashes an encoded Change and identifies the payment that caused it. Not thread-safe. */
 public final class ChangeDecoder {
   private final ElementDecoder elements = new ElementDecoder();
-  private final Workload workload;
+  private final PaymentFinder paymentFinder;
   private int operation;
   private int payment;
   private int hash;
 
   public ChangeDecoder(Workload workload) {
-    this.workload = workload;
+    paymentFinder = new PaymentFinder(workload);
   }
 
   public void decodeChange(byte[] bytes, int offset, int length) {
@@ -22,8 +22,7 @@ public final class ChangeDecoder {
     long beforeHash = Digests.ABSENT;
     long afterHash = Digests.ABSENT;
     operation = 0;
-    payment = Workload.NO_PAYMENT;
-    elements.edgeKey = 0;
+    payment = paymentFinder.findPayment(bytes, offset, length);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
       switch (tag >>> 3) {
@@ -31,16 +30,9 @@ public final class ChangeDecoder {
         case Change.VERTEX_FIELD_NUMBER -> elementHash = elements.readVertex();
         case Change.EDGE_FIELD_NUMBER -> elementHash = elements.readEdge();
         case Change.BEFORE_FIELD_NUMBER -> beforeHash = elements.readPropertyMap();
-        case Change.AFTER_FIELD_NUMBER -> {
-          afterHash = elements.readPropertyMap();
-          payment = (int) elements.lastPayment;
-        }
+        case Change.AFTER_FIELD_NUMBER -> afterHash = elements.readPropertyMap();
         default -> reader.skipField(tag);
       }
-    }
-    if (payment == Workload.NO_PAYMENT && elements.edgeKey != 0) {
-      int edgeId = workload.getDataSet().getKeys().getEdgeId(elements.edgeKey);
-      payment = afterHash == Digests.ABSENT ? workload.findDeletingPayment(edgeId) : edgeId;
     }
     hash = Digests.hashChange(operation, elementHash, beforeHash, afterHash);
   }

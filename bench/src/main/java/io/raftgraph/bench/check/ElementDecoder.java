@@ -2,8 +2,6 @@ package io.raftgraph.bench.check;
 
 import com.google.protobuf.CodedInputStream;
 import io.raftgraph.bench.workload.Keys;
-import io.raftgraph.bench.workload.PropertyNames;
-import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.VertexId;
@@ -16,9 +14,7 @@ final class ElementDecoder {
   // Parts of the elements that were read last.
   long sourceHash;
   long targetHash;
-  long edgeKey;
   long propertyValue;
-  long lastPayment;
 
   /** Reads the length of a nested message, and returns the position of its end. */
   int readMessageEnd() {
@@ -45,7 +41,7 @@ final class ElementDecoder {
     long propertiesHash = 0;
     sourceHash = 0;
     targetHash = 0;
-    edgeKey = 0;
+    long edgeKey = 0;
     for (int end = readMessageEnd(); reader.position() < end; ) {
       int tag = reader.readVarint32();
       switch (tag >>> 3) {
@@ -64,7 +60,6 @@ final class ElementDecoder {
 
   long readPropertyMap() {
     long hash = 0;
-    lastPayment = Workload.NO_PAYMENT;
     for (int end = readMessageEnd(); reader.position() < end; ) {
       reader.readVarint32();
       hash += readProperty();
@@ -85,9 +80,6 @@ final class ElementDecoder {
         default -> reader.skipField(tag);
       }
     }
-    if (nameHash == PropertyNames.LAST_PAYMENT.hashCode()) {
-      lastPayment = propertyValue;
-    }
     return Digests.combineHashes(nameHash, propertyValue);
   }
 
@@ -103,7 +95,7 @@ final class ElementDecoder {
     return hash;
   }
 
-  private long readKey() {
+  long readKey() {
     int length = reader.readVarint32();
     int offset = reader.skip(length);
     return length == Keys.LENGTH ? Keys.parseKey(reader.array(), offset) : 0;

@@ -1,13 +1,13 @@
 package io.raftgraph.bench.cluster;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 import io.raftgraph.client.RaftGraphClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -63,10 +63,11 @@ public final class CpuPlan {
 
   /**
    * Reserves half of the generator's CPUs for the I/O threads of {@code clients}, so that the
-   * latencies they measure do not include waits for the other threads of this process. Has no effect
-   * if nothing is pinned or the generator has one CPU.
+   * latencies they measure do not include waits for the other threads of this process. Has no
+   * effect if nothing is pinned or the generator has one CPU.
    */
-  public void isolateClients(List<RaftGraphClient> clients) throws IOException, InterruptedException {
+  public void isolateClients(List<RaftGraphClient> clients)
+      throws IOException, InterruptedException {
     if (coresPerNode == 0 || getGeneratorCoreCount() < 2) {
       return;
     }
@@ -78,9 +79,12 @@ public final class CpuPlan {
     }
   }
 
-  private static String readThreadId(ExecutorService thread) throws IOException, InterruptedException {
+  private static String readThreadId(ExecutorService thread)
+      throws IOException, InterruptedException {
     try {
-      return thread.submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")).toFile().getName()).get();
+      return thread
+          .submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")).toFile().getName())
+          .get();
     } catch (ExecutionException e) {
       throw new IOException("cannot read /proc/thread-self", e);
     }
@@ -88,14 +92,17 @@ public final class CpuPlan {
 
   private void setAffinity(int firstIndex) throws IOException, InterruptedException {
     if (coresPerNode > 0) {
-      runTaskset("-ap", formatCpuList(firstIndex, allowedCpus.size()), Long.toString(ProcessHandle.current().pid()));
+      runTaskset(
+          "-ap",
+          formatCpuList(firstIndex, allowedCpus.size()),
+          Long.toString(ProcessHandle.current().pid()));
     }
   }
 
-  private static void runTaskset(String options, String cpuList, String taskId) throws IOException, InterruptedException {
+  private static void runTaskset(String options, String cpuList, String taskId)
+      throws IOException, InterruptedException {
     ProcessBuilder taskset =
-        new ProcessBuilder(
-                "taskset", options, "-c", cpuList, taskId)
+        new ProcessBuilder("taskset", options, "-c", cpuList, taskId)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     // taskset fails if a thread exits while it iterates over them.

@@ -1,6 +1,8 @@
 package io.raftgraph.bench.payments;
 
 import io.raftgraph.bench.check.ChangeDecoder;
+import io.raftgraph.bench.check.PaymentFinder;
+import io.raftgraph.bench.check.StreamHashes;
 import io.raftgraph.bench.check.Violations;
 import io.raftgraph.bench.check.WriteHistory;
 import io.raftgraph.bench.cluster.ClusterStatuses;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The consumers of one run, in sets that each cover all shards. The first set records the changes
@@ -112,34 +115,47 @@ final class ConsumerFleet {
     progressBySet.add(progress);
     for (int i = 0; i < Math.min(clients.size(), progress.length); i++) {
       Partition shards = new Partition(i, clients.size());
-      ChangeDecoder decoder = new ChangeDecoder(workload);
+      ChangeDecoder decoder = records ? new ChangeDecoder(workload) : null;
+      PaymentFinder paymentFinder = new PaymentFinder(workload);
       consumers.add(
           ChangeConsumer.newBuilder(clients.get(i))
               .setShards(
                   IntStream.range(0, progress.length).filter(shards::contains).boxed().toList())
               .setStart(StartPosition.latest())
               .setHandlerExecutor(Runnable::run)
-              .start(event -> handleChange(event, decoder, progress[event.getShard()], records)));
+              .start(
+                  event ->
+                      handleChange(event, decoder, paymentFinder, progress[event.getShard()])));
     }
   }
 
+  /** {@code decoder} is null unless the set records its changes. */
   private void handleChange(
-      ChangeEvent event, ChangeDecoder decoder, ShardProgress progress, boolean records) {
+      ChangeEvent event,
+      @Nullable ChangeDecoder decoder,
+      PaymentFinder paymentFinder,
+      ShardProgress progress) {
     long nowNs = schedule.getElapsedNs();
-    decoder.decodeChange(
-        event.getEncodedArray(), event.getEncodedOffset(), event.getEncodedLength());
+    byte[] bytes = event.getEncodedArray();
+    int offset = event.getEncodedOffset();
+    int length = event.getEncodedLength();
     if (event.getSequence() != progress.lastSequence.get() + 1) {
       violations.addViolation(
           "shard %d delivered sequence %d after %d"
               .formatted(event.getShard(), event.getSequence(), progress.lastSequence.get()));
     }
-    if (records) {
+    int payment;
+    if (decoder == null) {
+      payment = paymentFinder.findPayment(bytes, offset, length);
+    } else {
+      decoder.decodeChange(bytes, offset, length);
+      payment = decoder.getPayment();
       history.recordChange(decoder, event.getSequence(), Schedule.toTick(nowNs), violations);
     }
-    if (load.isOwnPayment(decoder.getPayment())) {
-      deliveryLatencies.recordLatency(load.getIntendedNs(decoder.getPayment()), nowNs, true);
+    if (load.isOwnPayment(payment)) {
+      deliveryLatencies.recordLatency(load.getIntendedNs(payment), nowNs, true);
     }
-    progress.hash = 31 * progress.hash + decoder.getHash();
+    progress.hash = StreamHashes.appendChange(progress.hash, event);
     progress.lastSequence.setRelease(event.getSequence());
   }
 }

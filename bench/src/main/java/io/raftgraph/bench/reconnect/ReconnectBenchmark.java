@@ -73,7 +73,8 @@ public final class ReconnectBenchmark {
         stopConsumers(expiredConsumers);
         run = session.startRun(schedule);
         session.getCpuPlan().isolateClients(session.getRequestClients());
-crashNode(run); run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT)));
+        crashNode(run);
+        run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT)));
         stopConsumers(behindConsumers);
         run.waitUntil(Duration.ofSeconds(getSecond(STORM_PERCENT)));
         session.reportProgress("Reconnecting all consumers");
@@ -195,6 +196,9 @@ crashNode(run); run.waitUntil(Duration.ofSeconds(getSecond(BEHIND_STOP_PERCENT))
         Period.summarize(result, getSecond(CRASH_PERCENT), getSecond(STEADY_PERCENT)),
         steady,
         storm,
+        IntStream.range(0, getSecond(100))
+            .mapToObj(second -> Period.summarize(result, second, second + 1).write().p99Ms())
+            .toList(),
         result.violations().getExamples());
   }
 

@@ -35,4 +35,5 @@ public record ReconnectReport(
     Period crash,
     Period steady,
     Period storm,
+    List<Double> writeP99MsBySecond,
     List<String> violations) {}

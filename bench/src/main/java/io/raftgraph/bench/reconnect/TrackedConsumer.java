@@ -2,8 +2,7 @@ package io.raftgraph.bench.reconnect;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.raftgraph.bench.check.StreamHashes;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * A consumer of all shards that records what it received, and when, across a restart. Thread-safe.
  */
 final class TrackedConsumer implements ChangeHandler {
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private final Map<Integer, String> tokens = new HashMap<>();
   private final long[] lastMessageTimesNs;
@@ -51,10 +49,7 @@ final class TrackedConsumer implements ChangeHandler {
 
   @Override
   public synchronized void onChange(ChangeEvent event) {
-    long hash =
-        HASHER.hashBytesToLong(
-            event.getEncodedArray(), event.getEncodedOffset(), event.getEncodedLength());
-    hashes[event.getShard()] = 31 * hashes[event.getShard()] + hash;
+    hashes[event.getShard()] = StreamHashes.appendChange(hashes[event.getShard()], event);
     sequences[event.getShard()] = event.getSequence();
   }
 
