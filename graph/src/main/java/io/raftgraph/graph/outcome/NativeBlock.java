@@ -1,5 +1,6 @@
 package io.raftgraph.graph.outcome;
 
+import io.raftgraph.graph.memory.BlockPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -11,7 +12,7 @@ final class NativeBlock {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   NativeBlock(int byteCount) {
-    buffer = new UnsafeBuffer(UnsafeApi.allocateMemory(byteCount), byteCount);
+    buffer = new UnsafeBuffer(BlockPool.SHARED.allocateBlock(byteCount), byteCount);
   }
 
   void retain() {
@@ -20,7 +21,7 @@ final class NativeBlock {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      UnsafeApi.freeMemory(buffer.addressOffset());
+      BlockPool.SHARED.freeBlock(buffer.addressOffset(), buffer.capacity());
     }
   }
 }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class OutcomeTable implements AutoCloseable {
-  private static final int PARTITION_COUNT = 256;
   private static final int INDEX_BATCH_SIZE = 16;
   private static final int GROUP_INTERVAL_MS = 1000;
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
@@ -36,7 +35,7 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   private final ByteQueue records = new ByteQueue();
-  private final @Nullable IndexPartition[] partitions = new IndexPartition[PARTITION_COUNT];
+  private final OutcomeIndex index = new OutcomeIndex(records);
   private final ArrayDeque<Group> groups = new ArrayDeque<>();
   private final WireWriter lengthWriter = new WireWriter(Integer.BYTES);
   private final WireReader keyReader = new WireReader();
@@ -45,7 +44,6 @@ public final class OutcomeTable implements AutoCloseable {
   private final long[] unindexed = new long[3 * INDEX_BATCH_SIZE];
 
   private int unindexedLength;
-  private long indexBytes;
 
   /** Keeps the compiler from removing the loads that prefetch index slots. */
   @SuppressWarnings("UnusedVariable")
@@ -88,7 +86,7 @@ public final class OutcomeTable implements AutoCloseable {
 
   public @Nullable RequestOutcome find(RequestKey key) {
     long position = findPosition(key);
-    if (position == IndexPartition.NOT_FOUND) {
+    if (position == OutcomeIndex.NOT_FOUND) {
       return null;
     }
     int length = new WireReader(records.read(position - Integer.BYTES, Integer.BYTES)).readInt();
@@ -106,12 +104,12 @@ public final class OutcomeTable implements AutoCloseable {
       records.discardBefore(groups.removeFirst().endPosition);
     }
     if (groups.isEmpty()) {
-      releaseIndex();
+      index.clear();
     }
   }
 
   public long getMemoryBytes() {
-    return records.getMemoryBytes() + indexBytes;
+    return records.getMemoryBytes() + index.getMemoryBytes();
   }
 
   public Frozen freeze() {
@@ -137,65 +135,19 @@ public final class OutcomeTable implements AutoCloseable {
   @Override
   public void close() {
     records.close();
-    releaseIndex();
+    index.clear();
   }
 
-  private long findPosition(RequestKey key) {
-    for (int offset = 0; offset < unindexedLength; offset += 3) {
-      if (getUnindexedKey(offset).equals(key) && unindexed[offset + 2] >= records.getHead()) {
-        return unindexed[offset + 2];
-      }
-    }
-    IndexPartition partition = partitions[getPartitionIndex(key)];
-    return partition == null ? IndexPartition.NOT_FOUND : partition.find(key);
-  }
+private long findPosition(RequestKey key) {
+for (int offset = 0; offset < unindexedLength; offset += 3) { if (unindexed[offset] == key.high() && unindexed[offset + 1] == key.low() && unindexed[offset + 2] >= records.getHead()) { return unindexed[offset + 2]; } }
+return index.findPosition(key); }
 
-  /** The first loop's loads are independent, so their cache misses overlap. */
-  private void indexBatch() {
-    long slots = 0;
-    for (int offset = 0; offset < unindexedLength; offset += 3) {
-      RequestKey key = getUnindexedKey(offset);
-      slots |= getPartition(key).readHomeSlot(key);
-    }
-    prefetchedSlots = slots;
-    for (int offset = 0; offset < unindexedLength; offset += 3) {
-      RequestKey key = getUnindexedKey(offset);
-      IndexPartition partition = getPartition(key);
-      indexBytes -= partition.getMemoryBytes();
-      partition.add(key, unindexed[offset + 2]);
-      indexBytes += partition.getMemoryBytes();
-    }
-    unindexedLength = 0;
-  }
-
-  private RequestKey getUnindexedKey(int offset) {
-    return new RequestKey(unindexed[offset], unindexed[offset + 1]);
-  }
-
-  private IndexPartition getPartition(RequestKey key) {
-    IndexPartition partition = partitions[getPartitionIndex(key)];
-    if (partition == null) {
-      partition = new IndexPartition(records);
-      partitions[getPartitionIndex(key)] = partition;
-      indexBytes += partition.getMemoryBytes();
-    }
-    return partition;
-  }
-
-  private void releaseIndex() {
-    for (int index = 0; index < PARTITION_COUNT; index++) {
-      IndexPartition partition = partitions[index];
-      if (partition != null) {
-        partition.release();
-        partitions[index] = null;
-      }
-    }
-    indexBytes = 0;
-  }
-
-  private static int getPartitionIndex(RequestKey key) {
-    return (int) key.low() & (PARTITION_COUNT - 1);
-  }
+/** The first loop's loads are independent, so their cache misses overlap. */
+private void indexBatch() { long slots = 0;
+for (int offset = 0; offset < unindexedLength; offset += 3) { slots |= index.readHomeSlot(unindexed[offset], unindexed[offset + 1]); }
+prefetchedSlots = slots;
+for (int offset = 0; offset < unindexedLength; offset += 3) { index.addPosition(unindexed[offset], unindexed[offset + 1], unindexed[offset + 2]); }
+unindexedLength = 0; }
 
   private void readGroups(DataInputStream input) throws IOException {
     int groupCount = Integer.reverseBytes(input.readInt());

@@ -25,7 +25,8 @@ final class Delta {
   // A list node starts with its set of added records.
   private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
   private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
-  private static final int LIST_ID = LIST_NEXT + 8;
+  private static final int LIST_TOMBSTONE_COUNT = LIST_NEXT + 8;
+private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -79,8 +80,7 @@ final class Delta {
   }
 
   static int getDegreeChange(long listNode) {
-    return RecordSets.getRecordCount(listNode)
-        - RecordSets.getRecordCount(getTombstoneSet(listNode));
+    return listNode == NULL ? 0 : RecordSets.getRecordCount(listNode) - UnsafeApi.getInt(listNode + LIST_TOMBSTONE_COUNT);
   }
 
   static int getVertexHash(long vertexSlot) {
@@ -88,7 +88,7 @@ final class Delta {
   }
 
   long findVertex(Slice id, int hash) {
-    return findNode(vertices, toVertexKey(hash), VERTEX_ID, id);
+    for (long slot = vertices.findFirst(toVertexKey(hash)); slot != NULL; slot = OffHeapHashTable.findNext(slot)) { long node = OffHeapHashTable.getValue(slot); if (OffHeapArena.equalsString(node + VERTEX_ID, id.array(), id.offset(), id.length())) { return node; } } return NULL;
   }
 
   /** Returns the table slot of the first vertex whose hash is at least {@code hash}, or NULL. */
@@ -97,49 +97,34 @@ final class Delta {
   }
 
   long findList(ListId list) {
-    return findNode(lists, OffHeapHashTable.toKey(list.listHash), LIST_ID, list.encoded);
+    for (long slot = lists.findFirst(list.tableKey); slot != NULL; slot = OffHeapHashTable.findNext(slot)) { long node = OffHeapHashTable.getValue(slot); if (list.hasName(node + LIST_ID)) { return node; } } return NULL;
   }
 
   /** For prefetching: compares only hashes, because a collision merely loads another list. */
   long findListByHash(ListId list) {
-    return lists.findFirstValue(OffHeapHashTable.toKey(list.listHash));
+    return lists.findFirstValue(list.tableKey);
   }
 
   void addListSlot(ListId list, CacheLineLoader loader) {
-    lists.addHomeSlot(OffHeapHashTable.toKey(list.listHash), loader);
+    lists.addHomeSlot(list.tableKey, loader);
   }
 
-  /** Returns whether there is a node to load. */
-  boolean addListNode(ListId list, CacheLineLoader loader) {
+  /** Returns the node, or NULL. */
+  long addListNode(ListId list, CacheLineLoader loader) {
     long node = findListByHash(list);
     loader.addRange(
-        node, LIST_ID + Math.min(list.encoded.length(), OffHeapArena.READABLE_PADDING_BYTES));
-    return node != NULL;
+        node, LIST_ID + Integer.BYTES + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
+    return node;
   }
 
   void addVertexSlot(int hash, CacheLineLoader loader) {
     vertices.addHomeSlot(toVertexKey(hash), loader);
   }
 
-  void addVertexNode(int hash, Slice id, CacheLineLoader loader) {
-    loader.addRange(
-        vertices.findFirstValue(toVertexKey(hash)),
-        VERTEX_ID + Math.min(id.length(), OffHeapArena.READABLE_PADDING_BYTES));
-  }
+  void addVertexNode(ListId list, CacheLineLoader loader) { loader.addRange(vertices.findFirstValue(toVertexKey(list.vertexHash)), VERTEX_ID + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES)); }
 
-  /** Adds what {@link #insertEdge} touches after it has searched for the list node. */
-  void addInsertionTargets(ListId list, EdgeRecord record, CacheLineLoader loader) {
-    long node = findListByHash(list);
-    if (node == NULL) {
-      addVertexNode(list.vertexHash, list.vertex, loader);
-    } else {
-      records.addInsertionTargets(node, record, loader);
-    }
-  }
-
-  void setVertex(Slice id, long version, Slice storedProperties) {
-    long node = findOrCreateVertex(id, VertexIds.hash(id));
-    long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
+void setVertex(ListId row, long version, Slice storedProperties) { long node = findOrCreateVertex(row.vertex(), row.vertexHash);
+long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
     if (oldProperties != NULL) {
       arena.recycleBuffer(oldProperties, Integer.BYTES + UnsafeApi.getInt(oldProperties));
     }
@@ -154,7 +139,7 @@ final class Delta {
 
   void insertEdge(ListId list, EdgeRecord record) {
     records.insert(findOrCreateList(list), record);
-    edgeCountChanges[ListId.getDirection(list.listKey).ordinal()]++;
+    edgeCountChanges[ListId.getDirection(list.listKey()).ordinal()]++;
   }
 
   void removeEdge(ListId list, EdgeRecord position) {
@@ -164,8 +149,10 @@ final class Delta {
         UnsafeApi.putLong(node + LIST_TOMBSTONES, arena.allocateNode(RecordSets.SET_BYTES));
       }
       tombstones.insert(getTombstoneSet(node), position);
+// The copy saves a read of the degree one cache miss.
+UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombstoneSet(node)));
     }
-    edgeCountChanges[ListId.getDirection(list.listKey).ordinal()]--;
+    edgeCountChanges[ListId.getDirection(list.listKey()).ordinal()]--;
   }
 
   long getAllocatedBytes() {
@@ -178,7 +165,7 @@ final class Delta {
   private long findOrCreateVertex(Slice id, int hash) {
     long node = findVertex(id, hash);
     if (node == NULL) {
-      node = createNode(vertices, toVertexKey(hash), VERTEX_ID, id);
+      node = arena.allocateNode(VERTEX_ID + OffHeapArena.getStringSize(id)); OffHeapArena.writeString(node + VERTEX_ID, id); vertices.insert(toVertexKey(hash), node);
       UnsafeApi.putLong(node + VERTEX_VERSION, UNCHANGED);
     }
     return node;
@@ -187,29 +174,12 @@ final class Delta {
   private long findOrCreateList(ListId list) {
     long node = findList(list);
     if (node == NULL) {
-      long vertexNode = findOrCreateVertex(list.vertex, list.vertexHash);
-      node = createNode(lists, OffHeapHashTable.toKey(list.listHash), LIST_ID, list.encoded);
+      long vertexNode = findOrCreateVertex(list.vertex(), list.vertexHash);
+      node = arena.allocateNode(LIST_ID + Integer.BYTES + list.nameBytes); list.writeName(node + LIST_ID); lists.insert(list.tableKey, node);
       UnsafeApi.putLong(node + LIST_NEXT, getFirstList(vertexNode));
       UnsafeApi.putLong(vertexNode + VERTEX_FIRST_LIST, node);
     }
     return node;
-  }
-
-  private long createNode(OffHeapHashTable table, long key, int idOffset, Slice id) {
-    long node = arena.allocateNode(idOffset + OffHeapArena.getStringSize(id));
-    OffHeapArena.writeString(node + idOffset, id);
-    table.insert(key, node);
-    return node;
-  }
-
-  private static long findNode(OffHeapHashTable table, long key, int idOffset, Slice id) {
-    for (long slot = table.findFirst(key); slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
-      long node = OffHeapHashTable.getValue(slot);
-      if (OffHeapArena.equalsString(node + idOffset, id)) {
-        return node;
-      }
-    }
-    return NULL;
   }
 
   private static long toVertexKey(int hash) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeCursor {
   private final MergedListReader reader = new MergedListReader();
   private final ListId listId = new ListId();
-  private final EdgeRecordEncoder positionEncoder = new EdgeRecordEncoder();
-  private final PropertyCodec propertyCodec = new PropertyCodec();
+  private final PositionEncoder positionEncoder = new PositionEncoder();
+  private final WireWriter idBuffer = new WireWriter();
   private final WireWriter neighborBuffer = new WireWriter();
   private final WireWriter propertiesBuffer = new WireWriter();
 
@@ -24,11 +24,11 @@ public final class EdgeCursor {
   private final Slice neighborKey = new Slice();
   private final Slice key = new Slice();
   private final Slice properties = new Slice();
-  private final Slice scratch = new Slice();
   private GraphView view = Snapshot.EMPTY;
   private long modificationCount;
   private long fromMs;
   private long degree;
+private long expectedEdgeCount = Long.MAX_VALUE;
   private @Nullable EdgeRecord startPosition;
   private EdgeRecord record = new EdgeRecord();
   private boolean started;
@@ -89,6 +89,10 @@ public final class EdgeCursor {
     return found != null;
   }
 
+/** Sets how many edges the caller usually reads of a list. Only performance depends on it. */
+public void setExpectedEdgeCount(long edgeCount) { expectedEdgeCount = edgeCount; }
+
+@SuppressWarnings("ReferenceEquality")
   public boolean next() {
     if (finished) {
       return false;
@@ -96,12 +100,12 @@ public final class EdgeCursor {
     if (!started || modificationCount != view.modificationCount) {
       seek();
     }
-    EdgeRecord next = degree == 0 ? null : reader.next();
+    EdgeRecord next = reader.next();
     if (next == null || next.timestampMs < fromMs) {
       finished = true;
       return false;
     }
-    record = next;
+if (record != next) { record = next; }
     return true;
   }
 
@@ -124,6 +128,10 @@ public final class EdgeCursor {
     return neighbor.wrap(neighborBuffer);
   }
 
+/** Appends {@link #neighbor} after its length as a varint. */
+public void writeNeighbor(WireWriter output) {
+if (!VertexIds.writeShortId(record.array, record.identityOffset, view.labels, output)) { neighbor().writeDelimited(output); } }
+
   public Slice neighborLabel() {
     return view.labels.resolveSymbol(record.array, record.identityOffset, neighborLabel);
   }
@@ -144,17 +152,12 @@ public final class EdgeCursor {
 
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
-    propertyCodec.expand(getStoredProperties(), view.propertyPrefixes, fieldNumber, output);
+    PropertyCodec.expand(record.array, record.propertiesOffset(), record.end, view.propertyPrefixes, fieldNumber, output);
   }
 
   /** Points {@code result} at one property, without decoding the others. */
   public boolean findProperty(Slice name, PropertyReader result) {
-    return propertyCodec.findProperty(getStoredProperties(), name, view.propertyPrefixes, result);
-  }
-
-  private Slice getStoredProperties() {
-    int offset = Varints.skip(record.array, record.versionOffset());
-    return scratch.wrap(record.array, offset, record.end - offset);
+    return PropertyCodec.findProperty(record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);
   }
 
   private void openList(
@@ -167,9 +170,8 @@ public final class EdgeCursor {
   }
 
   private void locateList(Slice vertex, EdgeDirection direction, Slice label) {
-    do {
-      listId.set(vertex, direction, view.labels.findId(label), label);
-    } while (view.applyQueueFor(listId.vertexHash));
+ListId.writeId(vertex, direction, view.labels.findId(label), label, idBuffer.clear());
+view.applyQueueFor(listId.wrap(idBuffer.array(), 0).vertexHash, true);
     degree = reader.locate(view, listId);
     modificationCount = view.modificationCount;
   }
@@ -180,10 +182,10 @@ public final class EdgeCursor {
         startPosition = record.copySortKey();
       }
       // The label is encoded again because it may have entered the dictionary meanwhile.
-      Slice label = ListId.getLabel(listId.listKey, view.labels, scratch).copy();
-      locateList(listId.vertex.copy(), ListId.getDirection(listId.listKey), label);
+      Slice label = ListId.getLabel(listId.listKey(), view.labels, new Slice()).copy();
+      locateList(listId.vertex().copy(), ListId.getDirection(listId.listKey()), label);
     }
-    reader.seek(startPosition);
+    reader.seek(startPosition, fromMs, expectedEdgeCount);
     started = true;
   }
 }

@@ -1,102 +1,227 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.storage.file.CorruptFileException;
-import java.util.ArrayList;
-import java.util.List;
+import io.raftgraph.protocol.wire.WireWriter;
+import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 /**
- * Loads the beginning of several edge lists into the processor's cache.
+ * Loads what several reads of lists, edges or vertices will touch into the processor's cache.
  *
- * <p>Opening a list is a chain of three dependent cache misses per layer: hash slot, header,
- * records. Java has no prefetch instruction, so this class follows the chains of all lists
- * together, one link at a time, and reads each link's addresses in a tight loop whose misses
- * overlap. Reusable; not thread-safe.
+ * <p>A read is a chain of up to four dependent cache misses per layer. Java has no prefetch
+ * instruction, so this class follows the chains of all reads together, one link at a time, and reads
+ * each link's addresses in a tight loop whose misses overlap.
+ *
+ * <p>An {@code add} method does nothing if the batch is full. Its view must stay open until {@link
+ * #loadLists}. Reusable; not thread-safe.
  */
 public final class EdgePrefetcher {
   /** The records of this many lists fit the first-level cache. */
   public static final int MAX_LIST_COUNT = 32;
 
-  /** About as much as a cursor copies first. */
-  private static final int MAX_RECORD_BYTES = 1408;
+  private static final int VERTEX_LOOKUP = -1;
+  private static final int EDGE_LOOKUP = -2;
+  private static final Slice ROW_KEY = new Slice();
 
-  private static final class Entry {
-    final ListId list = new ListId();
-    GraphView view = Snapshot.EMPTY;
+  private final GraphView[] views = new GraphView[MAX_LIST_COUNT];
+  private final int[] idOffsets = new int[MAX_LIST_COUNT];
+
+  /** The number of records that older layers must supply to a scan, or the kind of a lookup. */
+  private final int[] recordCounts = new int[MAX_LIST_COUNT];
+
+  /** The oldest timestamp of a scan, or the identity hash of an edge lookup. */
+  private final long[] arguments = new long[MAX_LIST_COUNT];
+
+  /** Pairs of a delta block whose descriptor is being loaded, and the bytes to load from it next. */
+  private final long[] pendingBlocks = new long[4 * MAX_LIST_COUNT];
+
+  private final WireWriter ids = new WireWriter();
+  private final ListId list = new ListId();
+  private final ListLocation location = new ListLocation();
+  private final PositionEncoder positionEncoder = new PositionEncoder();
+  private final CacheLineLoader loader = new CacheLineLoader();
+  private int readCount;
+  private int pendingLength;
+
+  /** Adds a scan of up to {@code edgeCount} of the newest edges that are not older than {@code fromMs}. */
+  public void addList(GraphView view, Slice vertex, EdgeDirection direction, Slice label, long fromMs, long edgeCount) {
+    if (!isFull()) {
+      int idOffset = ListId.writeId(vertex, direction, view.labels.findId(label), label, ids);
+      addRead(view, idOffset, MergedListReader.getFirstBatchCount(edgeCount), fromMs);
+    }
   }
 
-  private final List<Entry> entries = new ArrayList<>();
-  private final VertexHeader header = new VertexHeader();
-  private final CacheLineLoader loader = new CacheLineLoader();
-  private int entryCount;
+  /** Adds a call of {@link VertexCursor#find} or {@link GraphStore#getVertexVersion}. */
+  public void addVertexLookup(GraphView view, Slice vertex) {
+    if (!isFull()) {
+      addRead(view, ListId.writeId(vertex, ROW_KEY, ids), VERTEX_LOOKUP, 0);
+    }
+  }
 
-  /**
-   * Adds a list, unless the batch is full. {@code view} must not change until {@link #loadLists}.
-   */
-  public void addList(GraphView view, Slice vertex, EdgeDirection direction, Slice label) {
-    view.checkOpen();
-    if (isFull()) {
-      return;
+  /** Adds a call of {@link EdgeCursor#find}. */
+  public void addEdgeLookup(GraphView view, Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    if (!isFull()) {
+      int idOffset = ListId.writeId(vertex, direction, view.labels.findId(label), label, ids);
+      addRead(view, idOffset, EDGE_LOOKUP, positionEncoder.encodePosition(view, 0, neighbor, key).hashIdentity());
     }
-    if (entryCount == entries.size()) {
-      entries.add(new Entry());
+  }
+
+  void addEdgeLookup(GraphView view, ListId edgeList, EdgeRecord identity) {
+    if (!isFull()) {
+      addRead(view, ListId.writeId(edgeList.vertex(), edgeList.listKey(), ids), EDGE_LOOKUP, identity.hashIdentity());
     }
-    Entry entry = entries.get(entryCount++);
-    entry.view = view;
-    entry.list.set(vertex, direction, view.labels.findId(label), label);
   }
 
   public boolean isFull() {
-    return entryCount == MAX_LIST_COUNT;
+    return readCount == MAX_LIST_COUNT;
   }
 
-  /** Loads the added lists, and starts a new batch. */
+  /** Loads what was added, and starts a new batch. */
   public void loadLists() {
-    for (int index = 0; index < entryCount; index++) {
-      addSlots(entries.get(index));
+    int count = readCount;
+    readCount = 0;
+    pendingLength = 0;
+    for (int index = 0; index < count; index++) {
+      addSlots(index);
     }
     loader.loadAddresses();
-    for (int index = 0; index < entryCount; index++) {
-      addHeaders(entries.get(index));
+    for (int index = 0; index < count; index++) {
+      addNodes(index);
     }
     loader.loadAddresses();
-    for (int index = 0; index < entryCount; index++) {
-      addRecords(entries.get(index));
-    }
-    loader.loadAddresses();
-    entryCount = 0;
-  }
-
-  private void addSlots(Entry entry) {
-    for (Delta delta : entry.view.deltas) {
-      delta.addListSlot(entry.list, loader);
-    }
-    loader.addSnapshotSlot(entry.view.getSnapshot(), entry.list.vertexHash);
-  }
-
-  private void addHeaders(Entry entry) {
-    for (Delta delta : entry.view.deltas) {
-      delta.addListNode(entry.list, loader);
-    }
-    loader.addSnapshotHeader(entry.view.getSnapshot(), entry.list.vertexHash);
-  }
-
-  private void addRecords(Entry entry) {
-    for (Delta delta : entry.view.deltas) {
-      long node = delta.findListByHash(entry.list);
-      if (RecordSets.getRecordCount(node) > 0) {
-        loader.addRange(
-            RecordBlocks.getContent(node), Math.min(RecordBlocks.getSize(node), MAX_RECORD_BYTES));
+    long uncachedReads = 0;
+    for (int index = 0; index < count; index++) {
+      if (recordCounts[index] != VERTEX_LOOKUP && !addRecords(index)) {
+        uncachedReads |= 1L << index;
       }
     }
-    Snapshot snapshot = entry.view.getSnapshot();
+    loader.loadAddresses();
+    for (int index = 0; index < pendingLength; index += 2) {
+      RecordBlocks.addContent(pendingBlocks[index], (int) pendingBlocks[index + 1], loader);
+    }
+    for (; uncachedReads != 0; uncachedReads &= uncachedReads - 1) {
+      addUncachedRecords(Long.numberOfTrailingZeros(uncachedReads));
+    }
+    loader.loadAddresses();
+    ids.clear();
+  }
+
+  private void addRead(GraphView view, int idOffset, int recordCount, long argument) {
+    view.checkOpen();
+    views[readCount] = view;
+    idOffsets[readCount] = idOffset;
+    recordCounts[readCount] = recordCount;
+    arguments[readCount++] = argument;
+  }
+
+  /** Points {@link #list} at the id of a read, and returns its view. */
+  private GraphView selectRead(int index) {
+    list.wrap(ids.array(), idOffsets[index]);
+    return views[index];
+  }
+
+  private void addSlots(int index) {
+    GraphView view = selectRead(index);
+    if (recordCounts[index] == VERTEX_LOOKUP) {
+      for (Delta delta : view.deltas) {
+        delta.addVertexSlot(list.vertexHash, loader);
+      }
+      loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
+      return;
+    }
+    for (Delta delta : view.deltas) {
+      delta.addListSlot(list, loader);
+    }
+    if (view.locationCache != null) {
+      view.locationCache.addEntry(list, loader);
+    }
+  }
+
+  private void addNodes(int index) {
+    GraphView view = selectRead(index);
+    if (recordCounts[index] == VERTEX_LOOKUP) {
+      for (Delta delta : view.deltas) {
+        delta.addVertexNode(list, loader);
+      }
+      loader.addSnapshotHeader(view.getSnapshot(), list.vertexHash);
+      return;
+    }
+    for (Delta delta : view.deltas) {
+      delta.addListNode(list, loader);
+    }
+    if (!readCachedLocation(view)) {
+      loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
+    }
+  }
+
+  /** Returns false if it added the snapshot's header instead of its records. */
+  private boolean addRecords(int index) {
+    GraphView view = selectRead(index);
+    for (Delta delta : view.deltas) {
+      long node = delta.findListByHash(list);
+      if (node != NULL && recordCounts[index] != 0) {
+        addDeltaRecords(index, delta, node);
+      }
+    }
+    if (readCachedLocation(view)) {
+      addSnapshotRecords(index);
+      return true;
+    }
+    loader.addSnapshotHeader(view.getSnapshot(), list.vertexHash);
+    return false;
+  }
+
+  private void addDeltaRecords(int index, Delta delta, long node) {
+    int recordCount = recordCounts[index];
+    if (recordCount == EDGE_LOOKUP) {
+      delta.records.addIdentityTargets(node, arguments[index], loader);
+      return;
+    }
+    int byteCount = recordCount * TYPICAL_RECORD_BYTES;
+    RecordBlocks.addContent(node, byteCount, loader);
+    if (RecordBlocks.getSize(node) < byteCount) {
+      addBlock(RecordBlocks.getNext(node), byteCount);
+    }
+    recordCounts[index] = Math.max(0, recordCount - RecordSets.getRecordCount(node));
+    if (recordCounts[index] > 0) {
+      addBlock(Delta.getTombstoneSet(node), MergedListReader.TOMBSTONE_BATCH_BYTES);
+    }
+  }
+
+  private void addBlock(long block, int byteCount) {
+    if (block != NULL && pendingLength < pendingBlocks.length) {
+      loader.addRange(block, RecordSets.SET_BYTES);
+      pendingBlocks[pendingLength++] = block;
+      pendingBlocks[pendingLength++] = byteCount;
+    }
+  }
+
+  private void addUncachedRecords(int index) {
     try {
-      if (header.find(snapshot, entry.list.vertex, entry.list.vertexHash)
-          && header.findList(entry.list.listKey)) {
-        snapshot.content.addRange(
-            header.listOffset, (int) Math.min(header.recordBytes, MAX_RECORD_BYTES), loader);
-      }
+      location.find(selectRead(index), list);
+      addSnapshotRecords(index);
     } catch (CorruptFileException _) {
       // The read of this list reports it.
     }
+  }
+
+  private void addSnapshotRecords(int index) {
+    SnapshotContent content = views[index].getSnapshot().content;
+    int recordCount = recordCounts[index];
+    if (recordCount != EDGE_LOOKUP) {
+      if (recordCount > 0 && location.newestMs >= arguments[index]) {
+        int batchCount = MergedListReader.getSnapshotBatchCount(recordCount, arguments[index]);
+        content.addRange(location.listOffset, location.estimateBytes(batchCount), loader);
+      }
+    } else if (ListIndex.isPresent(location.recordCount)) {
+      long slot = ListIndex.getHomeSlot(arguments[index], ListIndex.getSlotCount(location.recordCount));
+      content.addRange(location.getIdentityTableOffset() + slot * Integer.BYTES, 8 * Integer.BYTES, loader);
+    } else {
+      content.addRange(location.listOffset, location.estimateBytes(location.recordCount), loader);
+    }
+  }
+
+  private boolean readCachedLocation(GraphView view) {
+    return view.locationCache != null && view.locationCache.readLocation(list, location);
   }
 }

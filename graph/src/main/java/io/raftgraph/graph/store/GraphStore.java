@@ -21,9 +21,9 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private static final Slice NO_PROPERTIES = new Slice();
 
   private final MutationQueue queue = new MutationQueue();
-  private final VertexCursor vertexCursor = new VertexCursor();
-  private final EdgeCursor edgeCursor = new EdgeCursor();
+private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
+private MutationEncoder encoder;
   private Snapshot snapshot;
   private long frozenGeneration;
   private long installedGeneration;
@@ -36,7 +36,9 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   public GraphStore(Snapshot snapshot) {
     super(new Delta[1], snapshot.labels.copy(), snapshot.propertyPrefixes.copy());
     this.snapshot = snapshot.retain();
+resetSnapshotCaches();
     deltas[0] = new Delta(labels);
+encoder = new MutationEncoder(labels, propertyPrefixes);
   }
 
   @Override
@@ -46,109 +48,36 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /** Returns the version of {@code vertex}, or 0 if it does not exist. */
   public long getVertexVersion(Slice vertex) {
-    return vertexCursor.find(this, vertex) ? vertexCursor.version() : 0;
-  }
-
-  public long getDegree(Slice vertex, EdgeDirection direction, Slice label) {
-    edgeCursor.open(this, vertex, direction, label);
-    return edgeCursor.degree();
-  }
+checkOpen();
+int hash = VertexIds.hash(vertex);
+applyQueueFor(hash, false);
+return rowFinder.findVersion(this, vertex, hash); }
 
   public void putVertex(Slice vertex, long version, Slice properties) {
     if (version <= 0) {
       throw new IllegalArgumentException("version must be positive, but is " + version);
     }
-    queue.addVertex(vertex, version, properties);
+    encoder.writeVertex(vertex, version, properties, queue.getOutput());
     finishMutation();
   }
 
   /** Deletes the row of {@code vertex}, if it exists, and leaves its edges. */
   public void deleteVertex(Slice vertex) {
-    queue.addVertex(vertex, 0, NO_PROPERTIES);
+    encoder.writeVertex(vertex, 0, NO_PROPERTIES, queue.getOutput());
     finishMutation();
   }
 
   /** Adds an edge half that the caller knows to be absent. Reads no older layer. */
-  public void insertEdge(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice properties) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    queue.addEdge(
-        MutationQueue.Kind.INSERT_EDGE,
-        vertex,
-        direction,
-        label,
-        neighbor,
-        key,
-        timestampMs,
-        version,
-        properties);
-    finishMutation();
-  }
+public void insertEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) { notifyListeners(vertex, direction, label, neighbor, key);
+encoder.writeEdge(MutationEncoder.INSERT_EDGE, vertex, direction, label, neighbor, key, timestampMs, version, properties, queue.getOutput()); finishMutation(); }
 
-  /**
-   * Removes an edge half that the caller knows to have {@code timestampMs}. Reads no older layer.
-   */
-  public void removeEdge(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    queue.addEdge(
-        MutationQueue.Kind.REMOVE_EDGE,
-        vertex,
-        direction,
-        label,
-        neighbor,
-        key,
-        timestampMs,
-        0,
-        NO_PROPERTIES);
-    finishMutation();
-  }
+/** Adds or replaces an edge half. */
+public void putEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) { notifyListeners(vertex, direction, label, neighbor, key);
+encoder.writeEdge(MutationEncoder.PUT_EDGE, vertex, direction, label, neighbor, key, timestampMs, version, properties, queue.getOutput()); finishMutation(); }
 
-  /** Adds or replaces an edge half. */
-  public void putEdge(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice properties) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    queue.addEdge(
-        MutationQueue.Kind.PUT_EDGE,
-        vertex,
-        direction,
-        label,
-        neighbor,
-        key,
-        timestampMs,
-        version,
-        properties);
-    finishMutation();
-  }
-
-  /** Removes an edge half, and returns whether it existed. */
-  public boolean deleteEdge(
-      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
-    boolean exists = edgeCursor.find(this, vertex, direction, label, neighbor, key);
-    if (exists) {
-      removeEdge(vertex, direction, label, neighbor, key, edgeCursor.timestampMs());
-    }
-    return exists;
-  }
+/** Removes an edge half, if it exists. */
+public void deleteEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) { notifyListeners(vertex, direction, label, neighbor, key);
+encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, queue.getOutput()); finishMutation(); }
 
   public void addEdgeListener(EdgeListener listener) {
     edgeListeners.add(listener);
@@ -172,6 +101,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     propertyPrefixes = propertyPrefixes.copy();
     deltas = new Delta[frozenDeltas.length + 1];
     deltas[0] = new Delta(labels);
+encoder = new MutationEncoder(labels, propertyPrefixes);
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
     return frozen;
   }
@@ -198,6 +128,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     deltas = remainingDeltas.toArray(Delta[]::new);
     snapshot.release();
     snapshot = merged.retain();
+resetSnapshotCaches();
   }
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
@@ -221,28 +152,33 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   @Override
   public void close() {
     releaseLayers();
+freeLocationCache();
   }
 
-  @Override
-  void applyQueue() {
+  /** Applies queued mutations. Until the next mutation, several threads may then read the store. */
+@Override public void applyQueue() {
     if (queue.getSizeBytes() > 0) {
       beginChange();
-      MutationApplier.applyQueue(queue, this);
+      if (locationCache != null && locationCache.needsWideEntries()) {
+locationCache.free();
+locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
+}
+queue.applyTo(this);
     }
   }
 
   @Override
-  boolean applyQueueFor(int vertexHash) {
-    boolean isQueued = queue.containsVertex(vertexHash);
-    if (isQueued) {
-      applyQueue();
-    }
-    return isQueued;
-  }
+void applyQueueFor(int vertexHash, boolean includesEdges) { if (queue.containsVertex(vertexHash, includesEdges)) { applyQueue(); } }
+
+private void resetSnapshotCaches() {
+freeLocationCache();
+if (snapshot.getSizeBytes() > 0) { locationCache = new ListLocationCache(snapshot.getSizeBytes(), false); deletedPages = new DeletedPages(snapshot.getSizeBytes()); } }
+
+private void freeLocationCache() { if (locationCache != null) { locationCache.free(); locationCache = null; } }
 
   private void finishMutation() {
     beginChange();
-    if (queue.isFull()) {
+    queue.finishMutation(); if (queue.isFull()) {
       applyQueue();
     }
   }

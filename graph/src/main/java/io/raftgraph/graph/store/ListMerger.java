@@ -22,7 +22,7 @@ final class ListMerger {
 
   void open(GraphView source, ListId list) {
     degree = Math.toIntExact(reader.locate(source, list));
-    reader.seek(null);
+    reader.seek(null, Long.MIN_VALUE, Long.MAX_VALUE);
     recordCount = 0;
     recordBytes = 0;
     blockOffsets.clear();

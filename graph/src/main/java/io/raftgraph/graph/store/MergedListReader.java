@@ -1,18 +1,27 @@
 package io.raftgraph.graph.store;
 
-import static io.raftgraph.graph.store.OffHeapArena.NULL;
-
 import org.jspecify.annotations.Nullable;
+import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 /**
  * Reads one edge list across the layers of a view. After {@link #locate}, call either {@link #seek}
  * or {@link #findIdentity}, once. A change of the view invalidates the reader.
+ *
+ * <p>The newest edges are usually in the active delta, so the snapshot's records and the tombstones
+ * are read only when the scan reaches them.
  */
+@SuppressWarnings("ReferenceEquality")
 final class MergedListReader {
-  private final VertexHeader header = new VertexHeader();
-  private final SnapshotRecordReader snapshotReader = new SnapshotRecordReader();
+  static final int TOMBSTONE_BATCH_BYTES = 256;
+
+  private static final int MAX_FIRST_BATCH_COUNT = 32;
+  private static final int MAX_WINDOW_BATCH_COUNT = 12;
+
+  private final ListLocation location = new ListLocation();
+  private final SnapshotRecordReader snapshotReader = new SnapshotRecordReader(location);
   private GraphView view = Snapshot.EMPTY;
-  private boolean isInSnapshot;
+  private ListId list = new ListId();
 
   /** By layer. */
   private long[] listNodes = new long[0];
@@ -20,89 +29,81 @@ final class MergedListReader {
   /** Two per layer: for its records and for its tombstones. */
   private DeltaRecordReader[] deltaReaders = new DeltaRecordReader[0];
 
-  /** The readers that stand on a record, newest layer first. */
-  private RecordReader[] recordSources = new RecordReader[1];
+  /** The reader whose record was returned last. */
+  private RecordReader current = snapshotReader;
 
-  private RecordReader[] tombstoneSources = new RecordReader[0];
-  private int recordSourceCount;
-  private int tombstoneSourceCount;
+  /** A record of {@link #current} with a greater timestamp precedes those of all other readers. */
+  private long otherNewestMs;
 
-  /** The index in {@link #recordSources} of the reader whose record was returned last, or -1. */
-  private int consumedSource;
+  private boolean hasCurrent;
+  private boolean isSnapshotPending;
+  private boolean areTombstonesPending;
+  private @Nullable EdgeRecord startPosition;
+  private int snapshotBatchCount;
 
-  /** Finds {@code list} in each layer of {@code source}, and returns its number of edges. */
-  long locate(GraphView source, ListId list) {
+  /** Returns how many records a scan of {@code edgeCount} edges copies first; one more shows its end. */
+  static int getFirstBatchCount(long edgeCount) {
+    return (int) Math.min(edgeCount, MAX_FIRST_BATCH_COUNT - 1) + 1;
+  }
+
+  /** A window of time usually ends within the newest records of the snapshot. */
+  static int getSnapshotBatchCount(int missingCount, long fromMs) {
+    return fromMs == Long.MIN_VALUE ? missingCount : Math.min(missingCount, MAX_WINDOW_BATCH_COUNT);
+  }
+
+  /** Finds a list in each layer of {@code source}, and returns its number of edges. Keeps {@code id}. */
+  long locate(GraphView source, ListId id) {
     source.checkOpen();
     view = source;
+    list = id;
     Delta[] deltas = source.deltas;
     if (deltas.length > listNodes.length) {
       allocateReaders(deltas.length);
     }
-    long degree = 0;
+    location.find(source, id);
+    snapshotReader.layer = deltas.length;
+    long degree = location.recordCount;
     for (int layer = 0; layer < deltas.length; layer++) {
-      listNodes[layer] = deltas[layer].findList(list);
+      listNodes[layer] = deltas[layer].findList(id);
       degree += Delta.getDegreeChange(listNodes[layer]);
-    }
-    Snapshot snapshot = source.getSnapshot();
-    isInSnapshot =
-        header.find(snapshot, list.vertex, list.vertexHash) && header.findList(list.listKey);
-    if (isInSnapshot) {
-      snapshotReader.open(snapshot, header);
-      snapshotReader.layer = deltas.length;
-      degree += header.recordCount;
     }
     return degree;
   }
 
-  /** Makes {@link #next} start after {@code position}, or at the newest edge if it is null. */
-  void seek(@Nullable EdgeRecord position) {
-    recordSourceCount = 0;
-    tombstoneSourceCount = 0;
-    consumedSource = -1;
+  /**
+   * Makes {@link #next} start after {@code position}, or at the newest edge if it is null. Keeps
+   * {@code position}.
+   *
+   * @param fromMs records with a smaller timestamp may be left out
+   * @param edgeCount the number of records that the caller expects to read
+   */
+  void seek(@Nullable EdgeRecord position, long fromMs, long edgeCount) {
+    startPosition = position;
+    hasCurrent = false;
+    areTombstonesPending = true;
+    isSnapshotPending = location.recordCount > 0 && location.newestMs >= fromMs;
+    snapshotReader.hasRecord = false;
+    int missingCount = getFirstBatchCount(edgeCount);
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
-      long listNode = listNodes[layer];
-      DeltaRecordReader reader = deltaReaders[2 * layer];
-      if (seekSet(deltas[layer].records, listNode, position, reader)) {
-        recordSources[recordSourceCount++] = reader;
-      }
-      reader = deltaReaders[2 * layer + 1];
-      if (seekSet(deltas[layer].tombstones, Delta.getTombstoneSet(listNode), position, reader)) {
-        tombstoneSources[tombstoneSourceCount++] = reader;
-      }
+      long node = listNodes[layer];
+      seekSet(deltas[layer].records, node, position, missingCount * TYPICAL_RECORD_BYTES, deltaReaders[2 * layer]);
+      missingCount = Math.max(1, missingCount - RecordSets.getRecordCount(node));
     }
-    if (isInSnapshot) {
-      if (position != null) {
-        snapshotReader.seekBlock(position, view.labels);
-      }
-      if (snapshotReader.advancePast(position, view.labels)) {
-        recordSources[recordSourceCount++] = snapshotReader;
-      }
-    }
+    snapshotBatchCount = getSnapshotBatchCount(missingCount, fromMs);
   }
 
   /** Returns the next record, valid until this reader moves, or null at the end. */
   @Nullable EdgeRecord next() {
-    RecordReader[] sources = recordSources;
-    while (true) {
-      if (consumedSource >= 0 && !sources[consumedSource].next()) {
-        removeSource(sources, consumedSource, --recordSourceCount);
-      }
-      if (recordSourceCount == 0) {
-        consumedSource = -1;
-        return null;
-      }
-      int first = 0;
-      for (int index = 1; index < recordSourceCount; index++) {
-        if (sources[index].record.compare(sources[first].record, view.labels) < 0) {
-          first = index;
-        }
-      }
-      consumedSource = first;
-      if (tombstoneSourceCount == 0 || !advanceTombstones(sources[first])) {
-        return sources[first].record;
+    if (hasCurrent) {
+      RecordReader reader = current;
+      if (!reader.next()) {
+        reader.hasRecord = false;
+      } else if (reader.record.timestampMs > otherNewestMs) {
+        return reader.record;
       }
     }
+    return selectRecord();
   }
 
   /** Returns the record with the identity of {@code position}, whose timestamp it overwrites. */
@@ -110,57 +111,133 @@ final class MergedListReader {
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
       DeltaRecordReader reader = deltaReaders[2 * layer];
-      if (listNodes[layer] != NULL
-          && deltas[layer].records.findIdentity(listNodes[layer], position, reader)) {
+      if (listNodes[layer] != NULL && deltas[layer].records.findIdentity(listNodes[layer], position, reader)) {
         return hasTombstone(reader) ? null : reader.record;
       }
     }
-    boolean exists =
-        isInSnapshot && snapshotReader.findIdentity(position) && !hasTombstone(snapshotReader);
+    boolean exists = location.recordCount > 0 && snapshotReader.findIdentity(view.getSnapshot(), position) && !hasTombstone(snapshotReader);
     return exists ? snapshotReader.record : null;
+  }
+
+  /** Notes that the result of {@link #findIdentity} is being deleted. */
+  void markDeleted(EdgeRecord record) {
+    if (record == snapshotReader.record && ListIndex.isPresent(location.recordCount) && view.deletedPages != null) {
+      view.deletedPages.addRecord(snapshotReader.getRecordOffset(), record.length());
+    }
+  }
+
+  private @Nullable EdgeRecord selectRecord() {
+    while (true) {
+      RecordReader first = findFirstReader();
+      if (isSnapshotPending && (first == null || first.record.timestampMs <= location.newestMs)) {
+        openSnapshot();
+      } else if (first == null) {
+        hasCurrent = false;
+        return null;
+      } else if (first.layer > 0 && advanceTombstones(first)) {
+        skipDeletedRecords(first);
+      } else {
+        current = first;
+        hasCurrent = true;
+        return first.record;
+      }
+    }
+  }
+
+  /** Among equal positions, the newest layer comes first. Also sets {@link #otherNewestMs}. */
+  private @Nullable RecordReader findFirstReader() {
+    RecordReader first = snapshotReader.hasRecord ? snapshotReader : null;
+    long newestMs = isSnapshotPending ? location.newestMs : Long.MIN_VALUE;
+    for (int layer = snapshotReader.layer - 1; layer >= 0; layer--) {
+      RecordReader reader = deltaReaders[2 * layer];
+      if (!reader.hasRecord) {
+        continue;
+      }
+      if (first != null) {
+        newestMs = Math.max(newestMs, Math.min(first.record.timestampMs, reader.record.timestampMs));
+      }
+      if (first == null || reader.record.compare(first.record, view.labels) <= 0) {
+        first = reader;
+      }
+    }
+    otherNewestMs = newestMs;
+    return first;
+  }
+
+  private void openSnapshot() {
+    isSnapshotPending = false;
+    snapshotReader.open(view.getSnapshot(), snapshotBatchCount);
+    if (startPosition != null) {
+      snapshotReader.seekBlock(startPosition, view.labels);
+    }
+    snapshotReader.hasRecord = snapshotReader.advancePast(startPosition, view.labels);
+    if (startPosition == null && location.newestMs == ListLocation.UNKNOWN_TIMESTAMP && view.locationCache != null) {
+      location.newestMs = snapshotReader.record.timestampMs;
+      view.locationCache.writeLocation(list, location);
+    }
+  }
+
+  /** Moves past the deleted record of {@code reader}, and past deleted pages that follow it. */
+  private void skipDeletedRecords(RecordReader reader) {
+    boolean canSkipTombstones = reader == snapshotReader;
+    for (int layer = 1; layer < snapshotReader.layer; layer++) {
+      canSkipTombstones &= !deltaReaders[2 * layer].hasRecord;
+    }
+    if (canSkipTombstones && view.deletedPages != null && snapshotReader.skipPages(view.deletedPages)) {
+      seekTombstones(snapshotReader.record);
+    }
+    reader.hasRecord = reader.next();
   }
 
   private boolean hasTombstone(RecordReader source) {
     for (int layer = 0; layer < source.layer; layer++) {
       long set = Delta.getTombstoneSet(listNodes[layer]);
-      if (view.deltas[layer].tombstones.findPosition(
-          set, source.record, deltaReaders[2 * layer + 1])) {
+      if (view.deltas[layer].tombstones.findPosition(set, source.record, deltaReaders[2 * layer + 1])) {
         return true;
       }
     }
     return false;
   }
 
-  /** Advances newer layers' tombstones to the record of {@code source}; true if one cancels it. */
+  /**
+   * Advances newer layers' tombstones to the record of {@code source}, and returns whether one cancels
+   * it. If none does, {@link #otherNewestMs} covers them.
+   */
   private boolean advanceTombstones(RecordReader source) {
-    int index = 0;
-    while (index < tombstoneSourceCount && tombstoneSources[index].layer < source.layer) {
-      int order = tombstoneSources[index].record.compare(source.record, view.labels);
-      if (order == 0) {
-        return true;
-      } else if (order > 0) {
-        index++;
-      } else if (!tombstoneSources[index].next()) {
-        removeSource(tombstoneSources, index, --tombstoneSourceCount);
+    if (areTombstonesPending) {
+      seekTombstones(startPosition);
+    }
+    for (int layer = 0; layer < source.layer; layer++) {
+      RecordReader tombstones = deltaReaders[2 * layer + 1];
+      while (tombstones.hasRecord) {
+        int order = tombstones.record.compare(source.record, view.labels);
+        if (order == 0) {
+          return true;
+        }
+        if (order > 0) {
+          otherNewestMs = Math.max(otherNewestMs, tombstones.record.timestampMs);
+          break;
+        }
+        tombstones.hasRecord = tombstones.next();
       }
     }
     return false;
   }
 
-  private boolean seekSet(
-      RecordSets sets, long set, @Nullable EdgeRecord position, DeltaRecordReader reader) {
-    return RecordSets.getRecordCount(set) > 0
-        && reader.open(sets.findBlock(set, position)).advancePast(position, view.labels);
+  private void seekTombstones(@Nullable EdgeRecord position) {
+    areTombstonesPending = false;
+    Delta[] deltas = view.deltas;
+    for (int layer = 0; layer < deltas.length; layer++) {
+      seekSet(deltas[layer].tombstones, Delta.getTombstoneSet(listNodes[layer]), position, TOMBSTONE_BATCH_BYTES, deltaReaders[2 * layer + 1]);
+    }
   }
 
-  private static void removeSource(RecordReader[] sources, int index, int remainingCount) {
-    System.arraycopy(sources, index + 1, sources, index, remainingCount - index);
+  private void seekSet(RecordSets sets, long set, @Nullable EdgeRecord position, int batchBytes, DeltaRecordReader reader) {
+    reader.hasRecord = RecordSets.getRecordCount(set) > 0 && reader.open(sets.findBlock(set, position), 0, batchBytes).advancePast(position, view.labels);
   }
 
   private void allocateReaders(int layerCount) {
     listNodes = new long[layerCount];
-    recordSources = new RecordReader[layerCount + 1];
-    tombstoneSources = new RecordReader[layerCount];
     deltaReaders = new DeltaRecordReader[2 * layerCount];
     for (int index = 0; index < deltaReaders.length; index++) {
       deltaReaders[index] = new DeltaRecordReader();

@@ -1,124 +1,146 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.graph.store.MutationQueue.Item;
-import io.raftgraph.graph.store.MutationQueue.Kind;
-import java.util.Arrays;
+import io.raftgraph.protocol.wire.WireWriter;
+import static io.raftgraph.graph.store.MutationEncoder.DELETE_EDGE;
+import static io.raftgraph.graph.store.MutationEncoder.INSERT_EDGE;
+import static io.raftgraph.graph.store.MutationEncoder.SET_VERTEX;
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 /**
- * Applies a {@link MutationQueue} to the active delta of a store. One mutation is a chain of
- * dependent cache misses: hash slot, node, block. The applier first follows the chains of all
- * queued mutations together, one link at a time, so that their misses overlap.
+ * Applies the output of a {@link MutationEncoder} to the active delta of a store. One mutation is a
+ * chain of dependent cache misses: hash slot, node, block. The applier first follows the chains of a
+ * batch together, one link at a time, so that their misses overlap.
  */
 final class MutationApplier {
-  /** An applier keeps no state between calls. Sharing it among stores keeps it in the cache. */
-  private static final ThreadLocal<MutationApplier> INSTANCES =
-      ThreadLocal.withInitial(MutationApplier::new);
+  static final int BATCH_SIZE = EdgePrefetcher.MAX_LIST_COUNT;
 
-  private final Item[] items = new Item[MutationQueue.CAPACITY];
-  private final ListId[] lists = new ListId[MutationQueue.CAPACITY];
-  private final EdgeRecordEncoder[] encoders = new EdgeRecordEncoder[MutationQueue.CAPACITY];
-  private final EdgeRecordEncoder positionEncoder = new EdgeRecordEncoder();
+  /** An applier keeps no state between calls. Sharing it among stores keeps it in the cache. */
+  private static final ThreadLocal<MutationApplier> INSTANCES = ThreadLocal.withInitial(MutationApplier::new);
+
+  /** For each edge mutation of the batch: its list id, and the node or block that it has reached. */
+  private final int[] idOffsets = new int[BATCH_SIZE];
+
+  private final long[] addresses = new long[BATCH_SIZE];
+  private final ListId list = new ListId();
+  private final EdgeRecord record = new EdgeRecord();
+  private final EdgeRecord position = new EdgeRecord();
+  private final WireWriter positionBuffer = new WireWriter();
+  private final Slice properties = new Slice();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final EdgePrefetcher lookupPrefetcher = new EdgePrefetcher();
   private final MergedListReader listReader = new MergedListReader();
-  private final VertexCursor vertexCursor = new VertexCursor();
+  private final RowFinder rowFinder = new RowFinder();
 
-  private MutationApplier() {
-    Arrays.setAll(items, _ -> new Item());
-    Arrays.setAll(lists, _ -> new ListId());
-    Arrays.setAll(encoders, _ -> new EdgeRecordEncoder());
-  }
+  private MutationApplier() {}
 
-  static void applyQueue(MutationQueue queue, GraphStore store) {
+  /** Applies any number of whole mutations. Does not apply the queue of {@code store}. */
+  static void applyMutations(GraphStore store, byte[] array, int offset, int length) {
     MutationApplier applier = INSTANCES.get();
-    int count = queue.drainItems(applier.items);
-    for (int index = 0; index < count; index++) {
-      applier.encodeItem(store, index);
-    }
-    applier.prefetchItems(store, count);
-    for (int index = 0; index < count; index++) {
-      applier.applyItem(store, index);
-    }
-  }
-
-  /**
-   * The only step that adds symbols, so their ids follow log order however mutations are batched.
-   */
-  private void encodeItem(GraphStore store, int index) {
-    Item item = items[index];
-    if (item.kind == Kind.SET_VERTEX) {
-      item.properties.wrap(encoders[index].compressProperties(store, item.properties));
-      return;
-    }
-    lists[index].set(item.vertex, item.direction, store.labels.intern(item.label), item.label);
-    if (item.kind == Kind.REMOVE_EDGE) {
-      encoders[index].encodePosition(store, item.timestampMs, item.neighbor, item.key);
-    } else {
-      encoders[index].encodeRecord(
-          store, item.timestampMs, item.neighbor, item.key, item.version, item.properties);
+    int end = offset + length;
+    while (offset < end) {
+      int batchEnd = applier.prefetchBatch(store, array, offset, end);
+      while (offset < batchEnd) {
+        offset = applier.applyMutation(store, array, offset);
+      }
     }
   }
 
-  private void prefetchItems(GraphStore store, int count) {
+  /** Returns the offset after the batch. */
+  private int prefetchBatch(GraphStore store, byte[] array, int offset, int end) {
     Delta delta = store.deltas[0];
-    for (int index = 0; index < count; index++) {
-      Item item = items[index];
-      if (item.kind == Kind.SET_VERTEX) {
-        delta.addVertexSlot(item.vertexHash, loader);
-        loader.addSnapshotSlot(store.getSnapshot(), item.vertexHash);
+    int edgeCount = 0;
+    for (int count = 0; count < BATCH_SIZE && offset < end; count++) {
+      byte kind = array[offset];
+      list.wrap(array, offset + 1);
+      if (kind == SET_VERTEX) {
+        lookupPrefetcher.addVertexLookup(store, list.vertex());
       } else {
-        delta.addListSlot(lists[index], loader);
+        idOffsets[edgeCount++] = offset + 1;
+        delta.addListSlot(list, loader);
+        if (kind != INSERT_EDGE) {
+          lookupPrefetcher.addEdgeLookup(store, list, record.wrap(array, list.end()));
+        }
       }
-      if (item.kind == Kind.PUT_EDGE) {
-        lookupPrefetcher.addList(store, item.vertex, item.direction, item.label);
-      }
+      offset = Varints.skipDelimited(array, list.end());
     }
     loader.loadAddresses();
-    for (int index = 0; index < count; index++) {
-      Item item = items[index];
-      if (item.kind == Kind.SET_VERTEX) {
-        delta.addVertexNode(item.vertexHash, item.vertex, loader);
-        loader.addSnapshotHeader(store.getSnapshot(), item.vertexHash);
-      } else if (!delta.addListNode(lists[index], loader)) {
-        delta.addVertexSlot(item.vertexHash, loader);
-      }
-    }
-    loader.loadAddresses();
-    for (int index = 0; index < count; index++) {
-      if (items[index].kind != Kind.SET_VERTEX) {
-        delta.addInsertionTargets(lists[index], encoders[index].record, loader);
-      }
-    }
-    loader.loadAddresses();
+    loadNodes(delta, array, edgeCount);
+    loadBlocks(delta, array, edgeCount);
     lookupPrefetcher.loadLists();
+    return offset;
   }
 
-  private void applyItem(GraphStore store, int index) {
-    Item item = items[index];
+  private void loadNodes(Delta delta, byte[] array, int edgeCount) {
+    for (int index = 0; index < edgeCount; index++) {
+      addresses[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader);
+      if (addresses[index] == NULL) {
+        delta.addVertexSlot(list.vertexHash, loader);
+      }
+    }
+    loader.loadAddresses();
+  }
+
+  private void loadBlocks(Delta delta, byte[] array, int edgeCount) {
+    int blockCount = 0;
+    for (int index = 0; index < edgeCount; index++) {
+      list.wrap(array, idOffsets[index]);
+      if (addresses[index] == NULL) {
+        delta.addVertexNode(list, loader);
+        continue;
+      }
+      long block = delta.records.addInsertionTargets(addresses[index], record.wrap(array, list.end()), loader);
+      if (block != NULL) {
+        addresses[blockCount++] = block;
+      }
+    }
+    loader.loadAddresses();
+    for (int index = 0; index < blockCount; index++) {
+      RecordBlocks.addContent(addresses[index], RecordSets.MAX_BLOCK_BYTES, loader);
+    }
+    loader.loadAddresses();
+  }
+
+  /** Returns the offset of the next mutation. */
+  private int applyMutation(GraphStore store, byte[] array, int offset) {
+    byte kind = array[offset];
+    int bodyOffset = list.wrap(array, offset + 1).end();
+    int end = Varints.skipDelimited(array, bodyOffset);
+    if (kind == SET_VERTEX) {
+      setVertex(store, array, Varints.skip(array, bodyOffset), end);
+      return end;
+    }
+    record.wrap(array, bodyOffset);
+    if (kind != INSERT_EDGE) {
+      removeExistingEdge(store);
+    }
+    if (kind != DELETE_EDGE) {
+      store.deltas[0].insertEdge(list, record);
+    }
+    return end;
+  }
+
+  private void setVertex(GraphStore store, byte[] array, int versionOffset, int end) {
+    long version = Varints.readLong(array, versionOffset);
+    int offset = Varints.skip(array, versionOffset);
+    long oldVersion = rowFinder.findVersion(store, list.vertex(), list.vertexHash);
     Delta delta = store.deltas[0];
-    switch (item.kind) {
-      case SET_VERTEX -> {
-        boolean existed = vertexCursor.find(store, item.vertex);
-        delta.setVertex(item.vertex, item.version, item.properties);
-        delta.vertexCountChange += Long.signum(item.version) - (existed ? 1 : 0);
-      }
-      case INSERT_EDGE -> delta.insertEdge(lists[index], encoders[index].record);
-      case PUT_EDGE -> {
-        removeExistingEdge(store, item, lists[index]);
-        delta.insertEdge(lists[index], encoders[index].record);
-      }
-      case REMOVE_EDGE -> delta.removeEdge(lists[index], encoders[index].record);
+    delta.setVertex(list, version, properties.wrap(array, offset, end - offset));
+    delta.vertexCountChange += Long.signum(version) - Long.signum(oldVersion);
+  }
+
+  private void removeExistingEdge(GraphStore store) {
+    listReader.locate(store, list);
+    EdgeRecord existing = listReader.findIdentity(encodePosition(0));
+    if (existing != null) {
+      listReader.markDeleted(existing);
+      store.deltas[0].removeEdge(list, encodePosition(existing.timestampMs));
     }
   }
 
-  private void removeExistingEdge(GraphStore store, Item item, ListId list) {
-    EdgeRecord position = positionEncoder.encodePosition(store, 0, item.neighbor, item.key);
-    listReader.locate(store, list);
-    EdgeRecord existing = listReader.findIdentity(position);
-    if (existing != null) {
-      store.deltas[0].removeEdge(
-          list,
-          positionEncoder.encodePosition(store, existing.timestampMs, item.neighbor, item.key));
-    }
+  /** Returns the position with {@code timestampMs} and the identity of {@link #record}. */
+  private EdgeRecord encodePosition(long timestampMs) {
+    int bodyOffset = EdgeRecord.beginRecord(timestampMs, positionBuffer.clear());
+    positionBuffer.writeRaw(record.array, record.identityOffset, record.versionOffset() - record.identityOffset).endDelimited(bodyOffset);
+    return position.wrap(positionBuffer.array(), 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.graph.memory.BlockPool;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
@@ -10,12 +11,13 @@ final class OffHeapArena {
   static final long NULL = 0;
   private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
 
-  /** Follows each chunk, so that a prefetch may overestimate the size of a node by this much. */
+  /** Ends each chunk, so that a prefetch or a word access may exceed an allocation by this much. */
   static final int READABLE_PADDING_BYTES = 64;
 
-  private static final int MIN_CHUNK_BYTES = 4 << 10;
-  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final int MIN_CHUNK_BYTES = BlockPool.MIN_BLOCK_BYTES;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
 
+/** Pairs of address and size. */
   private final LongArrayList chunks = new LongArrayList();
 
   /** Heads of the lists of recycled buffers, by the base-2 logarithm of their capacity. */
@@ -40,10 +42,9 @@ final class OffHeapArena {
     return Integer.BYTES + bytes.length();
   }
 
-  static void writeString(long address, Slice bytes) {
-    UnsafeApi.putInt(address, bytes.length());
-    copyFromHeap(bytes.array(), bytes.offset(), bytes.length(), address + Integer.BYTES);
-  }
+static void writeString(long address, Slice bytes) { writeString(address, bytes.array(), bytes.offset(), bytes.length()); }
+
+static void writeString(long address, byte[] array, int offset, int length) { UnsafeApi.putInt(address, length); copyFromHeap(array, offset, length, address + Integer.BYTES); }
 
   /** Replaces the content of {@code buffer} by the string at {@code address}. */
   static WireWriter readString(long address, WireWriter buffer) {
@@ -53,30 +54,18 @@ final class OffHeapArena {
     return buffer;
   }
 
-  static boolean equalsString(long address, Slice bytes) {
-    int length = bytes.length();
-    if (UnsafeApi.getInt(address) != length) {
-      return false;
-    }
-    byte[] array = bytes.array();
-    int offset = Objects.checkFromIndexSize(bytes.offset(), length, array.length);
-    long heapOffset = ARRAY_BASE + offset;
-    long content = address + Integer.BYTES;
-    int index = 0;
-    for (; index <= length - Long.BYTES; index += Long.BYTES) {
-      if (UnsafeApi.getLong(content + index) != UnsafeApi.getLong(array, heapOffset + index)) {
-        return false;
-      }
-    }
-    for (; index < length; index++) {
-      if (UnsafeApi.getByte(content + index) != array[offset + index]) {
-        return false;
-      }
-    }
-    return true;
-  }
+  static boolean equalsString(long address, byte[] array, int offset, int length) {
+if (UnsafeApi.getInt(address) != length) { return false; }
+long content = address + Integer.BYTES;
+int last = length - Long.BYTES;
+long difference = 0;
+if (last < 0) {
+for (int index = 0; index < length; index++) { difference |= UnsafeApi.getByte(content + index) ^ array[offset + index]; }
+return difference == 0; }
+for (int index = 0; index < last; index += Long.BYTES) { if (UnsafeApi.getLong(content + index) != ShortRanges.getLong(array, offset + index)) { return false; } }
+return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + last); }
 
-  /**
+/**
    * Returns the capacity of the buffer that {@link #allocateBuffer} gives for {@code byteCount}.
    */
   static int getBufferCapacity(int byteCount) {
@@ -115,19 +104,19 @@ final class OffHeapArena {
   }
 
   void free() {
-    chunks.forEachOrderedLong(UnsafeApi::freeMemory);
+    for (int index = 0; index < chunks.size(); index += 2) { BlockPool.SHARED.freeBlock(chunks.getLong(index), chunks.getLong(index + 1)); }
     chunks.clear();
   }
 
   private long allocate(int byteCount) {
     long alignedBytes = (byteCount + 7L) & -8;
     if (alignedBytes > limit - position) {
-      long chunkBytes = Math.clamp(allocatedBytes / 4, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-      if (alignedBytes > chunkBytes / 2) {
-        return allocateChunk(alignedBytes);
+      long chunkBytes = Math.clamp(Long.highestOneBit(allocatedBytes / 4), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+      if (alignedBytes > chunkBytes / 4) {
+        return allocateChunk(alignedBytes + READABLE_PADDING_BYTES);
       }
       position = allocateChunk(chunkBytes);
-      limit = position + chunkBytes;
+      limit = position + chunkBytes - READABLE_PADDING_BYTES;
     }
     long address = position;
     position += alignedBytes;
@@ -135,8 +124,7 @@ final class OffHeapArena {
   }
 
   private long allocateChunk(long byteCount) {
-    long address = UnsafeApi.allocateMemory(byteCount + READABLE_PADDING_BYTES);
-    chunks.addLong(address);
+    long address = BlockPool.SHARED.allocateBlock(byteCount); chunks.addLong(address); chunks.addLong(byteCount);
     allocatedBytes += byteCount;
     return address;
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.graph.memory.BlockPool;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import java.util.Arrays;
@@ -16,7 +17,7 @@ final class OffHeapHashTable {
   private static final int PARTITION_BITS = 7;
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   private static final int SLOT_BYTES = 2 * Long.BYTES;
-  private static final int INITIAL_CAPACITY_BITS = 2;
+  private static final int INITIAL_CAPACITY_BITS = 3;
   private static final long EMPTY_KEY = 0;
 
   private final long[] addresses = new long[PARTITION_COUNT];
@@ -28,6 +29,11 @@ final class OffHeapHashTable {
   static long toKey(long hash) {
     return (hash >>> 1) | 1;
   }
+
+/** Returns a key whose partition follows from the high bits of the non-negative {@code prefix}. */
+static long toKey(int prefix, long hash) {
+long partition = (long) prefix >>> (Integer.SIZE - 1 - PARTITION_BITS);
+return toKey((partition << (Long.SIZE - PARTITION_BITS)) | (hash >>> PARTITION_BITS)); }
 
   static long getKey(long slot) {
     return UnsafeApi.getLong(slot);
@@ -42,10 +48,11 @@ final class OffHeapHashTable {
     return getKey(slot + SLOT_BYTES) == getKey(slot) ? slot + SLOT_BYTES : NULL;
   }
 
-  /** Adds the first slots of the search for {@code key}. At least four follow every home slot. */
+  /** Adds the first slots of the search for {@code key}. */
   void addHomeSlot(long key, CacheLineLoader loader) {
     if (addresses[getPartition(key)] != NULL) {
-      loader.addRange(getHomeSlot(key), 3 * SLOT_BYTES);
+      long slot = getHomeSlot(key);
+loader.addRange(slot, (int) Math.min(3L * SLOT_BYTES, getSentinel(getPartition(key)) - slot));
     }
   }
 
@@ -82,7 +89,7 @@ final class OffHeapHashTable {
 
   void insert(long key, long value) {
     int partition = getPartition(key);
-    if (sizes[partition] >= (3L << capacityBits[partition]) / 4) {
+    if (sizes[partition] >= (5L << capacityBits[partition]) / 8) {
       growPartition(partition);
     }
     long slot = probe(key);
@@ -126,10 +133,8 @@ final class OffHeapHashTable {
   }
 
   void free() {
-    for (long address : addresses) {
-      UnsafeApi.freeMemory(address);
-    }
-    Arrays.fill(addresses, NULL);
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) { BlockPool.SHARED.freeBlock(addresses[partition], getPartitionBytes(partition)); }
+Arrays.fill(addresses, NULL);
     Arrays.fill(sizes, 0);
   }
 
@@ -144,7 +149,8 @@ final class OffHeapHashTable {
 
   private long getHomeSlot(long key) {
     int partition = getPartition(key);
-    long index = (key << (PARTITION_BITS + 1)) >>> (Long.SIZE - capacityBits[partition]);
+    long fraction = (key << (PARTITION_BITS + 1)) >>> 1;
+long index = (fraction - (fraction >>> 3)) >>> (Long.SIZE - 1 - capacityBits[partition]);
     return addresses[partition] + index * SLOT_BYTES;
   }
 
@@ -153,18 +159,15 @@ final class OffHeapHashTable {
     return addresses[partition] + getPartitionBytes(partition) - SLOT_BYTES;
   }
 
-  /** Probes do not wrap around, so overflow slots follow the last home slot. */
-  private long getPartitionBytes(int partition) {
-    long capacity = 1L << capacityBits[partition];
-    return (capacity + capacity / 16 + 4) * SLOT_BYTES;
-  }
+  /** Probes do not wrap around, so the last eighth of the slots are not home slots. */
+private long getPartitionBytes(int partition) { return (long) SLOT_BYTES << capacityBits[partition]; }
 
-  private void growPartition(int partition) {
+private void growPartition(int partition) {
     long oldAddress = addresses[partition];
     long oldBytes = oldAddress == NULL ? 0 : getPartitionBytes(partition);
     capacityBits[partition] = (byte) Math.max(INITIAL_CAPACITY_BITS, capacityBits[partition] + 1);
     long newBytes = getPartitionBytes(partition);
-    long target = UnsafeApi.allocateMemory(newBytes);
+    long target = BlockPool.SHARED.allocateBlock(newBytes);
     UnsafeApi.setMemory(target, newBytes, (byte) 0);
     addresses[partition] = target;
     // Doubling moves no home slot closer to the end, so the last run still fits.
@@ -175,7 +178,7 @@ final class OffHeapHashTable {
         target += SLOT_BYTES;
       }
     }
-    UnsafeApi.freeMemory(oldAddress);
+    BlockPool.SHARED.freeBlock(oldAddress, oldBytes);
     allocatedBytes += newBytes - oldBytes;
   }
 

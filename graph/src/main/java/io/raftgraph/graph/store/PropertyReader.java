@@ -99,14 +99,8 @@ public final class PropertyReader {
     }
   }
 
-  /** Moves to a stored property, whose name and value are not adjacent. */
-  void moveToValue(Slice propertyName, int tag, Slice value) {
-    hasMessage = false;
-    name.wrap(propertyName);
-    storedTag = tag;
-    storedValue.wrap(value);
-    readValue(tag, value.array(), value.offset());
-  }
+/** Moves to the value of a stored property. The caller sets {@link #name}, which is not adjacent. */
+void moveToValue(int tag, byte[] array, int offset, int length) { hasMessage = false; storedTag = tag; storedValue.wrap(array, offset, length); readValue(tag, array, offset); }
 
   private void readValue(int tag, byte[] array, int offset) {
     valueFieldNumber = WireFormat.getTagFieldNumber(tag);

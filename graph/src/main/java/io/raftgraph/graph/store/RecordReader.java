@@ -13,6 +13,9 @@ abstract sealed class RecordReader permits DeltaRecordReader, SnapshotRecordRead
   /** The index of this reader's layer in its view; 0 is the newest. */
   int layer;
 
+/** Whether a scan of {@link MergedListReader} has yet to consume {@link #record}. */
+boolean hasRecord;
+
   private int batchEnd;
 
   final boolean next() {

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordSets {
   static final int SET_BYTES = RecordBlocks.DESCRIPTOR_BYTES + 16;
-  private static final int MAX_BLOCK_BYTES = 2048;
+  static final int MAX_BLOCK_BYTES = 2048;
+
+private static final int SEARCH_BATCH_BYTES = 256;
 
   /** An upper bound of the timestamps of the records and of the tree's keys. */
   private static final int MAX_TIMESTAMP = RecordBlocks.DESCRIPTOR_BYTES;
@@ -66,7 +68,7 @@ final class RecordSets {
     if (!hasTree(set) || identityIndex == null) {
       return reader.open(set).scanForIdentity(position, Integer.MAX_VALUE);
     }
-    long slot = identityIndex.findFirst(getIdentityKey(set, position));
+    long slot = identityIndex.findFirst(getIdentityKey(set, position.hashIdentity()));
     for (; slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
       position.timestampMs = OffHeapHashTable.getValue(slot);
       if (findPosition(set, position, reader)) {
@@ -76,21 +78,17 @@ final class RecordSets {
     return false;
   }
 
-  /** Adds the memory that {@link #insert} touches, except for a block that only the tree finds. */
-  void addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
-    if (precedesAll(set, record)) {
-      int freeBytes = Math.min(record.length(), RecordBlocks.getFreeBytes(set));
-      loader.addRange(
-          RecordBlocks.getContent(set) - freeBytes,
-          freeBytes < record.length() ? RecordBlocks.getSize(set) : freeBytes);
-    } else {
-      loader.addRange(
-          RecordBlocks.getContent(set), Math.min(RecordBlocks.getSize(set), MAX_BLOCK_BYTES));
-    }
-    if (identityIndex != null && hasTree(set)) {
-      identityIndex.addHomeSlot(getIdentityKey(set, record), loader);
-    }
-  }
+/** Adds the memory that {@link #findIdentity} touches first. */
+void addIdentityTargets(long set, long identityHash, CacheLineLoader loader) {
+if (identityIndex != null && hasTree(set)) { identityIndex.addHomeSlot(getIdentityKey(set, identityHash), loader); } else { RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader); } }
+
+/** Adds the memory that {@link #insert} touches first. Returns the block that it will search, or NULL. */
+long addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
+if (hasTree(set)) { addIdentityTargets(set, record.hashIdentity(), loader); }
+if (!precedesAll(set, record)) { long block = findBlock(set, record); loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES); return block; }
+if (record.length() <= RecordBlocks.getFreeBytes(set)) { loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length()); }
+else if (!hasTree(set)) { RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader); }
+return NULL; }
 
   void insert(long set, EdgeRecord record) {
     boolean isFirst = precedesAll(set, record);
@@ -120,10 +118,10 @@ final class RecordSets {
     if (!findInBlock(block, position, mutationReader)) {
       return false;
     }
-    RecordBlocks.removeBytes(block, mutationReader.record.start, mutationReader.record.length());
+    RecordBlocks.removeBytes(block, mutationReader.getRecordOffset(), mutationReader.record.length());
     UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) - 1);
     if (identityIndex != null && hasTree(set)) {
-      identityIndex.remove(getIdentityKey(set, position), position.timestampMs);
+      identityIndex.remove(getIdentityKey(set, position.hashIdentity()), position.timestampMs);
     }
     if (block != set && RecordBlocks.getSize(block) == 0) {
       getTree(set).removeFloor(position);
@@ -146,12 +144,9 @@ final class RecordSets {
   /** Returns the offset of the first record at or after {@code position}, or the block's size. */
   private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
     int size = RecordBlocks.getSize(block);
-    reader.open(block);
-    while (reader.record.end < size && reader.next()) {
-      if (reader.record.compare(position, labels) >= 0) {
-        return reader.record.start;
-      }
-    }
+int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
+reader.open(block, offset, SEARCH_BATCH_BYTES);
+for (; offset < size && reader.next(); offset += reader.record.length()) { if (reader.record.compare(position, labels) >= 0) { return offset; } }
     return size;
   }
 
@@ -161,14 +156,14 @@ final class RecordSets {
       createTree(set);
     }
     int size = RecordBlocks.getSize(block);
-    EdgeRecord boundary = mutationReader.open(block).record;
+    EdgeRecord boundary = mutationReader.open(block, 0, insertOffset == 0 ? SEARCH_BATCH_BYTES : size).record;
     mutationReader.next();
     // Splitting at the insertion point keeps blocks full when records arrive in sorted order.
     boolean appends =
         insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size);
     long newBlock = arena.allocateNode(RecordBlocks.DESCRIPTOR_BYTES);
-    if (!appends) {
-      while (insertOffset > 0 && boundary.start < size / 2 && boundary.end < size) {
+    if (insertOffset == 0) { RecordBlocks.moveContent(arena, block, newBlock, MAX_BLOCK_BYTES); } else if (!appends) {
+ while (boundary.start < size / 2 && boundary.end < size) {
         mutationReader.next();
       }
       int movedBytes = size - boundary.start;
@@ -191,13 +186,13 @@ final class RecordSets {
 
   private void indexIdentity(long set, EdgeRecord record) {
     if (identityIndex != null && hasTree(set)) {
-      identityIndex.insert(getIdentityKey(set, record), record.timestampMs);
+      identityIndex.insert(getIdentityKey(set, record.hashIdentity()), record.timestampMs);
     }
   }
 
-  private static long getIdentityKey(long set, EdgeRecord record) {
+  private static long getIdentityKey(long set, long identityHash) {
     long treeHash = UnsafeApi.getInt(set + TREE_NUMBER) * 0x9E3779B97F4A7C15L;
-    return OffHeapHashTable.toKey(record.hashIdentity() + treeHash);
+    return OffHeapHashTable.toKey(identityHash + treeHash);
   }
 
   private static boolean hasTree(long set) {

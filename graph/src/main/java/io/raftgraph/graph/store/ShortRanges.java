@@ -46,6 +46,16 @@ final class ShortRanges {
     return targetOffset + length;
   }
 
+/** Returns a hash of a range. No file format depends on it. */
+static int hashRange(byte[] array, int offset, int length) {
+if (length < Integer.BYTES || length > MAX_BYTES) { return (int) Slice.hash64(array, offset, length); }
+boolean hasLongs = length >= Long.BYTES;
+long first = hasLongs ? getLong(array, offset) : getInt(array, offset);
+long last = hasLongs ? getLong(array, offset + length - Long.BYTES) : getInt(array, offset + length - Integer.BYTES);
+first ^= 0x9E3779B97F4A7C15L;
+last ^= 0xC2B2AE3D27D4EB4FL;
+return Long.hashCode(Math.multiplyHigh(first, last) ^ (first * last)); }
+
   static boolean areEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
     if (length < Integer.BYTES || length > MAX_BYTES) {
       return Arrays.equals(

@@ -20,7 +20,13 @@ final class SymbolTable {
   static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 128;
 
-  private final List<Slice> entries = new ArrayList<>();
+/** The concatenated entries, and padding that lets {@link ShortRanges} read whole words. */
+private byte[] entryBytes = new byte[ShortRanges.MAX_BYTES];
+
+/** The offset of each entry, and of the end of the last. */
+private int[] entryOffsets = new int[2];
+
+private int entryCount;
 
   /** A linear-probing table of ids plus 1, at most a quarter full. */
   private short[] slots = new short[32];
@@ -58,62 +64,50 @@ final class SymbolTable {
   Slice resolveSymbol(byte[] array, int offset, Slice result) {
     int value = Varints.readInt(array, offset) >>> 1;
     if (!isInline(array, offset)) {
-      return result.wrap(entries.get(value));
+      return getEntry(Objects.checkIndex(value, entryCount), result);
     }
     int start = Objects.checkFromIndexSize(Varints.skip(array, offset), value, array.length);
     return result.wrap(array, start, value);
   }
 
-  Slice getEntry(int id) {
-    return entries.get(id);
-  }
+int getEntryCount() { return entryCount; }
 
-  int findId(Slice text) {
-    return slots[findSlot(text)] - 1;
-  }
+byte[] getEntryBytes() { return entryBytes; }
 
-  /** Returns the id of {@code text}, adding it if the limits allow, or else {@link #ABSENT}. */
-  int intern(Slice text) {
-    int id = findId(text);
-    if (id == ABSENT && entries.size() < MAX_ENTRY_COUNT && text.length() <= MAX_ENTRY_BYTES) {
-      id = entries.size();
-      // The padding lets ShortRanges read whole words.
-      byte[] padded = Arrays.copyOf(text.toByteArray(), text.length() + ShortRanges.MAX_BYTES);
-      entries.add(new Slice().wrap(padded, 0, text.length()));
-      indexLastEntry();
-    }
-    return id;
-  }
+/** Returns the offset in {@link #getEntryBytes} at which entry {@code id} starts and the previous one ends. */
+int getEntryOffset(int id) { return entryOffsets[id]; }
 
-  SymbolTable copy() {
-    SymbolTable copy = new SymbolTable();
-    copy.entries.addAll(entries);
-    copy.slots = slots.clone();
-    return copy;
-  }
+int findId(Slice text) { return slots[findSlot(text.array(), text.offset(), text.length())] - 1; }
 
-  void writeTo(WireWriter output) {
-    output.writeVarint(entries.size());
-    entries.forEach(entry -> entry.writeDelimited(output));
-  }
+/** Returns the id of {@code text}, adding it if the limits allow, or else {@link #ABSENT}. */
+int intern(Slice text) { return intern(text.array(), text.offset(), text.length()); }
 
-  private void indexLastEntry() {
-    int firstId = entries.size() - 1;
-    if (4 * entries.size() > slots.length) {
-      slots = new short[2 * slots.length];
-      firstId = 0;
-    }
-    for (int id = firstId; id < entries.size(); id++) {
-      slots[findSlot(entries.get(id))] = (short) (id + 1);
-    }
-  }
+int intern(byte[] array, int offset, int length) {
+int id = slots[findSlot(array, offset, length)] - 1;
+return id == ABSENT && entryCount < MAX_ENTRY_COUNT && length <= MAX_ENTRY_BYTES ? addEntry(array, offset, length) : id; }
 
-  private int findSlot(Slice text) {
-    int mask = slots.length - 1;
-    int slot = text.hashCode() & mask;
-    while (slots[slot] != 0 && !entries.get(slots[slot] - 1).equals(text)) {
-      slot = (slot + 1) & mask;
-    }
-    return slot;
-  }
+SymbolTable copy() { SymbolTable copy = new SymbolTable(); copy.entryBytes = entryBytes.clone(); copy.entryOffsets = entryOffsets.clone(); copy.entryCount = entryCount; copy.slots = slots.clone(); return copy; }
+
+void writeTo(WireWriter output) { output.writeVarint(entryCount); for (int id = 0; id < entryCount; id++) { getEntry(id, new Slice()).writeDelimited(output); } }
+
+private Slice getEntry(int id, Slice result) { return result.wrap(entryBytes, entryOffsets[id], getEntryLength(id)); }
+
+private int getEntryLength(int id) { return entryOffsets[id + 1] - entryOffsets[id]; }
+
+private int addEntry(byte[] array, int offset, int length) {
+int end = entryOffsets[entryCount] + length;
+if (end + ShortRanges.MAX_BYTES > entryBytes.length) { entryBytes = Arrays.copyOf(entryBytes, 2 * end + ShortRanges.MAX_BYTES); }
+if (entryCount + 1 == entryOffsets.length) { entryOffsets = Arrays.copyOf(entryOffsets, 2 * entryOffsets.length); }
+System.arraycopy(array, offset, entryBytes, end - length, length);
+int firstUnindexedId = entryCount++;
+entryOffsets[entryCount] = end;
+if (4 * entryCount > slots.length) { slots = new short[2 * slots.length]; firstUnindexedId = 0; }
+for (int id = firstUnindexedId; id < entryCount; id++) { slots[findSlot(entryBytes, entryOffsets[id], getEntryLength(id))] = (short) (id + 1); }
+return entryCount - 1; }
+
+private int findSlot(byte[] array, int offset, int length) {
+int mask = slots.length - 1;
+for (int slot = ShortRanges.hashRange(array, offset, length) & mask; ; slot = (slot + 1) & mask) {
+int id = slots[slot] - 1;
+if (id == ABSENT || (getEntryLength(id) == length && ShortRanges.areEqual(entryBytes, entryOffsets[id], array, offset, length))) { return slot; } } }
 }

@@ -6,7 +6,7 @@ import java.util.Objects;
 
 /** Stateless varint access by offset, for comparators that several threads share. */
 final class Varints {
-  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private Varints() {}
 
@@ -17,14 +17,16 @@ final class Varints {
 
   static long readLong(byte[] array, int offset) {
     long word = readWord(array, offset);
-    long stopBits = ~word & CONTINUATION_BITS;
-    return stopBits != 0
-        ? Long.compress(word, (stopBits ^ (stopBits - 1)) & ~CONTINUATION_BITS)
-        : readBytewise(array, offset);
-  }
+return (~word & CONTINUATION_BITS) != 0 ? decodeWord(word) : readBytewise(array, offset); }
+
+/** Returns the varint in the low bytes of {@code word}, which must hold all of it. */
+static long decodeWord(long word) { long stopBits = ~word & CONTINUATION_BITS; return Long.compress(word, (stopBits ^ (stopBits - 1)) & ~CONTINUATION_BITS); }
+
+/** Returns the number of bytes that {@link #decodeWord} decodes. */
+static int getLength(long word) { return 1 + (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3); }
 
   /** Returns 8 bytes at {@code offset}, or only continuation bits if fewer remain. */
-  private static long readWord(byte[] array, int offset) {
+  static long readWord(byte[] array, int offset) {
     return offset <= array.length - Long.BYTES
         ? ShortRanges.getLong(array, offset)
         : CONTINUATION_BITS;
@@ -43,11 +45,8 @@ final class Varints {
 
   /** Returns the offset after the varint at {@code offset}. */
   static int skip(byte[] array, int offset) {
-    long stopBits = ~readWord(array, offset) & CONTINUATION_BITS;
-    return stopBits != 0
-        ? offset + 1 + (Long.numberOfTrailingZeros(stopBits) >>> 3)
-        : skipBytewise(array, offset);
-  }
+long word = readWord(array, offset);
+return (~word & CONTINUATION_BITS) != 0 ? offset + getLength(word) : skipBytewise(array, offset); }
 
   private static int skipBytewise(byte[] array, int offset) {
     while (array[offset] < 0) {

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class VertexCursor {
   private final VertexScanner scanner = new VertexScanner();
   private final VertexHeader header = new VertexHeader();
-  private final SnapshotWindow window = new SnapshotWindow();
-  private final PropertyCodec propertyCodec = new PropertyCodec();
+  private final RowFinder row = new RowFinder();
   private final WireWriter idBuffer = new WireWriter(32);
   private final WireWriter storedBuffer = new WireWriter();
   private final WireWriter propertiesBuffer = new WireWriter();
@@ -31,9 +30,6 @@ public final class VertexCursor {
   private long modificationCount;
   private int hash = VertexScanner.BEFORE_FIRST;
   private long version;
-
-  /** The delta node that holds the row, or NULL if {@link #header} does. */
-  private long rowNode;
 
   /** Moves to {@code vertex}, and returns whether its row exists. It may have edges even if not. */
   public boolean find(GraphView source, Slice vertex) {
@@ -94,7 +90,8 @@ public final class VertexCursor {
 
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
-    propertyCodec.expand(readStoredProperties(), view.propertyPrefixes, fieldNumber, output);
+    Slice stored = readStoredProperties();
+PropertyCodec.expand(stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, fieldNumber, output);
   }
 
   /** Returns the non-empty edge lists, sorted by direction and then by the label's bytes. */
@@ -121,6 +118,7 @@ public final class VertexCursor {
   /** Returns, by list key, the net change of degree of each list that a delta mentions. */
   SortedMap<Slice, Long> getDegreeChanges() {
     checkPositioned();
+view.applyQueueFor(hash, true);
     SortedMap<Slice, Long> changes = new TreeMap<>();
     for (Delta delta : view.deltas) {
       long list = Delta.getFirstList(delta.findVertex(id, hash));
@@ -132,17 +130,7 @@ public final class VertexCursor {
     return changes;
   }
 
-  Slice readStoredProperties() {
-    storedBuffer.clear();
-    if (exists() && rowNode != NULL) {
-      Delta.readProperties(rowNode, storedBuffer);
-    } else if (exists()) {
-      int length = (int) (header.endOffset - header.propertiesOffset);
-      int index = window.loadRange(view.getSnapshot().content, header.propertiesOffset, length);
-      return storedProperties.wrap(window.array(), index, length);
-    }
-    return storedProperties.wrap(storedBuffer);
-  }
+Slice readStoredProperties() { return exists() ? row.readProperties(view, storedProperties) : storedProperties.wrap(storedBuffer.clear()); }
 
   private void moveTo(GraphView source, Slice vertex, int vertexHash) {
     view = source;
@@ -152,25 +140,12 @@ public final class VertexCursor {
     modificationCount = -1;
   }
 
-  private void loadRow() {
-    checkPositioned();
-    modificationCount = view.modificationCount;
-    for (Delta delta : view.deltas) {
-      rowNode = delta.findVertex(id, hash);
-      version = Delta.getVersion(rowNode);
-      if (version != Delta.UNCHANGED) {
-        return;
-      }
-    }
-    rowNode = NULL;
-    version = header.find(view.getSnapshot(), id, hash) ? header.version : 0;
-  }
+private void loadRow() { checkPositioned(); view.applyQueueFor(hash, false); modificationCount = view.modificationCount; version = row.findVersion(view, id, hash); }
 
   private void checkPositioned() {
     view.checkOpen();
     if (hash == VertexScanner.BEFORE_FIRST) {
       throw new IllegalStateException("the cursor is before the first vertex");
     }
-    view.applyQueueFor(hash);
   }
 }

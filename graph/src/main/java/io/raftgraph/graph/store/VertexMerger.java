@@ -13,6 +13,7 @@ final class VertexMerger {
   private final VertexCursor vertex = new VertexCursor();
   private final VertexHeader oldHeader = new VertexHeader();
   private final ListId listId = new ListId();
+private final WireWriter idBuffer = new WireWriter();
   private final WireWriter entries = new WireWriter();
   private final ArrayDeque<Slice> changedListKeys = new ArrayDeque<>();
   private int hash;
@@ -53,7 +54,7 @@ final class VertexMerger {
       if (isListOpen) {
         return false;
       }
-      addEntry(listId.listKey, listMerger.recordCount, listMerger.recordBytes);
+      addEntry(listId.listKey(), listMerger.recordCount, listMerger.recordBytes);
     }
     if (vertex.exists() || entries.size() > 0) {
       writeHeader();
@@ -72,7 +73,8 @@ final class VertexMerger {
       hasOldList = oldHeader.nextList();
     }
     if (changedKey != null) {
-      listMerger.open(source, listId.set(vertex.id(), changedKey));
+      ListId.writeId(vertex.id(), changedKey, idBuffer.clear());
+listMerger.open(source, listId.wrap(idBuffer.array(), 0));
     }
     return changedKey != null;
   }

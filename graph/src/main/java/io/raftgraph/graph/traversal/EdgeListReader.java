@@ -40,7 +40,7 @@ public final class EdgeListReader implements PropertySource {
 
   /** Appends {@code row}, with details unless {@code projection} is null. */
   static void writeEdge(EdgeRow row, @Nullable Projection projection, WireWriter output) {
-    row.neighbor().writeDelimited(output);
+    row.writeNeighbor(output);
     if (projection == null) {
       output.writeByte(0);
       return;

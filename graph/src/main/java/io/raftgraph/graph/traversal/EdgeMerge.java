@@ -28,7 +28,7 @@ final class EdgeMerge {
   }
 
   /** Adds a list. {@code label} must stay unchanged until {@link #clearLists}. */
-  void addList(EdgeDirection direction, Slice label) {
+  void addList(EdgeDirection direction, Slice label, long expectedEdgeCount) {
     if (listCount == MAX_LIST_COUNT) {
       throw new RaftGraphException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -39,7 +39,7 @@ final class EdgeMerge {
     if (listCount == cursors.size()) {
       cursors.add(new ListCursor());
     }
-    cursors.get(listCount++).selectList(direction, label);
+    cursors.get(listCount++).selectList(direction, label, expectedEdgeCount);
   }
 
   boolean containsList(EdgeDirection direction, Slice label) {

@@ -14,6 +14,9 @@ interface EdgeRow extends PropertySource {
 
   Slice neighbor();
 
+/** Appends {@link #neighbor} after its length as a varint. */
+default void writeNeighbor(WireWriter output) { neighbor().writeDelimited(output); }
+
   Slice key();
 
   long version();

@@ -116,7 +116,7 @@ final class ExpandOperator implements LocalOperator {
 
   private void selectList(EdgeDirection direction, Slice label) {
     if (direction == EdgeDirection.OUT ? parameters.followsOut : parameters.followsIn) {
-      merge.addList(direction, label);
+      merge.addList(direction, label, parameters.limit);
     }
   }
 

@@ -89,13 +89,15 @@ public final class ExpandParameters {
   }
 
   /**
-   * Reads only the directions and labels, with which the parameters begin, and returns the flags.
+   * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin, and returns the flags.
    */
   int readListSelection(WireReader input) {
     int flags = input.readVarint32();
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
     labels.read(input);
+    limit = input.readVarint();
+    fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     return flags;
   }
 
@@ -103,8 +105,6 @@ public final class ExpandParameters {
     int flags = readListSelection(input);
     returnsEdges = (flags & RETURNS_EDGES) != 0;
     aggregatesEdges = (flags & AGGREGATES_EDGES) != 0;
-    limit = input.readVarint();
-    fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
     maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;
     after = (flags & HAS_AFTER) != 0 ? EdgePosition.readFrom(input) : null;

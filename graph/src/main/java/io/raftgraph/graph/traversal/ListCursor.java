@@ -15,7 +15,8 @@ final class ListCursor implements EdgeRow, Comparable<ListCursor> {
   private EdgeDirection direction = EdgeDirection.OUT;
   private Slice label = new Slice();
 
-  void selectList(EdgeDirection direction, Slice label) {
+  void selectList(EdgeDirection direction, Slice label, long expectedEdgeCount) {
+cursor.setExpectedEdgeCount(expectedEdgeCount);
     this.direction = direction;
     this.label = label;
   }
@@ -72,6 +73,9 @@ final class ListCursor implements EdgeRow, Comparable<ListCursor> {
   }
 
   @Override
+public void writeNeighbor(WireWriter output) { cursor.writeNeighbor(output); }
+
+@Override
   public Slice key() {
     return cursor.key();
   }

@@ -17,7 +17,7 @@ class BlockTreeTest {
   void floorEqualsThatOfATreeMapWhileTheTreeGrowsAndEmpties(int timestampMode) {
     Random random = new Random(timestampMode);
     GraphGenerator generator = new GraphGenerator(random, timestampMode);
-    EdgeRecordEncoder encoder = new EdgeRecordEncoder();
+    PositionEncoder encoder = new PositionEncoder();
     try (GraphStore store = new GraphStore()) {
       BlockTree tree = new BlockTree(store.labels);
       NavigableMap<EdgeRecord, Long> expected =
@@ -25,16 +25,8 @@ class BlockTreeTest {
       List<EdgeRecord> positions = new ArrayList<>();
       for (long step = 1; step < 12_000; step++) {
         Slice neighbor = StoreFixtures.encodeMessage(generator.nextVertex());
-        positions.add(
-            encoder
-                .encodeRecord(
-                    store,
-                    generator.nextTimestamp(),
-                    neighbor,
-                    Slice.of("k" + step),
-                    1,
-                    new Slice())
-                .copySortKey());
+        store.labels.intern(VertexIds.getLabel(neighbor, new Slice()));
+positions.add(encoder.encodePosition(store, generator.nextTimestamp(), neighbor, Slice.of("k" + step)).copySortKey());
         EdgeRecord probe = generator.pickElement(positions);
         Map.Entry<EdgeRecord, Long> floor = expected.floorEntry(probe);
         assertThat(tree.findFloor(probe))

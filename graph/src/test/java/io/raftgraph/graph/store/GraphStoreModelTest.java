@@ -35,6 +35,7 @@ class GraphStoreModelTest {
   private final GraphStore storeWithoutCheckpoints = new GraphStore();
   private final List<PendingCheckpoint> pendingCheckpoints = new ArrayList<>();
   private final EdgeCursor edges = new EdgeCursor();
+private final EdgePrefetcher prefetcher = new EdgePrefetcher();
   private final VertexCursor vertices = new VertexCursor();
   private GraphStore store = new GraphStore();
   private Random random;
@@ -102,7 +103,7 @@ class GraphStoreModelTest {
     }
   }
 
-  /** One store takes the operations with a lookup, the other those without. */
+  /** One store replaces an edge by a put, the other by a delete and an insert. */
   private void mutateEdge(ListName list, Identity identity, boolean deletes) {
     Slice vertex = list.encodeVertex();
     Slice label = list.encodeLabel();
@@ -110,12 +111,10 @@ class GraphStoreModelTest {
     Slice key = identity.encodeKey();
     Half previous = model.getList(list).remove(identity);
     if (previous != null) {
-      storeWithoutCheckpoints.removeEdge(
-          vertex, list.direction(), label, neighbor, key, previous.timestampMs());
+      storeWithoutCheckpoints.deleteEdge(vertex, list.direction(), label, neighbor, key);
     }
     if (deletes) {
-      assertThat(store.deleteEdge(vertex, list.direction(), label, neighbor, key))
-          .isEqualTo(previous != null);
+      store.deleteEdge(vertex, list.direction(), label, neighbor, key);
       return;
     }
     long timestampMs =
@@ -164,6 +163,11 @@ class GraphStoreModelTest {
     ListName list = generator.nextList();
     Identity identity = pickIdentity(list, 60);
     Half expected = model.getList(list).get(identity);
+prefetcher.addList(store, list.encodeVertex(), list.direction(), list.encodeLabel(), Long.MIN_VALUE, sequence % 40);
+prefetcher.addEdgeLookup(store, list.encodeVertex(), list.direction(), list.encodeLabel(), identity.encodeNeighbor(), identity.encodeKey());
+prefetcher.addVertexLookup(store, list.encodeVertex());
+prefetcher.loadLists();
+edges.setExpectedEdgeCount(sequence % 40);
     boolean found =
         edges.find(
             store,

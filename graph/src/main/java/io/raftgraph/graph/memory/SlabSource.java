@@ -1,0 +1,63 @@
+package io.raftgraph.graph.memory;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.agrona.UnsafeApi;
+
+/** Supplies aligned slabs of one huge page. Their addresses stay reserved forever. Lock-free. */
+final class SlabSource {
+  static final int SLAB_BYTES = 2 << 20;
+
+  private static final int PAGE_BYTES = 4 << 10;
+  private static final int REGION_SLAB_COUNT = 64;
+  private static final int RESERVE_SLAB_COUNT = 16;
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+
+  private final Queue<Long> residentSlabs = new ConcurrentLinkedQueue<>();
+  private final Queue<Long> untouchedSlabs = new ConcurrentLinkedQueue<>();
+
+  long takeSlab() {
+    Long slab = residentSlabs.poll();
+    return slab != null ? slab : takeUntouchedSlab();
+  }
+
+  /** Faults in one slab, and returns true, unless the reserve is complete. */
+  boolean extendReserve() {
+    if (residentSlabs.size() >= RESERVE_SLAB_COUNT) {
+      return false;
+    }
+    long slab = takeUntouchedSlab();
+    for (int offset = 0; offset < SLAB_BYTES; offset += PAGE_BYTES) {
+      UnsafeApi.putByte(slab + offset, (byte) 0);
+    }
+    return residentSlabs.add(slab);
+  }
+
+  /** Returns the memory of {@code slab} to the operating system. */
+  void releaseSlab(long slab) {
+    adviseKernel(slab, SLAB_BYTES, MADV_DONTNEED);
+    untouchedSlabs.add(slab);
+  }
+
+  private long takeUntouchedSlab() {
+    Long slab = untouchedSlabs.poll();
+    if (slab != null) {
+      return slab;
+    }
+    long regionBytes = (long) REGION_SLAB_COUNT * SLAB_BYTES;
+    long region = (UnsafeApi.allocateMemory(regionBytes + SLAB_BYTES) + SLAB_BYTES - 1) & -SLAB_BYTES;
+    adviseKernel(region, regionBytes, MADV_HUGEPAGE);
+    for (long offset = SLAB_BYTES; offset < regionBytes; offset += SLAB_BYTES) {
+      untouchedSlabs.add(region + offset);
+    }
+    return region;
+  }
+
+  private static void adviseKernel(long address, long byteCount, int advice) {
+    if (IS_LINUX) {
+      CLibrary.callFunction("madvise", address, byteCount, advice);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.raftgraph.graph.store;
+
+import io.raftgraph.protocol.wire.WireWriter;
+import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+/** Finds the newest row of a vertex in the layers of a view. Reusable; not thread-safe. */
+final class RowFinder {
+  private final VertexHeader header = new VertexHeader();
+  private final SnapshotWindow window = new SnapshotWindow();
+  private final WireWriter buffer = new WireWriter(0);
+
+  /** The delta node that holds the row, or NULL if {@link #header} does. */
+  private long rowNode;
+
+  /** Returns the version of the row, or 0 if it does not exist. */
+  long findVersion(GraphView view, Slice id, int hash) {
+    for (Delta delta : view.deltas) {
+      rowNode = delta.findVertex(id, hash);
+      long version = Delta.getVersion(rowNode);
+      if (version != Delta.UNCHANGED) {
+        return version;
+      }
+    }
+    rowNode = NULL;
+    return header.find(view.getSnapshot(), id, hash) ? header.version : 0;
+  }
+
+  /** Points {@code result} at the stored properties of the row that was found last in {@code view}. */
+  Slice readProperties(GraphView view, Slice result) {
+    if (rowNode != NULL) {
+      return result.wrap(Delta.readProperties(rowNode, buffer));
+    }
+    int length = (int) (header.endOffset - header.propertiesOffset);
+    int index = window.loadRange(view.getSnapshot().content, header.propertiesOffset, length);
+    return result.wrap(window.array(), index, length);
+  }
+}

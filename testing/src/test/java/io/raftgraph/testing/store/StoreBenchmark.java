@@ -1,0 +1,175 @@
+package io.raftgraph.testing.store;
+
+import io.raftgraph.server.loop.MemoryThread;
+import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.bench.workload.EdgeLabel;
+import io.raftgraph.bench.workload.VertexLabel;
+import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.graph.state.FrozenState;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.graph.store.SnapshotWriter;
+import io.raftgraph.storage.file.ChecksummedFile;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.LocalFileSystem;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Times the store's share of the payments benchmark on one thread, with the data of one event loop
+ * of the {@code box} profile: 8 replicas of 470,000 edges. The argument is a scratch directory.
+ */
+public final class StoreBenchmark {
+  private static final int SHARD_COUNT = 8;
+  private static final int LOAD_BATCH_SIZE = 4000;
+  private static final int ROUND_PAYMENT_COUNT = 180_000;
+  private static final int CYCLE_PAYMENT_COUNT = 12;
+  private static final int REPLICA_COUNT = 3;
+
+  private final DataSet dataSet = new DataSet(1, 0.00625);
+  private final Workload workload = new Workload(dataSet);
+  private final ShardState[] shards =
+      IntStream.range(0, SHARD_COUNT)
+          .mapToObj(shard -> new ShardState(shard, SHARD_COUNT))
+          .toArray(ShardState[]::new);
+  private final PaymentEntries entries = new PaymentEntries(workload, shards);
+  private final RiskCheckReads reads = new RiskCheckReads(dataSet, shards);
+
+  /** Stands for the other work of a loop cycle, which replaces half of the second-level cache. */
+  private final byte[] evictionBuffer = new byte[512 << 10];
+
+  private final LocalFileSystem fileSystem;
+  private int nextPayment;
+
+  private StoreBenchmark(Path directory) {
+    fileSystem = new LocalFileSystem(directory);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
+MemoryThread.start();
+    benchmark.loadDataSet();
+    benchmark.takeCheckpoints();
+    for (int round = 1; round <= 4; round++) { benchmark.runPayments(); } benchmark.takeCheckpoints();
+    RiskCheckReads reads = benchmark.reads;
+    double checkCount = (double) benchmark.nextPayment / REPLICA_COUNT;
+    System.out.printf(
+        "%.1f lists and %.1f edges per check; hash of the output %x%n",
+        (double) reads.listCount / checkCount,
+        (double) reads.edgeCount / checkCount,
+        reads.outputHash);
+  }
+
+  private void loadDataSet() {
+    for (VertexLabel label : VertexLabel.values()) {
+      loadItems(dataSet.getVertexCount(label), index -> entries.addVertex(label, index));
+    }
+    double elapsedUs = 0;
+    for (EdgeLabel label : EdgeLabel.values()) {
+      elapsedUs += loadItems(dataSet.getEdgeCount(label), number -> entries.addEdge(label, number));
+    }
+    System.out.printf(
+        "load: %.2f us per half%n", elapsedUs / 2 / (double) dataSet.getTotalEdgeCount());
+  }
+
+  private double loadItems(int itemCount, IntConsumer addItem) {
+    double elapsedUs = 0;
+    for (int item = itemCount - 1; item >= 0; item--) {
+      addItem.accept(item);
+      if (item % LOAD_BATCH_SIZE == 0) {
+        entries.addMirrorProgress();
+        elapsedUs += measureUs(entries.takeEntries());
+      }
+    }
+    return elapsedUs;
+  }
+
+  /** A loop leads a third of its replicas, so it serves one check for three applied payments. */
+  private void runPayments() {
+    double applyUs = 0;
+    double readUs = 0;
+    for (int count = 1; count <= ROUND_PAYMENT_COUNT; count++, nextPayment++) {
+      entries.addPayment(nextPayment);
+      if (count % REPLICA_COUNT == 0) {
+        reads.addCheck(workload.getRiskCheck(nextPayment));
+      }
+      if (count % 1000 == 0) {
+        entries.addMirrorProgress();
+      }
+      if (count % CYCLE_PAYMENT_COUNT == 0) {
+        for (int index = 0; index < evictionBuffer.length; index += 64) {
+          evictionBuffer[index]++;
+        }
+        readUs += measureUs(reads::runRequests);
+        reads.startNextHop();
+        applyUs += measureUs(entries.takeEntries());
+      }
+    }
+    double checkCount = (double) ROUND_PAYMENT_COUNT / REPLICA_COUNT;
+    System.out.printf(
+        "per payment: reads %.1f us, applies %.1f us%n", readUs / checkCount, applyUs / checkCount);
+  }
+
+  private void takeCheckpoints() throws IOException {
+    long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    double edgeCount = 0;
+    double memoryBytes = 0;
+    double fileBytes = 0;
+    for (ShardState shard : shards) {
+      edgeCount += (double) shard.getGraph().getEdgeCount(EdgeDirection.OUT);
+      memoryBytes += (double) shard.getGraph().getMemoryBytes();
+      fileBytes += (double) takeCheckpoint(shard);
+    }
+    double cpuNs =
+        (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs);
+    System.out.printf(
+        "checkpoint, per edge: %.0f ns of CPU, %.1f B before, %.1f B after%n",
+        cpuNs / edgeCount, memoryBytes / edgeCount, fileBytes / edgeCount);
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
+  private long takeCheckpoint(ShardState shard) throws IOException {
+    try (FrozenState frozen = shard.freeze();
+        var file =
+            new ChecksummedFileWriter(
+                fileSystem, "snapshot", ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
+      new SnapshotWriter(
+              frozen.graph(),
+              Map.of(),
+              new OutputStream() {
+                @Override
+                public void write(int value) {
+                  file.write(new byte[] {(byte) value});
+                }
+
+                @Override
+                public void write(byte[] source, int offset, int length) {
+                  file.write(source, offset, length);
+                }
+              })
+          .writeNext(Long.MAX_VALUE);
+      file.commit();
+      Arena arena = Arena.ofShared();
+      ChecksummedFile mapped = ChecksummedFile.map(fileSystem, "snapshot", arena);
+      mapped.content().load();
+      Snapshot snapshot = Snapshot.open(mapped, arena::close);
+      shard.install(frozen, snapshot);
+      snapshot.release();
+      fileSystem.delete("snapshot");
+      return file.getPosition();
+    }
+  }
+
+  private static double measureUs(Runnable task) {
+    long startNs = System.nanoTime();
+    task.run();
+    return (double) (System.nanoTime() - startNs) / 1e3;
+  }
+}
