@@ -12,6 +12,7 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.MemoryThread;
 import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
@@ -92,6 +93,7 @@ final class ServerPlatform implements Platform {
         });
     transport = peers;
     walThread.start(engine.getWal());
+    MemoryThread.start();
     // No call may be sent to a peer before its connect notice, because it would be lost silently.
     for (NodeInfo peer : topology.getClusterMap().getNodesList()) {
       if (peer.getId() != engine.getNode().getConfig().nodeId()) {

@@ -1,15 +1,15 @@
 package io.raftgraph.graph.memory;
 
+import static io.raftgraph.graph.memory.SlabSource.SLAB_BYTES;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import static io.raftgraph.graph.memory.SlabSource.SLAB_BYTES;
-
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.agrona.UnsafeApi;
 
 /**
@@ -28,7 +28,8 @@ public final class BlockPool {
   private final SlabSource slabs = new SlabSource();
 
   /** By the base-2 logarithm of the size. */
-  private final List<Queue<Long>> freeBlocks = Stream.<Queue<Long>>generate(ConcurrentLinkedQueue::new).limit(Integer.SIZE).toList();
+  private final List<Queue<Long>> freeBlocks =
+      Stream.<Queue<Long>>generate(ConcurrentLinkedQueue::new).limit(Integer.SIZE).toList();
 
   private final AtomicLong slabBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -83,7 +84,9 @@ public final class BlockPool {
 
   /** Returns free memory beyond a quarter of the used memory to the operating system. */
   public void releaseExcessMemory() {
-    for (int blockBytes = MAX_BLOCK_BYTES; blockBytes >= MIN_BLOCK_BYTES && hasExcessMemory(); blockBytes /= 2) {
+    for (int blockBytes = MAX_BLOCK_BYTES;
+        blockBytes >= MIN_BLOCK_BYTES && hasExcessMemory();
+        blockBytes /= 2) {
       releaseFreeSlabs(blockBytes);
     }
   }
@@ -94,14 +97,15 @@ public final class BlockPool {
     for (Long block = blocks.poll(); block != null; block = blocks.poll()) {
       blocksBySlab.computeIfAbsent(block & -SLAB_BYTES, _ -> new ArrayList<>()).add(block);
     }
-    blocksBySlab.forEach((slab, slabBlocks) -> {
-      if (slabBlocks.size() == SLAB_BYTES / blockBytes && hasExcessMemory()) {
-        slabBytes.addAndGet(-SLAB_BYTES);
-        slabs.releaseSlab(slab);
-      } else {
-        blocks.addAll(slabBlocks);
-      }
-    });
+    blocksBySlab.forEach(
+        (slab, slabBlocks) -> {
+          if (slabBlocks.size() == SLAB_BYTES / blockBytes && hasExcessMemory()) {
+            slabBytes.addAndGet(-SLAB_BYTES);
+            slabs.releaseSlab(slab);
+          } else {
+            blocks.addAll(slabBlocks);
+          }
+        });
   }
 
   private boolean hasExcessMemory() {
@@ -113,6 +117,8 @@ public final class BlockPool {
   }
 
   private static boolean isPooled(long byteCount) {
-    return Long.bitCount(byteCount) == 1 && byteCount >= MIN_BLOCK_BYTES && byteCount <= MAX_BLOCK_BYTES;
+    return Long.bitCount(byteCount) == 1
+        && byteCount >= MIN_BLOCK_BYTES
+        && byteCount <= MAX_BLOCK_BYTES;
   }
 }

@@ -1,13 +1,13 @@
 package io.raftgraph.graph.memory;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Map;
-import java.util.Optional;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls functions of the C library whose failure costs only performance. Thread-safe. */
@@ -20,7 +20,8 @@ public final class CLibrary {
 
   /** Calls a function with integer arguments and ignores its result, unless the system lacks it. */
   public static void callFunction(String function, long... arguments) {
-    Optional<MethodHandle> handle = HANDLES.computeIfAbsent(new Signature(function, arguments.length), CLibrary::linkFunction);
+    Optional<MethodHandle> handle =
+        HANDLES.computeIfAbsent(new Signature(function, arguments.length), CLibrary::linkFunction);
     try {
       if (handle.isPresent()) {
         handle.get().invokeWithArguments(Arrays.stream(arguments).boxed().toList());
@@ -33,7 +34,12 @@ public final class CLibrary {
   @SuppressWarnings("restricted")
   private static Optional<MethodHandle> linkFunction(Signature signature) {
     Linker linker = Linker.nativeLinker();
-    ValueLayout[] layouts = Collections.nCopies(signature.argumentCount(), ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
-    return linker.defaultLookup().find(signature.function()).map(address -> linker.downcallHandle(address, FunctionDescriptor.ofVoid(layouts)));
+    ValueLayout[] layouts =
+        Collections.nCopies(signature.argumentCount(), ValueLayout.JAVA_LONG)
+            .toArray(ValueLayout[]::new);
+    return linker
+        .defaultLookup()
+        .find(signature.function())
+        .map(address -> linker.downcallHandle(address, FunctionDescriptor.ofVoid(layouts)));
   }
 }

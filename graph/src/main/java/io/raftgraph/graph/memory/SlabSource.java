@@ -47,7 +47,8 @@ final class SlabSource {
       return slab;
     }
     long regionBytes = (long) REGION_SLAB_COUNT * SLAB_BYTES;
-    long region = (UnsafeApi.allocateMemory(regionBytes + SLAB_BYTES) + SLAB_BYTES - 1) & -SLAB_BYTES;
+    long region =
+        (UnsafeApi.allocateMemory(regionBytes + SLAB_BYTES) + SLAB_BYTES - 1) & -SLAB_BYTES;
     adviseKernel(region, regionBytes, MADV_HUGEPAGE);
     for (long offset = SLAB_BYTES; offset < regionBytes; offset += SLAB_BYTES) {
       untouchedSlabs.add(region + offset);

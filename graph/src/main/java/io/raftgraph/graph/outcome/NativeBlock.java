@@ -2,7 +2,6 @@ package io.raftgraph.graph.outcome;
 
 import io.raftgraph.graph.memory.BlockPool;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Uninitialized, reference-counted native memory. */

@@ -57,7 +57,9 @@ final class OutcomeIndex {
   long readHomeSlot(long keyHigh, long keyLow) {
     int partition = getPartition(keyLow);
     int capacity = capacities[partition];
-    return capacity == 0 ? 0 : getSlot(addresses[partition], getHomeIndex(getTag(keyHigh), capacity));
+    return capacity == 0
+        ? 0
+        : getSlot(addresses[partition], getHomeIndex(getTag(keyHigh), capacity));
   }
 
   void addPosition(long keyHigh, long keyLow, long position) {
@@ -86,7 +88,8 @@ final class OutcomeIndex {
       setSlot(oldAddress, liveCount, slot);
       liveCount += slot != 0 && isLive(slot) ? 1 : 0;
     }
-    capacities[partition] = BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_CAPACITY, liveCount + liveCount / 2));
+    capacities[partition] =
+        BitUtil.findNextPositivePowerOfTwo(Math.max(MIN_CAPACITY, liveCount + liveCount / 2));
     long byteCount = (long) capacities[partition] * Long.BYTES;
     addresses[partition] = BlockPool.SHARED.allocateBlock(byteCount);
     UnsafeApi.setMemory(addresses[partition], byteCount, (byte) 0);

@@ -138,16 +138,29 @@ public final class OutcomeTable implements AutoCloseable {
     index.clear();
   }
 
-private long findPosition(RequestKey key) {
-for (int offset = 0; offset < unindexedLength; offset += 3) { if (unindexed[offset] == key.high() && unindexed[offset + 1] == key.low() && unindexed[offset + 2] >= records.getHead()) { return unindexed[offset + 2]; } }
-return index.findPosition(key); }
+  private long findPosition(RequestKey key) {
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      if (unindexed[offset] == key.high()
+          && unindexed[offset + 1] == key.low()
+          && unindexed[offset + 2] >= records.getHead()) {
+        return unindexed[offset + 2];
+      }
+    }
+    return index.findPosition(key);
+  }
 
-/** The first loop's loads are independent, so their cache misses overlap. */
-private void indexBatch() { long slots = 0;
-for (int offset = 0; offset < unindexedLength; offset += 3) { slots |= index.readHomeSlot(unindexed[offset], unindexed[offset + 1]); }
-prefetchedSlots = slots;
-for (int offset = 0; offset < unindexedLength; offset += 3) { index.addPosition(unindexed[offset], unindexed[offset + 1], unindexed[offset + 2]); }
-unindexedLength = 0; }
+  /** The first loop's loads are independent, so their cache misses overlap. */
+  private void indexBatch() {
+    long slots = 0;
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      slots |= index.readHomeSlot(unindexed[offset], unindexed[offset + 1]);
+    }
+    prefetchedSlots = slots;
+    for (int offset = 0; offset < unindexedLength; offset += 3) {
+      index.addPosition(unindexed[offset], unindexed[offset + 1], unindexed[offset + 2]);
+    }
+    unindexedLength = 0;
+  }
 
   private void readGroups(DataInputStream input) throws IOException {
     int groupCount = Integer.reverseBytes(input.readInt());

@@ -3,23 +3,29 @@ package io.raftgraph.graph.store;
 import org.agrona.UnsafeApi;
 
 /**
- * Collects native addresses and reads them in a tight loop, so that their cache misses overlap. The
- * memory must stay allocated until {@link #loadAddresses} returns.
+ * Collects ranges of native memory and reads their cache lines in tight loops, so that the misses
+ * overlap. The memory must stay allocated until {@link #loadAddresses} returns.
  */
 final class CacheLineLoader {
   private static final int CACHE_LINE_BYTES = 64;
 
-  private final long[] addresses = new long[256];
-  private int addressCount;
+  /** Pairs of start and end address. */
+  private final long[] ranges = new long[256];
 
-  /** Adds one address per cache line of the range. Does nothing if {@code start} is NULL. */
+  private int rangesLength;
+
+  /** Keeps the compiler from removing the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedSum;
+
+  /** Does nothing if {@code start} is NULL. */
   void addRange(long start, int length) {
-    long end = start == OffHeapArena.NULL ? start : start + length;
-    for (long address = start; address < end; address = (address | (CACHE_LINE_BYTES - 1)) + 1) {
-      if (addressCount == addresses.length) {
-        loadAddresses();
-      }
-      addresses[addressCount++] = address;
+    if (rangesLength == ranges.length) {
+      loadAddresses();
+    }
+    if (start != OffHeapArena.NULL && length > 0) {
+      ranges[rangesLength++] = start;
+      ranges[rangesLength++] = start + length;
     }
   }
 
@@ -34,10 +40,22 @@ final class CacheLineLoader {
   }
 
   void loadAddresses() {
-    for (int index = 0; index < addressCount; index++) {
-      // Storing the value keeps the compiler from removing the load.
-      addresses[index] = UnsafeApi.getByte(addresses[index]);
+    long[] bounds = ranges;
+    int length = rangesLength;
+    int sum = 0;
+    // The ends of all ranges come first, so that the page table walks overlap too.
+    for (int index = 0; index < length; index += 2) {
+      sum += UnsafeApi.getByte(bounds[index]) + UnsafeApi.getByte(bounds[index + 1] - 1);
     }
-    addressCount = 0;
+    for (int index = 0; index < length; index += 2) {
+      long end = bounds[index + 1];
+      for (long address = bounds[index] + CACHE_LINE_BYTES;
+          address < end;
+          address += CACHE_LINE_BYTES) {
+        sum += UnsafeApi.getByte(address);
+      }
+    }
+    loadedSum = sum;
+    rangesLength = 0;
   }
 }

@@ -24,7 +24,9 @@ final class DeletedPages {
     }
   }
 
-  /** Returns the start of the first page, from that of {@code offset} on, that has any other byte. */
+  /**
+   * Returns the start of the first page, from that of {@code offset} on, that has any other byte.
+   */
   long findLivePage(long offset) {
     int page = (int) (offset / PAGE_BYTES);
     while (deletedBytes[page] == PAGE_BYTES) {

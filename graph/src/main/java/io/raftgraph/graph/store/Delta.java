@@ -26,7 +26,7 @@ final class Delta {
   private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
   private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
   private static final int LIST_TOMBSTONE_COUNT = LIST_NEXT + 8;
-private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
+  private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -80,7 +80,9 @@ private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
   }
 
   static int getDegreeChange(long listNode) {
-    return listNode == NULL ? 0 : RecordSets.getRecordCount(listNode) - UnsafeApi.getInt(listNode + LIST_TOMBSTONE_COUNT);
+    return listNode == NULL
+        ? 0
+        : RecordSets.getRecordCount(listNode) - UnsafeApi.getInt(listNode + LIST_TOMBSTONE_COUNT);
   }
 
   static int getVertexHash(long vertexSlot) {
@@ -88,7 +90,15 @@ private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
   }
 
   long findVertex(Slice id, int hash) {
-    for (long slot = vertices.findFirst(toVertexKey(hash)); slot != NULL; slot = OffHeapHashTable.findNext(slot)) { long node = OffHeapHashTable.getValue(slot); if (OffHeapArena.equalsString(node + VERTEX_ID, id.array(), id.offset(), id.length())) { return node; } } return NULL;
+    for (long slot = vertices.findFirst(toVertexKey(hash));
+        slot != NULL;
+        slot = OffHeapHashTable.findNext(slot)) {
+      long node = OffHeapHashTable.getValue(slot);
+      if (OffHeapArena.equalsString(node + VERTEX_ID, id.array(), id.offset(), id.length())) {
+        return node;
+      }
+    }
+    return NULL;
   }
 
   /** Returns the table slot of the first vertex whose hash is at least {@code hash}, or NULL. */
@@ -97,7 +107,15 @@ private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
   }
 
   long findList(ListId list) {
-    for (long slot = lists.findFirst(list.tableKey); slot != NULL; slot = OffHeapHashTable.findNext(slot)) { long node = OffHeapHashTable.getValue(slot); if (list.hasName(node + LIST_ID)) { return node; } } return NULL;
+    for (long slot = lists.findFirst(list.tableKey);
+        slot != NULL;
+        slot = OffHeapHashTable.findNext(slot)) {
+      long node = OffHeapHashTable.getValue(slot);
+      if (list.hasName(node + LIST_ID)) {
+        return node;
+      }
+    }
+    return NULL;
   }
 
   /** For prefetching: compares only hashes, because a collision merely loads another list. */
@@ -113,7 +131,8 @@ private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
   long addListNode(ListId list, CacheLineLoader loader) {
     long node = findListByHash(list);
     loader.addRange(
-        node, LIST_ID + Integer.BYTES + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
+        node,
+        LIST_ID + Integer.BYTES + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
     return node;
   }
 
@@ -121,10 +140,15 @@ private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
     vertices.addHomeSlot(toVertexKey(hash), loader);
   }
 
-  void addVertexNode(ListId list, CacheLineLoader loader) { loader.addRange(vertices.findFirstValue(toVertexKey(list.vertexHash)), VERTEX_ID + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES)); }
+  void addVertexNode(ListId list, CacheLineLoader loader) {
+    loader.addRange(
+        vertices.findFirstValue(toVertexKey(list.vertexHash)),
+        VERTEX_ID + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
+  }
 
-void setVertex(ListId row, long version, Slice storedProperties) { long node = findOrCreateVertex(row.vertex(), row.vertexHash);
-long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
+  void setVertex(ListId row, long version, Slice storedProperties) {
+    long node = findOrCreateVertex(row.vertex(), row.vertexHash);
+    long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
     if (oldProperties != NULL) {
       arena.recycleBuffer(oldProperties, Integer.BYTES + UnsafeApi.getInt(oldProperties));
     }
@@ -149,8 +173,9 @@ long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
         UnsafeApi.putLong(node + LIST_TOMBSTONES, arena.allocateNode(RecordSets.SET_BYTES));
       }
       tombstones.insert(getTombstoneSet(node), position);
-// The copy saves a read of the degree one cache miss.
-UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombstoneSet(node)));
+      // The copy saves a read of the degree one cache miss.
+      UnsafeApi.putInt(
+          node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombstoneSet(node)));
     }
     edgeCountChanges[ListId.getDirection(list.listKey()).ordinal()]--;
   }
@@ -165,7 +190,9 @@ UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombs
   private long findOrCreateVertex(Slice id, int hash) {
     long node = findVertex(id, hash);
     if (node == NULL) {
-      node = arena.allocateNode(VERTEX_ID + OffHeapArena.getStringSize(id)); OffHeapArena.writeString(node + VERTEX_ID, id); vertices.insert(toVertexKey(hash), node);
+      node = arena.allocateNode(VERTEX_ID + OffHeapArena.getStringSize(id));
+      OffHeapArena.writeString(node + VERTEX_ID, id);
+      vertices.insert(toVertexKey(hash), node);
       UnsafeApi.putLong(node + VERTEX_VERSION, UNCHANGED);
     }
     return node;
@@ -175,7 +202,9 @@ UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombs
     long node = findList(list);
     if (node == NULL) {
       long vertexNode = findOrCreateVertex(list.vertex(), list.vertexHash);
-      node = arena.allocateNode(LIST_ID + Integer.BYTES + list.nameBytes); list.writeName(node + LIST_ID); lists.insert(list.tableKey, node);
+      node = arena.allocateNode(LIST_ID + Integer.BYTES + list.nameBytes);
+      list.writeName(node + LIST_ID);
+      lists.insert(list.tableKey, node);
       UnsafeApi.putLong(node + LIST_NEXT, getFirstList(vertexNode));
       UnsafeApi.putLong(vertexNode + VERTEX_FIRST_LIST, node);
     }

@@ -28,7 +28,7 @@ public final class EdgeCursor {
   private long modificationCount;
   private long fromMs;
   private long degree;
-private long expectedEdgeCount = Long.MAX_VALUE;
+  private long expectedEdgeCount = Long.MAX_VALUE;
   private @Nullable EdgeRecord startPosition;
   private EdgeRecord record = new EdgeRecord();
   private boolean started;
@@ -89,10 +89,12 @@ private long expectedEdgeCount = Long.MAX_VALUE;
     return found != null;
   }
 
-/** Sets how many edges the caller usually reads of a list. Only performance depends on it. */
-public void setExpectedEdgeCount(long edgeCount) { expectedEdgeCount = edgeCount; }
+  /** Sets how many edges the caller usually reads of a list. Only performance depends on it. */
+  public void setExpectedEdgeCount(long edgeCount) {
+    expectedEdgeCount = edgeCount;
+  }
 
-@SuppressWarnings("ReferenceEquality")
+  @SuppressWarnings("ReferenceEquality")
   public boolean next() {
     if (finished) {
       return false;
@@ -105,8 +107,22 @@ public void setExpectedEdgeCount(long edgeCount) { expectedEdgeCount = edgeCount
       finished = true;
       return false;
     }
-if (record != next) { record = next; }
+    if (record != next) {
+      record = next;
+    }
     return true;
+  }
+
+  /**
+   * Starts {@code run} after the current edge. {@link #endRun} must follow before the view changes.
+   */
+  public void beginRun(EdgeRun run) {
+    reader.openRun(run, fromMs == Long.MIN_VALUE ? fromMs : fromMs - 1);
+  }
+
+  /** Moves to the last edge that {@code run} has read. */
+  public void endRun(EdgeRun run) {
+    record.moveTo(run.getRecordOffset());
   }
 
   /** Returns the number of edges in the whole list, regardless of the window. */
@@ -128,10 +144,6 @@ if (record != next) { record = next; }
     return neighbor.wrap(neighborBuffer);
   }
 
-/** Appends {@link #neighbor} after its length as a varint. */
-public void writeNeighbor(WireWriter output) {
-if (!VertexIds.writeShortId(record.array, record.identityOffset, view.labels, output)) { neighbor().writeDelimited(output); } }
-
   public Slice neighborLabel() {
     return view.labels.resolveSymbol(record.array, record.identityOffset, neighborLabel);
   }
@@ -152,12 +164,19 @@ if (!VertexIds.writeShortId(record.array, record.identityOffset, view.labels, ou
 
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
-    PropertyCodec.expand(record.array, record.propertiesOffset(), record.end, view.propertyPrefixes, fieldNumber, output);
+    PropertyCodec.expand(
+        record.array,
+        record.propertiesOffset(),
+        record.end,
+        view.propertyPrefixes,
+        fieldNumber,
+        output);
   }
 
   /** Points {@code result} at one property, without decoding the others. */
   public boolean findProperty(Slice name, PropertyReader result) {
-    return PropertyCodec.findProperty(record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);
+    return PropertyCodec.findProperty(
+        record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);
   }
 
   private void openList(
@@ -170,8 +189,8 @@ if (!VertexIds.writeShortId(record.array, record.identityOffset, view.labels, ou
   }
 
   private void locateList(Slice vertex, EdgeDirection direction, Slice label) {
-ListId.writeId(vertex, direction, view.labels.findId(label), label, idBuffer.clear());
-view.applyQueueFor(listId.wrap(idBuffer.array(), 0).vertexHash, true);
+    ListId.writeId(vertex, direction, view.labels.findId(label), label, idBuffer.clear());
+    view.applyQueueFor(listId.wrap(idBuffer.array(), 0).vertexHash, true);
     degree = reader.locate(view, listId);
     modificationCount = view.modificationCount;
   }

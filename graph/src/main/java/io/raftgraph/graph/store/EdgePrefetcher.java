@@ -1,16 +1,17 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.storage.file.CorruptFileException;
-import io.raftgraph.protocol.wire.WireWriter;
 import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 
 /**
  * Loads what several reads of lists, edges or vertices will touch into the processor's cache.
  *
  * <p>A read is a chain of up to four dependent cache misses per layer. Java has no prefetch
- * instruction, so this class follows the chains of all reads together, one link at a time, and reads
- * each link's addresses in a tight loop whose misses overlap.
+ * instruction, so this class follows the chains of all reads together, one link at a time, and
+ * reads each link's addresses in a tight loop whose misses overlap.
  *
  * <p>An {@code add} method does nothing if the batch is full. Its view must stay open until {@link
  * #loadLists}. Reusable; not thread-safe.
@@ -32,7 +33,9 @@ public final class EdgePrefetcher {
   /** The oldest timestamp of a scan, or the identity hash of an edge lookup. */
   private final long[] arguments = new long[MAX_LIST_COUNT];
 
-  /** Pairs of a delta block whose descriptor is being loaded, and the bytes to load from it next. */
+  /**
+   * Pairs of a delta block whose descriptor is being loaded, and the bytes to load from it next.
+   */
   private final long[] pendingBlocks = new long[4 * MAX_LIST_COUNT];
 
   private final WireWriter ids = new WireWriter();
@@ -43,8 +46,17 @@ public final class EdgePrefetcher {
   private int readCount;
   private int pendingLength;
 
-  /** Adds a scan of up to {@code edgeCount} of the newest edges that are not older than {@code fromMs}. */
-  public void addList(GraphView view, Slice vertex, EdgeDirection direction, Slice label, long fromMs, long edgeCount) {
+  /**
+   * Adds a scan of up to {@code edgeCount} of the newest edges that are not older than {@code
+   * fromMs}.
+   */
+  public void addList(
+      GraphView view,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      long fromMs,
+      long edgeCount) {
     if (!isFull()) {
       int idOffset = ListId.writeId(vertex, direction, view.labels.findId(label), label, ids);
       addRead(view, idOffset, MergedListReader.getFirstBatchCount(edgeCount), fromMs);
@@ -59,16 +71,30 @@ public final class EdgePrefetcher {
   }
 
   /** Adds a call of {@link EdgeCursor#find}. */
-  public void addEdgeLookup(GraphView view, Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+  public void addEdgeLookup(
+      GraphView view,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key) {
     if (!isFull()) {
       int idOffset = ListId.writeId(vertex, direction, view.labels.findId(label), label, ids);
-      addRead(view, idOffset, EDGE_LOOKUP, positionEncoder.encodePosition(view, 0, neighbor, key).hashIdentity());
+      addRead(
+          view,
+          idOffset,
+          EDGE_LOOKUP,
+          positionEncoder.encodePosition(view, 0, neighbor, key).hashIdentity());
     }
   }
 
   void addEdgeLookup(GraphView view, ListId edgeList, EdgeRecord identity) {
     if (!isFull()) {
-      addRead(view, ListId.writeId(edgeList.vertex(), edgeList.listKey(), ids), EDGE_LOOKUP, identity.hashIdentity());
+      addRead(
+          view,
+          ListId.writeId(edgeList.vertex(), edgeList.listKey(), ids),
+          EDGE_LOOKUP,
+          identity.hashIdentity());
     }
   }
 
@@ -214,8 +240,10 @@ public final class EdgePrefetcher {
         content.addRange(location.listOffset, location.estimateBytes(batchCount), loader);
       }
     } else if (ListIndex.isPresent(location.recordCount)) {
-      long slot = ListIndex.getHomeSlot(arguments[index], ListIndex.getSlotCount(location.recordCount));
-      content.addRange(location.getIdentityTableOffset() + slot * Integer.BYTES, 8 * Integer.BYTES, loader);
+      long slot =
+          ListIndex.getHomeSlot(arguments[index], ListIndex.getSlotCount(location.recordCount));
+      content.addRange(
+          location.getIdentityTableOffset() + slot * Integer.BYTES, 8 * Integer.BYTES, loader);
     } else {
       content.addRange(location.listOffset, location.estimateBytes(location.recordCount), loader);
     }

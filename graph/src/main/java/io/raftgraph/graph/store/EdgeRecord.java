@@ -24,33 +24,50 @@ final class EdgeRecord {
   long timestampMs;
 
   /** Views the record at {@code offset}. */
-@SuppressWarnings("ReferenceEquality")
-EdgeRecord wrap(byte[] array, int offset) { if (this.array != array) { this.array = array; } moveTo(offset); return this; }
+  @SuppressWarnings("ReferenceEquality")
+  EdgeRecord wrap(byte[] array, int offset) {
+    if (this.array != array) {
+      this.array = array;
+    }
+    moveTo(offset);
+    return this;
+  }
 
-/** Views the record at {@code offset} of the current array. */
-void moveTo(int offset) {
-start = offset;
-long word = Varints.readWord(array, offset);
-if (hasShortHead(word)) {
-end = offset + 1 + (byte) word;
-timestampMs = decodeTimestamp(word);
-identityOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);
-} else { decodeLongHead(offset); } }
+  /** Views the record at {@code offset} of the current array. */
+  void moveTo(int offset) {
+    start = offset;
+    long word = Varints.readWord(array, offset);
+    if (hasShortHead(word)) {
+      end = offset + 1 + (byte) word;
+      timestampMs = decodeTimestamp(word);
+      identityOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);
+    } else {
+      decodeLongHead(offset);
+    }
+  }
 
-/** Returns whether the first {@code word} of a record holds a one-byte length and the timestamp. */
-static boolean hasShortHead(long word) { return (byte) word >= 0 && (~word & Varints.CONTINUATION_BITS) >>> Byte.SIZE != 0; }
+  /**
+   * Returns whether the first {@code word} of a record holds a one-byte length and the timestamp.
+   */
+  static boolean hasShortHead(long word) {
+    return (byte) word >= 0 && (~word & Varints.CONTINUATION_BITS) >>> Byte.SIZE != 0;
+  }
 
-/** Requires {@link #hasShortHead}. */
-static long decodeTimestamp(long word) { return CodedInputStream.decodeZigZag64(Varints.decodeWord(word >>> Byte.SIZE)); }
+  /** Requires {@link #hasShortHead}. */
+  static long decodeTimestamp(long word) {
+    return CodedInputStream.decodeZigZag64(Varints.decodeWord(word >>> Byte.SIZE));
+  }
 
-/** Appends an identity. {@code label} views the label of {@code neighbor}, and is overwritten. */
-static void writeIdentity(int labelId, Slice label, Slice neighbor, Slice key, WireWriter output) {
-SymbolTable.writeSymbol(labelId, label, output);
-VertexIds.getKey(neighbor, label).writeDelimited(output);
-key.writeDelimited(output); }
+  /** Appends an identity. {@code label} views the label of {@code neighbor}, and is overwritten. */
+  static void writeIdentity(
+      int labelId, Slice label, Slice neighbor, Slice key, WireWriter output) {
+    SymbolTable.writeSymbol(labelId, label, output);
+    VertexIds.getKey(neighbor, label).writeDelimited(output);
+    key.writeDelimited(output);
+  }
 
-private void decodeLongHead(int offset) {
-byte[] bytes = array;
+  private void decodeLongHead(int offset) {
+    byte[] bytes = array;
     end = Varints.skipDelimited(bytes, offset);
     int timestampOffset = bytes[offset] >= 0 ? offset + 1 : Varints.skip(bytes, offset);
     timestampMs = CodedInputStream.decodeZigZag64(Varints.readLong(bytes, timestampOffset));
@@ -80,7 +97,9 @@ byte[] bytes = array;
     return Varints.skipDelimited(array, keyOffset());
   }
 
-int propertiesOffset() { return Varints.skip(array, versionOffset()); }
+  int propertiesOffset() {
+    return Varints.skip(array, versionOffset());
+  }
 
   long hashIdentity() {
     return Slice.hash64(array, identityOffset, versionOffset() - identityOffset);
@@ -89,10 +108,18 @@ int propertiesOffset() { return Varints.skip(array, versionOffset()); }
   /** No identity is a prefix of another, so this record's identity need not be parsed. */
   boolean hasIdentityOf(EdgeRecord position) {
     int identityEnd = identityOffset + position.end - position.identityOffset;
-if (identityEnd > end) { return false; }
-// Identities of one list differ most often in the end of the last key.
-if (identityEnd - identityOffset >= Integer.BYTES && ShortRanges.getInt(array, identityEnd - Integer.BYTES) != ShortRanges.getInt(position.array, position.end - Integer.BYTES)) { return false; }
-return Arrays.equals(array, identityOffset, identityEnd, position.array, position.identityOffset, position.end); }
+    if (identityEnd > end) {
+      return false;
+    }
+    // Identities of one list differ most often in the end of the last key.
+    if (identityEnd - identityOffset >= Integer.BYTES
+        && ShortRanges.getInt(array, identityEnd - Integer.BYTES)
+            != ShortRanges.getInt(position.array, position.end - Integer.BYTES)) {
+      return false;
+    }
+    return Arrays.equals(
+        array, identityOffset, identityEnd, position.array, position.identityOffset, position.end);
+  }
 
   /** Returns a copy that holds only what {@link #compare} reads. */
   EdgeRecord copySortKey() {

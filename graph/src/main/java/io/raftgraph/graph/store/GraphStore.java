@@ -21,9 +21,9 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private static final Slice NO_PROPERTIES = new Slice();
 
   private final MutationQueue queue = new MutationQueue();
-private final RowFinder rowFinder = new RowFinder();
+  private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
-private MutationEncoder encoder;
+  private MutationEncoder encoder;
   private Snapshot snapshot;
   private long frozenGeneration;
   private long installedGeneration;
@@ -36,9 +36,9 @@ private MutationEncoder encoder;
   public GraphStore(Snapshot snapshot) {
     super(new Delta[1], snapshot.labels.copy(), snapshot.propertyPrefixes.copy());
     this.snapshot = snapshot.retain();
-resetSnapshotCaches();
+    resetSnapshotCaches();
     deltas[0] = new Delta(labels);
-encoder = new MutationEncoder(labels, propertyPrefixes);
+    encoder = new MutationEncoder(labels, propertyPrefixes);
   }
 
   @Override
@@ -48,10 +48,11 @@ encoder = new MutationEncoder(labels, propertyPrefixes);
 
   /** Returns the version of {@code vertex}, or 0 if it does not exist. */
   public long getVertexVersion(Slice vertex) {
-checkOpen();
-int hash = VertexIds.hash(vertex);
-applyQueueFor(hash, false);
-return rowFinder.findVersion(this, vertex, hash); }
+    checkOpen();
+    int hash = VertexIds.hash(vertex);
+    applyQueueFor(hash, false);
+    return rowFinder.findVersion(this, vertex, hash);
+  }
 
   public void putVertex(Slice vertex, long version, Slice properties) {
     if (version <= 0) {
@@ -68,16 +69,62 @@ return rowFinder.findVersion(this, vertex, hash); }
   }
 
   /** Adds an edge half that the caller knows to be absent. Reads no older layer. */
-public void insertEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) { notifyListeners(vertex, direction, label, neighbor, key);
-encoder.writeEdge(MutationEncoder.INSERT_EDGE, vertex, direction, label, neighbor, key, timestampMs, version, properties, queue.getOutput()); finishMutation(); }
+  public void insertEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
+    notifyListeners(vertex, direction, label, neighbor, key);
+    encoder.writeEdge(
+        MutationEncoder.INSERT_EDGE,
+        vertex,
+        direction,
+        label,
+        neighbor,
+        key,
+        timestampMs,
+        version,
+        properties,
+        queue.getOutput());
+    finishMutation();
+  }
 
-/** Adds or replaces an edge half. */
-public void putEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) { notifyListeners(vertex, direction, label, neighbor, key);
-encoder.writeEdge(MutationEncoder.PUT_EDGE, vertex, direction, label, neighbor, key, timestampMs, version, properties, queue.getOutput()); finishMutation(); }
+  /** Adds or replaces an edge half. */
+  public void putEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
+    notifyListeners(vertex, direction, label, neighbor, key);
+    encoder.writeEdge(
+        MutationEncoder.PUT_EDGE,
+        vertex,
+        direction,
+        label,
+        neighbor,
+        key,
+        timestampMs,
+        version,
+        properties,
+        queue.getOutput());
+    finishMutation();
+  }
 
-/** Removes an edge half, if it exists. */
-public void deleteEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) { notifyListeners(vertex, direction, label, neighbor, key);
-encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, queue.getOutput()); finishMutation(); }
+  /** Removes an edge half, if it exists. */
+  public void deleteEdge(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    notifyListeners(vertex, direction, label, neighbor, key);
+    encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, queue.getOutput());
+    finishMutation();
+  }
 
   public void addEdgeListener(EdgeListener listener) {
     edgeListeners.add(listener);
@@ -101,7 +148,7 @@ encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, queue.getOutp
     propertyPrefixes = propertyPrefixes.copy();
     deltas = new Delta[frozenDeltas.length + 1];
     deltas[0] = new Delta(labels);
-encoder = new MutationEncoder(labels, propertyPrefixes);
+    encoder = new MutationEncoder(labels, propertyPrefixes);
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
     return frozen;
   }
@@ -128,7 +175,7 @@ encoder = new MutationEncoder(labels, propertyPrefixes);
     deltas = remainingDeltas.toArray(Delta[]::new);
     snapshot.release();
     snapshot = merged.retain();
-resetSnapshotCaches();
+    resetSnapshotCaches();
   }
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
@@ -152,33 +199,48 @@ resetSnapshotCaches();
   @Override
   public void close() {
     releaseLayers();
-freeLocationCache();
+    freeLocationCache();
   }
 
   /** Applies queued mutations. Until the next mutation, several threads may then read the store. */
-@Override public void applyQueue() {
+  @Override
+  public void applyQueue() {
     if (queue.getSizeBytes() > 0) {
       beginChange();
       if (locationCache != null && locationCache.needsWideEntries()) {
-locationCache.free();
-locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
-}
-queue.applyTo(this);
+        locationCache.free();
+        locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
+      }
+      queue.applyTo(this);
     }
   }
 
   @Override
-void applyQueueFor(int vertexHash, boolean includesEdges) { if (queue.containsVertex(vertexHash, includesEdges)) { applyQueue(); } }
+  void applyQueueFor(int vertexHash, boolean includesEdges) {
+    if (queue.containsVertex(vertexHash, includesEdges)) {
+      applyQueue();
+    }
+  }
 
-private void resetSnapshotCaches() {
-freeLocationCache();
-if (snapshot.getSizeBytes() > 0) { locationCache = new ListLocationCache(snapshot.getSizeBytes(), false); deletedPages = new DeletedPages(snapshot.getSizeBytes()); } }
+  private void resetSnapshotCaches() {
+    freeLocationCache();
+    if (snapshot.getSizeBytes() > 0) {
+      locationCache = new ListLocationCache(snapshot.getSizeBytes(), false);
+      deletedPages = new DeletedPages(snapshot.getSizeBytes());
+    }
+  }
 
-private void freeLocationCache() { if (locationCache != null) { locationCache.free(); locationCache = null; } }
+  private void freeLocationCache() {
+    if (locationCache != null) {
+      locationCache.free();
+      locationCache = null;
+    }
+  }
 
   private void finishMutation() {
     beginChange();
-    queue.finishMutation(); if (queue.isFull()) {
+    queue.finishMutation();
+    if (queue.isFull()) {
       applyQueue();
     }
   }

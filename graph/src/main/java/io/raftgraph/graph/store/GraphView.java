@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import org.jspecify.annotations.Nullable;
+
 /** A graph that cursors can read: a snapshot beneath zero or more deltas. */
 public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot {
   /** Newest first. */
@@ -12,10 +13,10 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   /** Changes whenever a cursor's addresses and offsets may have become invalid. */
   long modificationCount;
 
-/** Null unless one thread owns the view. */
-@Nullable ListLocationCache locationCache;
+  /** Null unless one thread owns the view. */
+  @Nullable ListLocationCache locationCache;
 
-@Nullable DeletedPages deletedPages;
+  @Nullable DeletedPages deletedPages;
 
   private boolean closed;
 
@@ -51,8 +52,8 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   /** Moves all queued mutations into the active delta. An immutable view has none. */
   void applyQueue() {}
 
-/** Must precede a read of a vertex's row or, with {@code includesEdges}, of its lists. */
-void applyQueueFor(int vertexHash, boolean includesEdges) {}
+  /** Must precede a read of a vertex's row or, with {@code includesEdges}, of its lists. */
+  void applyQueueFor(int vertexHash, boolean includesEdges) {}
 
   final void checkOpen() {
     if (closed) {

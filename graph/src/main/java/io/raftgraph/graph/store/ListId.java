@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * A flyweight over the identity of an edge list, with its hashes:
  *
@@ -39,7 +40,8 @@ final class ListId {
   }
 
   /** Appends a list id, and returns its offset. */
-  static int writeId(Slice vertex, EdgeDirection direction, int labelId, Slice label, WireWriter output) {
+  static int writeId(
+      Slice vertex, EdgeDirection direction, int labelId, Slice label, WireWriter output) {
     int start = output.reserve(NAME);
     vertex.writeDelimited(output);
     int keyOffset = output.size();
@@ -91,12 +93,18 @@ final class ListId {
   private static int finishId(Slice vertex, int start, int keyOffset, WireWriter output) {
     byte[] array = output.array();
     int keyBytes = output.size() - keyOffset;
-    long keyHash = keyBytes == 2 ? (array[keyOffset + 1] << 1) + array[keyOffset] : Slice.hash64(array, keyOffset, keyBytes);
+    long keyHash =
+        keyBytes == 2
+            ? (array[keyOffset + 1] << 1) + array[keyOffset]
+            : Slice.hash64(array, keyOffset, keyBytes);
     long idHash = vertex.hash64();
     int vertexHash = VertexIds.toScanHash(idHash);
-    output.setInt(start, vertexHash);
-    output.setLong(start + TABLE_KEY, OffHeapHashTable.toKey(vertexHash, (idHash + keyHash) * MULTIPLIER));
-    output.setInt(start + NAME_SIZE, output.size() - start - NAME);
+    ShortRanges.setInt(array, start, vertexHash);
+    ShortRanges.setLong(
+        array,
+        start + TABLE_KEY,
+        OffHeapHashTable.toKey(vertexHash, (idHash + keyHash) * MULTIPLIER));
+    ShortRanges.setInt(array, start + NAME_SIZE, output.size() - start - NAME);
     return start;
   }
 }

@@ -20,7 +20,9 @@ final class ListLocation {
     if (cache != null && cache.readLocation(list, this)) {
       return;
     }
-    boolean exists = header.find(view.getSnapshot(), list.vertex(), list.vertexHash) && header.findList(list.listKey());
+    boolean exists =
+        header.find(view.getSnapshot(), list.vertex(), list.vertexHash)
+            && header.findList(list.listKey());
     listOffset = exists ? header.listOffset : 0;
     recordBytes = exists ? header.recordBytes : 0;
     recordCount = exists ? header.recordCount : 0;

@@ -32,7 +32,12 @@ final class ListLocationCache {
   private volatile boolean needsWideEntries;
 
   ListLocationCache(long snapshotBytes, boolean hasWideEntries) {
-    sizeBytes = Integer.highestOneBit(Math.clamp(snapshotBytes / SNAPSHOT_BYTES_PER_CACHE_BYTE, WIDE_ENTRY_BYTES, BlockPool.MAX_BLOCK_BYTES));
+    sizeBytes =
+        Integer.highestOneBit(
+            Math.clamp(
+                snapshotBytes / SNAPSHOT_BYTES_PER_CACHE_BYTE,
+                WIDE_ENTRY_BYTES,
+                BlockPool.MAX_BLOCK_BYTES));
     entryBytes = hasWideEntries ? WIDE_ENTRY_BYTES : NARROW_ENTRY_BYTES;
     address = BlockPool.SHARED.allocateBlock(sizeBytes);
     UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
@@ -72,14 +77,17 @@ final class ListLocationCache {
     }
     long entry = getEntry(list);
     long unlocked = UnsafeApi.getLongVolatile(null, entry) & ~LOCK_INCREMENT;
-    if (location.recordBytes > Integer.MAX_VALUE || location.listOffset >= LOCK_INCREMENT || !UnsafeApi.compareAndSetLong(null, entry, unlocked, unlocked + LOCK_INCREMENT)) {
+    if (location.recordBytes > Integer.MAX_VALUE
+        || location.listOffset >= LOCK_INCREMENT
+        || !UnsafeApi.compareAndSetLong(null, entry, unlocked, unlocked + LOCK_INCREMENT)) {
       return;
     }
     UnsafeApi.putLong(entry + NEWEST_TIMESTAMP, location.newestMs);
     UnsafeApi.putInt(entry + RECORD_BYTES, (int) location.recordBytes);
     UnsafeApi.putInt(entry + RECORD_COUNT, location.recordCount);
     list.writeName(entry + NAME);
-    UnsafeApi.putLongRelease(null, entry, (unlocked & -LOCK_INCREMENT) + 2 * LOCK_INCREMENT + location.listOffset);
+    UnsafeApi.putLongRelease(
+        null, entry, (unlocked & -LOCK_INCREMENT) + 2 * LOCK_INCREMENT + location.listOffset);
   }
 
   void free() {

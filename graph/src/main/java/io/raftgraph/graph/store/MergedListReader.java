@@ -1,8 +1,9 @@
 package io.raftgraph.graph.store;
 
-import org.jspecify.annotations.Nullable;
 import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one edge list across the layers of a view. After {@link #locate}, call either {@link #seek}
@@ -41,7 +42,10 @@ final class MergedListReader {
   private @Nullable EdgeRecord startPosition;
   private int snapshotBatchCount;
 
-  /** Returns how many records a scan of {@code edgeCount} edges copies first; one more shows its end. */
+  /**
+   * Returns how many records a scan of {@code edgeCount} edges copies first; one more shows its
+   * end.
+   */
   static int getFirstBatchCount(long edgeCount) {
     return (int) Math.min(edgeCount, MAX_FIRST_BATCH_COUNT - 1) + 1;
   }
@@ -51,7 +55,10 @@ final class MergedListReader {
     return fromMs == Long.MIN_VALUE ? missingCount : Math.min(missingCount, MAX_WINDOW_BATCH_COUNT);
   }
 
-  /** Finds a list in each layer of {@code source}, and returns its number of edges. Keeps {@code id}. */
+  /**
+   * Finds a list in each layer of {@code source}, and returns its number of edges. Keeps {@code
+   * id}.
+   */
   long locate(GraphView source, ListId id) {
     source.checkOpen();
     view = source;
@@ -87,7 +94,12 @@ final class MergedListReader {
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
       long node = listNodes[layer];
-      seekSet(deltas[layer].records, node, position, missingCount * TYPICAL_RECORD_BYTES, deltaReaders[2 * layer]);
+      seekSet(
+          deltas[layer].records,
+          node,
+          position,
+          missingCount * TYPICAL_RECORD_BYTES,
+          deltaReaders[2 * layer]);
       missingCount = Math.max(1, missingCount - RecordSets.getRecordCount(node));
     }
     snapshotBatchCount = getSnapshotBatchCount(missingCount, fromMs);
@@ -106,22 +118,33 @@ final class MergedListReader {
     return selectRecord();
   }
 
+  /** Starts {@code run} after the result of {@link #next}. */
+  void openRun(EdgeRun run, long newestExcludedMs) {
+    run.open(view, current, Math.max(otherNewestMs, newestExcludedMs));
+  }
+
   /** Returns the record with the identity of {@code position}, whose timestamp it overwrites. */
   @Nullable EdgeRecord findIdentity(EdgeRecord position) {
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
       DeltaRecordReader reader = deltaReaders[2 * layer];
-      if (listNodes[layer] != NULL && deltas[layer].records.findIdentity(listNodes[layer], position, reader)) {
+      if (listNodes[layer] != NULL
+          && deltas[layer].records.findIdentity(listNodes[layer], position, reader)) {
         return hasTombstone(reader) ? null : reader.record;
       }
     }
-    boolean exists = location.recordCount > 0 && snapshotReader.findIdentity(view.getSnapshot(), position) && !hasTombstone(snapshotReader);
+    boolean exists =
+        location.recordCount > 0
+            && snapshotReader.findIdentity(view.getSnapshot(), position)
+            && !hasTombstone(snapshotReader);
     return exists ? snapshotReader.record : null;
   }
 
   /** Notes that the result of {@link #findIdentity} is being deleted. */
   void markDeleted(EdgeRecord record) {
-    if (record == snapshotReader.record && ListIndex.isPresent(location.recordCount) && view.deletedPages != null) {
+    if (record == snapshotReader.record
+        && ListIndex.isPresent(location.recordCount)
+        && view.deletedPages != null) {
       view.deletedPages.addRecord(snapshotReader.getRecordOffset(), record.length());
     }
   }
@@ -154,7 +177,8 @@ final class MergedListReader {
         continue;
       }
       if (first != null) {
-        newestMs = Math.max(newestMs, Math.min(first.record.timestampMs, reader.record.timestampMs));
+        newestMs =
+            Math.max(newestMs, Math.min(first.record.timestampMs, reader.record.timestampMs));
       }
       if (first == null || reader.record.compare(first.record, view.labels) <= 0) {
         first = reader;
@@ -171,7 +195,9 @@ final class MergedListReader {
       snapshotReader.seekBlock(startPosition, view.labels);
     }
     snapshotReader.hasRecord = snapshotReader.advancePast(startPosition, view.labels);
-    if (startPosition == null && location.newestMs == ListLocation.UNKNOWN_TIMESTAMP && view.locationCache != null) {
+    if (startPosition == null
+        && location.newestMs == ListLocation.UNKNOWN_TIMESTAMP
+        && view.locationCache != null) {
       location.newestMs = snapshotReader.record.timestampMs;
       view.locationCache.writeLocation(list, location);
     }
@@ -183,7 +209,9 @@ final class MergedListReader {
     for (int layer = 1; layer < snapshotReader.layer; layer++) {
       canSkipTombstones &= !deltaReaders[2 * layer].hasRecord;
     }
-    if (canSkipTombstones && view.deletedPages != null && snapshotReader.skipPages(view.deletedPages)) {
+    if (canSkipTombstones
+        && view.deletedPages != null
+        && snapshotReader.skipPages(view.deletedPages)) {
       seekTombstones(snapshotReader.record);
     }
     reader.hasRecord = reader.next();
@@ -192,7 +220,8 @@ final class MergedListReader {
   private boolean hasTombstone(RecordReader source) {
     for (int layer = 0; layer < source.layer; layer++) {
       long set = Delta.getTombstoneSet(listNodes[layer]);
-      if (view.deltas[layer].tombstones.findPosition(set, source.record, deltaReaders[2 * layer + 1])) {
+      if (view.deltas[layer].tombstones.findPosition(
+          set, source.record, deltaReaders[2 * layer + 1])) {
         return true;
       }
     }
@@ -200,8 +229,8 @@ final class MergedListReader {
   }
 
   /**
-   * Advances newer layers' tombstones to the record of {@code source}, and returns whether one cancels
-   * it. If none does, {@link #otherNewestMs} covers them.
+   * Advances newer layers' tombstones to the record of {@code source}, and returns whether one
+   * cancels it. If none does, {@link #otherNewestMs} covers them.
    */
   private boolean advanceTombstones(RecordReader source) {
     if (areTombstonesPending) {
@@ -228,12 +257,26 @@ final class MergedListReader {
     areTombstonesPending = false;
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
-      seekSet(deltas[layer].tombstones, Delta.getTombstoneSet(listNodes[layer]), position, TOMBSTONE_BATCH_BYTES, deltaReaders[2 * layer + 1]);
+      seekSet(
+          deltas[layer].tombstones,
+          Delta.getTombstoneSet(listNodes[layer]),
+          position,
+          TOMBSTONE_BATCH_BYTES,
+          deltaReaders[2 * layer + 1]);
     }
   }
 
-  private void seekSet(RecordSets sets, long set, @Nullable EdgeRecord position, int batchBytes, DeltaRecordReader reader) {
-    reader.hasRecord = RecordSets.getRecordCount(set) > 0 && reader.open(sets.findBlock(set, position), 0, batchBytes).advancePast(position, view.labels);
+  private void seekSet(
+      RecordSets sets,
+      long set,
+      @Nullable EdgeRecord position,
+      int batchBytes,
+      DeltaRecordReader reader) {
+    reader.hasRecord =
+        RecordSets.getRecordCount(set) > 0
+            && reader
+                .open(sets.findBlock(set, position), 0, batchBytes)
+                .advancePast(position, view.labels);
   }
 
   private void allocateReaders(int layerCount) {

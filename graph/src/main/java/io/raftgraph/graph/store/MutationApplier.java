@@ -1,23 +1,27 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import static io.raftgraph.graph.store.MutationEncoder.DELETE_EDGE;
 import static io.raftgraph.graph.store.MutationEncoder.INSERT_EDGE;
 import static io.raftgraph.graph.store.MutationEncoder.SET_VERTEX;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
+import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Applies the output of a {@link MutationEncoder} to the active delta of a store. One mutation is a
- * chain of dependent cache misses: hash slot, node, block. The applier first follows the chains of a
- * batch together, one link at a time, so that their misses overlap.
+ * chain of dependent cache misses: hash slot, node, block. The applier first follows the chains of
+ * a batch together, one link at a time, so that their misses overlap.
  */
 final class MutationApplier {
   static final int BATCH_SIZE = EdgePrefetcher.MAX_LIST_COUNT;
 
   /** An applier keeps no state between calls. Sharing it among stores keeps it in the cache. */
-  private static final ThreadLocal<MutationApplier> INSTANCES = ThreadLocal.withInitial(MutationApplier::new);
+  private static final ThreadLocal<MutationApplier> INSTANCES =
+      ThreadLocal.withInitial(MutationApplier::new);
 
-  /** For each edge mutation of the batch: its list id, and the node or block that it has reached. */
+  /**
+   * For each edge mutation of the batch: its list id, and the node or block that it has reached.
+   */
   private final int[] idOffsets = new int[BATCH_SIZE];
 
   private final long[] addresses = new long[BATCH_SIZE];
@@ -88,7 +92,9 @@ final class MutationApplier {
         delta.addVertexNode(list, loader);
         continue;
       }
-      long block = delta.records.addInsertionTargets(addresses[index], record.wrap(array, list.end()), loader);
+      long block =
+          delta.records.addInsertionTargets(
+              addresses[index], record.wrap(array, list.end()), loader);
       if (block != NULL) {
         addresses[blockCount++] = block;
       }
@@ -140,7 +146,10 @@ final class MutationApplier {
   /** Returns the position with {@code timestampMs} and the identity of {@link #record}. */
   private EdgeRecord encodePosition(long timestampMs) {
     int bodyOffset = EdgeRecord.beginRecord(timestampMs, positionBuffer.clear());
-    positionBuffer.writeRaw(record.array, record.identityOffset, record.versionOffset() - record.identityOffset).endDelimited(bodyOffset);
+    positionBuffer
+        .writeRaw(
+            record.array, record.identityOffset, record.versionOffset() - record.identityOffset)
+        .endDelimited(bodyOffset);
     return position.wrap(positionBuffer.array(), 0);
   }
 }

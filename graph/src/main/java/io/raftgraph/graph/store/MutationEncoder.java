@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Encodes mutations as self-contained bytes for {@link MutationApplier}:
  *
@@ -42,7 +43,17 @@ final class MutationEncoder {
   }
 
   /** {@code kind} is {@link #INSERT_EDGE} or {@link #PUT_EDGE}. */
-  void writeEdge(byte kind, Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties, WireWriter output) {
+  void writeEdge(
+      byte kind,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties,
+      WireWriter output) {
     ListId.writeId(vertex, direction, labels.intern(label), label, output.writeByte(kind));
     int bodyOffset = EdgeRecord.beginRecord(timestampMs, output);
     int labelId = labels.intern(VertexIds.getLabel(neighbor, neighborLabel));
@@ -51,7 +62,13 @@ final class MutationEncoder {
     output.endDelimited(bodyOffset);
   }
 
-  void writeEdgeDeletion(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, WireWriter output) {
+  void writeEdgeDeletion(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      WireWriter output) {
     ListId.writeId(vertex, direction, labels.findId(label), label, output.writeByte(DELETE_EDGE));
     int bodyOffset = EdgeRecord.beginRecord(0, output);
     int labelId = labels.findId(VertexIds.getLabel(neighbor, neighborLabel));

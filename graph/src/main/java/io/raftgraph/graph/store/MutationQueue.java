@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+
 /** The mutations that a {@link GraphStore} has encoded and not yet applied to its delta. */
 final class MutationQueue {
   private static final int MAX_BYTES = 16 << 10;

@@ -9,7 +9,7 @@ import org.agrona.collections.LongArrayList;
 /** Allocates native memory from chunks that are freed together. Not thread-safe. */
 final class OffHeapArena {
   static final long NULL = 0;
-  private static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
+  private static final long ARRAY_BASE = ShortRanges.ARRAY_BASE;
 
   /** Ends each chunk, so that a prefetch or a word access may exceed an allocation by this much. */
   static final int READABLE_PADDING_BYTES = 64;
@@ -17,7 +17,7 @@ final class OffHeapArena {
   private static final int MIN_CHUNK_BYTES = BlockPool.MIN_BLOCK_BYTES;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-/** Pairs of address and size. */
+  /** Pairs of address and size. */
   private final LongArrayList chunks = new LongArrayList();
 
   /** Heads of the lists of recycled buffers, by the base-2 logarithm of their capacity. */
@@ -42,9 +42,14 @@ final class OffHeapArena {
     return Integer.BYTES + bytes.length();
   }
 
-static void writeString(long address, Slice bytes) { writeString(address, bytes.array(), bytes.offset(), bytes.length()); }
+  static void writeString(long address, Slice bytes) {
+    writeString(address, bytes.array(), bytes.offset(), bytes.length());
+  }
 
-static void writeString(long address, byte[] array, int offset, int length) { UnsafeApi.putInt(address, length); copyFromHeap(array, offset, length, address + Integer.BYTES); }
+  static void writeString(long address, byte[] array, int offset, int length) {
+    UnsafeApi.putInt(address, length);
+    copyFromHeap(array, offset, length, address + Integer.BYTES);
+  }
 
   /** Replaces the content of {@code buffer} by the string at {@code address}. */
   static WireWriter readString(long address, WireWriter buffer) {
@@ -55,17 +60,27 @@ static void writeString(long address, byte[] array, int offset, int length) { Un
   }
 
   static boolean equalsString(long address, byte[] array, int offset, int length) {
-if (UnsafeApi.getInt(address) != length) { return false; }
-long content = address + Integer.BYTES;
-int last = length - Long.BYTES;
-long difference = 0;
-if (last < 0) {
-for (int index = 0; index < length; index++) { difference |= UnsafeApi.getByte(content + index) ^ array[offset + index]; }
-return difference == 0; }
-for (int index = 0; index < last; index += Long.BYTES) { if (UnsafeApi.getLong(content + index) != ShortRanges.getLong(array, offset + index)) { return false; } }
-return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + last); }
+    if (UnsafeApi.getInt(address) != length) {
+      return false;
+    }
+    long content = address + Integer.BYTES;
+    int last = length - Long.BYTES;
+    long difference = 0;
+    if (last < 0) {
+      for (int index = 0; index < length; index++) {
+        difference |= UnsafeApi.getByte(content + index) ^ array[offset + index];
+      }
+      return difference == 0;
+    }
+    for (int index = 0; index < last; index += Long.BYTES) {
+      if (UnsafeApi.getLong(content + index) != ShortRanges.getLong(array, offset + index)) {
+        return false;
+      }
+    }
+    return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + last);
+  }
 
-/**
+  /**
    * Returns the capacity of the buffer that {@link #allocateBuffer} gives for {@code byteCount}.
    */
   static int getBufferCapacity(int byteCount) {
@@ -104,14 +119,17 @@ return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + 
   }
 
   void free() {
-    for (int index = 0; index < chunks.size(); index += 2) { BlockPool.SHARED.freeBlock(chunks.getLong(index), chunks.getLong(index + 1)); }
+    for (int index = 0; index < chunks.size(); index += 2) {
+      BlockPool.SHARED.freeBlock(chunks.getLong(index), chunks.getLong(index + 1));
+    }
     chunks.clear();
   }
 
   private long allocate(int byteCount) {
     long alignedBytes = (byteCount + 7L) & -8;
     if (alignedBytes > limit - position) {
-      long chunkBytes = Math.clamp(Long.highestOneBit(allocatedBytes / 4), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+      long chunkBytes =
+          Math.clamp(Long.highestOneBit(allocatedBytes / 4), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
       if (alignedBytes > chunkBytes / 4) {
         return allocateChunk(alignedBytes + READABLE_PADDING_BYTES);
       }
@@ -124,7 +142,9 @@ return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + 
   }
 
   private long allocateChunk(long byteCount) {
-    long address = BlockPool.SHARED.allocateBlock(byteCount); chunks.addLong(address); chunks.addLong(byteCount);
+    long address = BlockPool.SHARED.allocateBlock(byteCount);
+    chunks.addLong(address);
+    chunks.addLong(byteCount);
     allocatedBytes += byteCount;
     return address;
   }

@@ -1,8 +1,8 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.graph.memory.BlockPool;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
+import io.raftgraph.graph.memory.BlockPool;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
@@ -30,10 +30,13 @@ final class OffHeapHashTable {
     return (hash >>> 1) | 1;
   }
 
-/** Returns a key whose partition follows from the high bits of the non-negative {@code prefix}. */
-static long toKey(int prefix, long hash) {
-long partition = (long) prefix >>> (Integer.SIZE - 1 - PARTITION_BITS);
-return toKey((partition << (Long.SIZE - PARTITION_BITS)) | (hash >>> PARTITION_BITS)); }
+  /**
+   * Returns a key whose partition follows from the high bits of the non-negative {@code prefix}.
+   */
+  static long toKey(int prefix, long hash) {
+    long partition = (long) prefix >>> (Integer.SIZE - 1 - PARTITION_BITS);
+    return toKey((partition << (Long.SIZE - PARTITION_BITS)) | (hash >>> PARTITION_BITS));
+  }
 
   static long getKey(long slot) {
     return UnsafeApi.getLong(slot);
@@ -52,7 +55,7 @@ return toKey((partition << (Long.SIZE - PARTITION_BITS)) | (hash >>> PARTITION_B
   void addHomeSlot(long key, CacheLineLoader loader) {
     if (addresses[getPartition(key)] != NULL) {
       long slot = getHomeSlot(key);
-loader.addRange(slot, (int) Math.min(3L * SLOT_BYTES, getSentinel(getPartition(key)) - slot));
+      loader.addRange(slot, (int) Math.min(3L * SLOT_BYTES, getSentinel(getPartition(key)) - slot));
     }
   }
 
@@ -133,8 +136,10 @@ loader.addRange(slot, (int) Math.min(3L * SLOT_BYTES, getSentinel(getPartition(k
   }
 
   void free() {
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) { BlockPool.SHARED.freeBlock(addresses[partition], getPartitionBytes(partition)); }
-Arrays.fill(addresses, NULL);
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      BlockPool.SHARED.freeBlock(addresses[partition], getPartitionBytes(partition));
+    }
+    Arrays.fill(addresses, NULL);
     Arrays.fill(sizes, 0);
   }
 
@@ -150,7 +155,7 @@ Arrays.fill(addresses, NULL);
   private long getHomeSlot(long key) {
     int partition = getPartition(key);
     long fraction = (key << (PARTITION_BITS + 1)) >>> 1;
-long index = (fraction - (fraction >>> 3)) >>> (Long.SIZE - 1 - capacityBits[partition]);
+    long index = (fraction - (fraction >>> 3)) >>> (Long.SIZE - 1 - capacityBits[partition]);
     return addresses[partition] + index * SLOT_BYTES;
   }
 
@@ -160,9 +165,11 @@ long index = (fraction - (fraction >>> 3)) >>> (Long.SIZE - 1 - capacityBits[par
   }
 
   /** Probes do not wrap around, so the last eighth of the slots are not home slots. */
-private long getPartitionBytes(int partition) { return (long) SLOT_BYTES << capacityBits[partition]; }
+  private long getPartitionBytes(int partition) {
+    return (long) SLOT_BYTES << capacityBits[partition];
+  }
 
-private void growPartition(int partition) {
+  private void growPartition(int partition) {
     long oldAddress = addresses[partition];
     long oldBytes = oldAddress == NULL ? 0 : getPartitionBytes(partition);
     capacityBits[partition] = (byte) Math.max(INITIAL_CAPACITY_BITS, capacityBits[partition] + 1);

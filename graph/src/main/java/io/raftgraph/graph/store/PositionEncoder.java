@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+
 /** Encodes the positions of {@link EdgeRecord}. A result is valid until the next call. */
 final class PositionEncoder {
   private final EdgeRecord position = new EdgeRecord();
@@ -14,7 +15,8 @@ final class PositionEncoder {
 
   EdgeRecord encodePosition(GraphView view, long timestampMs, Slice neighbor, Slice key) {
     int bodyOffset = EdgeRecord.beginRecord(timestampMs, output.clear());
-    EdgeRecord.writeIdentity(view.labels.findId(VertexIds.getLabel(neighbor, label)), label, neighbor, key, output);
+    EdgeRecord.writeIdentity(
+        view.labels.findId(VertexIds.getLabel(neighbor, label)), label, neighbor, key, output);
     return finishPosition(bodyOffset);
   }
 

@@ -1,15 +1,15 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.wire.WireWriter;
 import com.google.protobuf.WireFormat;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireWriter;
 
 /**
- * Converts between an encoded {@code PropertyMap} and its stored form. A stored property is a symbol
- * for its prefix (the name field and the value's tag) followed by the value's protobuf bytes, or an
- * inline symbol that holds the whole {@code Property} message. Values never enter the dictionary, so
- * erased data does not outlive its element.
+ * Converts between an encoded {@code PropertyMap} and its stored form. A stored property is a
+ * symbol for its prefix (the name field and the value's tag) followed by the value's protobuf
+ * bytes, or an inline symbol that holds the whole {@code Property} message. Values never enter the
+ * dictionary, so erased data does not outlive its element.
  */
 final class PropertyCodec {
   private static final int NAME_TAG = (Property.NAME_FIELD_NUMBER << 3) | 2;
@@ -23,7 +23,8 @@ final class PropertyCodec {
       int start = Varints.skip(array, offset + 1);
       offset = Varints.skipDelimited(array, offset + 1);
       int valueOffset = findValueOffset(array, start, offset);
-      int id = valueOffset < 0 ? SymbolTable.ABSENT : prefixes.intern(array, start, valueOffset - start);
+      int id =
+          valueOffset < 0 ? SymbolTable.ABSENT : prefixes.intern(array, start, valueOffset - start);
       if (id == SymbolTable.ABSENT) {
         SymbolTable.writeSymbol(id, new Slice().wrap(array, start, offset - start), output);
       } else {
@@ -33,8 +34,12 @@ final class PropertyCodec {
     }
   }
 
-  /** Writes the stored properties from {@code offset} to {@code end} as the repeated field {@code fieldNumber}. */
-  static void expand(byte[] array, int offset, int end, SymbolTable prefixes, int fieldNumber, WireWriter output) {
+  /**
+   * Writes the stored properties from {@code offset} to {@code end} as the repeated field {@code
+   * fieldNumber}.
+   */
+  static void expand(
+      byte[] array, int offset, int end, SymbolTable prefixes, int fieldNumber, WireWriter output) {
     byte[] entries = prefixes.getEntryBytes();
     while (offset < end) {
       int valueOffset = SymbolTable.skipSymbol(array, offset);
@@ -47,14 +52,21 @@ final class PropertyCodec {
       int entryOffset = prefixes.getEntryOffset(id);
       int entryEnd = prefixes.getEntryOffset(id + 1);
       offset = skipValue(entries[entryEnd - 1], array, valueOffset);
-      int target = Varints.reserveField(output, fieldNumber, entryEnd - entryOffset + offset - valueOffset);
-      target = ShortRanges.appendRange(entries, entryOffset, entryEnd - entryOffset, output.array(), target);
+      int target =
+          Varints.reserveField(output, fieldNumber, entryEnd - entryOffset + offset - valueOffset);
+      target =
+          ShortRanges.appendRange(
+              entries, entryOffset, entryEnd - entryOffset, output.array(), target);
       ShortRanges.appendRange(array, valueOffset, offset - valueOffset, output.array(), target);
     }
   }
 
-  /** Points {@code result} at the stored property called {@code name}, from {@code offset} to {@code end}. */
-  static boolean findProperty(byte[] array, int offset, int end, Slice name, SymbolTable prefixes, PropertyReader result) {
+  /**
+   * Points {@code result} at the stored property called {@code name}, from {@code offset} to {@code
+   * end}.
+   */
+  static boolean findProperty(
+      byte[] array, int offset, int end, Slice name, SymbolTable prefixes, PropertyReader result) {
     byte[] entries = prefixes.getEntryBytes();
     while (offset < end) {
       int valueOffset = SymbolTable.skipSymbol(array, offset);
@@ -71,7 +83,9 @@ final class PropertyCodec {
       int nameOffset = prefixes.getEntryOffset(id) + 2;
       int tagOffset = prefixes.getEntryOffset(id + 1) - 1;
       offset = skipValue(entries[tagOffset], array, valueOffset);
-      if (tagOffset - nameOffset == name.length() && ShortRanges.areEqual(entries, nameOffset, name.array(), name.offset(), name.length())) {
+      if (tagOffset - nameOffset == name.length()
+          && ShortRanges.areEqual(
+              entries, nameOffset, name.array(), name.offset(), name.length())) {
         result.name().wrap(entries, nameOffset, name.length());
         result.moveToValue(entries[tagOffset], array, valueOffset, offset - valueOffset);
         return true;
@@ -89,12 +103,16 @@ final class PropertyCodec {
     };
   }
 
-  /** Returns the offset of a {@code Property}'s value, or -1 unless it is one name and one value. */
+  /**
+   * Returns the offset of a {@code Property}'s value, or -1 unless it is one name and one value.
+   */
   private static int findValueOffset(byte[] array, int start, int end) {
     if (start == end || array[start] != NAME_TAG) {
       return -1;
     }
     int tagOffset = Varints.skipDelimited(array, start + 1);
-    return tagOffset < end && skipValue(array[tagOffset], array, tagOffset + 1) == end ? tagOffset + 1 : -1;
+    return tagOffset < end && skipValue(array[tagOffset], array, tagOffset + 1) == end
+        ? tagOffset + 1
+        : -1;
   }
 }

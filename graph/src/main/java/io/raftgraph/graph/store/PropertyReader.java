@@ -99,8 +99,15 @@ public final class PropertyReader {
     }
   }
 
-/** Moves to the value of a stored property. The caller sets {@link #name}, which is not adjacent. */
-void moveToValue(int tag, byte[] array, int offset, int length) { hasMessage = false; storedTag = tag; storedValue.wrap(array, offset, length); readValue(tag, array, offset); }
+  /**
+   * Moves to the value of a stored property. The caller sets {@link #name}, which is not adjacent.
+   */
+  void moveToValue(int tag, byte[] array, int offset, int length) {
+    hasMessage = false;
+    storedTag = tag;
+    storedValue.wrap(array, offset, length);
+    readValue(tag, array, offset);
+  }
 
   private void readValue(int tag, byte[] array, int offset) {
     valueFieldNumber = WireFormat.getTagFieldNumber(tag);

@@ -56,25 +56,38 @@ final class RecordBlocks {
     UnsafeApi.putInt(block + SIZE, size + length);
   }
 
-/** Gives the buffer of {@code source} to the new block {@code target}, and a new one of {@code capacity} bytes to {@code source}. */
-static void moveContent(OffHeapArena arena, long source, long target, int capacity) {
-UnsafeApi.copyMemory(source, target, DESCRIPTOR_BYTES);
-UnsafeApi.putLong(source + BUFFER, arena.allocateBuffer(capacity));
-UnsafeApi.putInt(source + CAPACITY, capacity);
-UnsafeApi.putInt(source + SIZE, 0); }
+  /**
+   * Gives the buffer of {@code source} to the new block {@code target}, and a new one of {@code
+   * capacity} bytes to {@code source}.
+   */
+  static void moveContent(OffHeapArena arena, long source, long target, int capacity) {
+    UnsafeApi.copyMemory(source, target, DESCRIPTOR_BYTES);
+    UnsafeApi.putLong(source + BUFFER, arena.allocateBuffer(capacity));
+    UnsafeApi.putInt(source + CAPACITY, capacity);
+    UnsafeApi.putInt(source + SIZE, 0);
+  }
 
-/** Returns the size of some leading records whose timestamps exceed {@code timestampMs}; usually all. */
-static int skipNewerRecords(long block, long timestampMs) {
-long content = getContent(block);
-int size = getSize(block);
-int offset = 0;
-while (offset < size) {
-long word = UnsafeApi.getLong(content + offset);
-if (!EdgeRecord.hasShortHead(word) || EdgeRecord.decodeTimestamp(word) <= timestampMs) { break; }
-offset += 1 + (byte) word; }
-return offset; }
+  /**
+   * Returns the size of some leading records whose timestamps exceed {@code timestampMs}; usually
+   * all.
+   */
+  static int skipNewerRecords(long block, long timestampMs) {
+    long content = getContent(block);
+    int size = getSize(block);
+    int offset = 0;
+    while (offset < size) {
+      long word = UnsafeApi.getLong(content + offset);
+      if (!EdgeRecord.hasShortHead(word) || EdgeRecord.decodeTimestamp(word) <= timestampMs) {
+        break;
+      }
+      offset += 1 + (byte) word;
+    }
+    return offset;
+  }
 
-static void addContent(long block, int maxBytes, CacheLineLoader loader) { loader.addRange(getContent(block), Math.min(getSize(block), maxBytes)); }
+  static void addContent(long block, int maxBytes, CacheLineLoader loader) {
+    loader.addRange(getContent(block), Math.min(getSize(block), maxBytes));
+  }
 
   static void removeBytes(long block, int offset, int length) {
     long content = getContent(block);

@@ -13,10 +13,11 @@ abstract sealed class RecordReader permits DeltaRecordReader, SnapshotRecordRead
   /** The index of this reader's layer in its view; 0 is the newest. */
   int layer;
 
-/** Whether a scan of {@link MergedListReader} has yet to consume {@link #record}. */
-boolean hasRecord;
+  /** Whether a scan of {@link MergedListReader} has yet to consume {@link #record}. */
+  boolean hasRecord;
 
-  private int batchEnd;
+  /** At least {@link ShortRanges#MAX_BYTES} of the array follow it. */
+  int batchEnd;
 
   final boolean next() {
     int offset = record.end;

@@ -18,7 +18,7 @@ final class RecordSets {
   static final int SET_BYTES = RecordBlocks.DESCRIPTOR_BYTES + 16;
   static final int MAX_BLOCK_BYTES = 2048;
 
-private static final int SEARCH_BATCH_BYTES = 256;
+  private static final int SEARCH_BATCH_BYTES = 256;
 
   /** An upper bound of the timestamps of the records and of the tree's keys. */
   private static final int MAX_TIMESTAMP = RecordBlocks.DESCRIPTOR_BYTES;
@@ -78,17 +78,35 @@ private static final int SEARCH_BATCH_BYTES = 256;
     return false;
   }
 
-/** Adds the memory that {@link #findIdentity} touches first. */
-void addIdentityTargets(long set, long identityHash, CacheLineLoader loader) {
-if (identityIndex != null && hasTree(set)) { identityIndex.addHomeSlot(getIdentityKey(set, identityHash), loader); } else { RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader); } }
+  /** Adds the memory that {@link #findIdentity} touches first. */
+  void addIdentityTargets(long set, long identityHash, CacheLineLoader loader) {
+    if (identityIndex != null && hasTree(set)) {
+      identityIndex.addHomeSlot(getIdentityKey(set, identityHash), loader);
+    } else {
+      RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader);
+    }
+  }
 
-/** Adds the memory that {@link #insert} touches first. Returns the block that it will search, or NULL. */
-long addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
-if (hasTree(set)) { addIdentityTargets(set, record.hashIdentity(), loader); }
-if (!precedesAll(set, record)) { long block = findBlock(set, record); loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES); return block; }
-if (record.length() <= RecordBlocks.getFreeBytes(set)) { loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length()); }
-else if (!hasTree(set)) { RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader); }
-return NULL; }
+  /**
+   * Adds the memory that {@link #insert} touches first. Returns the block that it will search, or
+   * NULL.
+   */
+  long addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
+    if (hasTree(set)) {
+      addIdentityTargets(set, record.hashIdentity(), loader);
+    }
+    if (!precedesAll(set, record)) {
+      long block = findBlock(set, record);
+      loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES);
+      return block;
+    }
+    if (record.length() <= RecordBlocks.getFreeBytes(set)) {
+      loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length());
+    } else if (!hasTree(set)) {
+      RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader);
+    }
+    return NULL;
+  }
 
   void insert(long set, EdgeRecord record) {
     boolean isFirst = precedesAll(set, record);
@@ -118,7 +136,8 @@ return NULL; }
     if (!findInBlock(block, position, mutationReader)) {
       return false;
     }
-    RecordBlocks.removeBytes(block, mutationReader.getRecordOffset(), mutationReader.record.length());
+    RecordBlocks.removeBytes(
+        block, mutationReader.getRecordOffset(), mutationReader.record.length());
     UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) - 1);
     if (identityIndex != null && hasTree(set)) {
       identityIndex.remove(getIdentityKey(set, position.hashIdentity()), position.timestampMs);
@@ -144,9 +163,13 @@ return NULL; }
   /** Returns the offset of the first record at or after {@code position}, or the block's size. */
   private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
     int size = RecordBlocks.getSize(block);
-int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
-reader.open(block, offset, SEARCH_BATCH_BYTES);
-for (; offset < size && reader.next(); offset += reader.record.length()) { if (reader.record.compare(position, labels) >= 0) { return offset; } }
+    int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
+    reader.open(block, offset, SEARCH_BATCH_BYTES);
+    for (; offset < size && reader.next(); offset += reader.record.length()) {
+      if (reader.record.compare(position, labels) >= 0) {
+        return offset;
+      }
+    }
     return size;
   }
 
@@ -156,14 +179,17 @@ for (; offset < size && reader.next(); offset += reader.record.length()) { if (r
       createTree(set);
     }
     int size = RecordBlocks.getSize(block);
-    EdgeRecord boundary = mutationReader.open(block, 0, insertOffset == 0 ? SEARCH_BATCH_BYTES : size).record;
+    EdgeRecord boundary =
+        mutationReader.open(block, 0, insertOffset == 0 ? SEARCH_BATCH_BYTES : size).record;
     mutationReader.next();
     // Splitting at the insertion point keeps blocks full when records arrive in sorted order.
     boolean appends =
         insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size);
     long newBlock = arena.allocateNode(RecordBlocks.DESCRIPTOR_BYTES);
-    if (insertOffset == 0) { RecordBlocks.moveContent(arena, block, newBlock, MAX_BLOCK_BYTES); } else if (!appends) {
- while (boundary.start < size / 2 && boundary.end < size) {
+    if (insertOffset == 0) {
+      RecordBlocks.moveContent(arena, block, newBlock, MAX_BLOCK_BYTES);
+    } else if (!appends) {
+      while (boundary.start < size / 2 && boundary.end < size) {
         mutationReader.next();
       }
       int movedBytes = size - boundary.start;

@@ -1,7 +1,8 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
+
+import io.raftgraph.protocol.wire.WireWriter;
 
 /** Finds the newest row of a vertex in the layers of a view. Reusable; not thread-safe. */
 final class RowFinder {
@@ -25,7 +26,9 @@ final class RowFinder {
     return header.find(view.getSnapshot(), id, hash) ? header.version : 0;
   }
 
-  /** Points {@code result} at the stored properties of the row that was found last in {@code view}. */
+  /**
+   * Points {@code result} at the stored properties of the row that was found last in {@code view}.
+   */
   Slice readProperties(GraphView view, Slice result) {
     if (rowNode != NULL) {
       return result.wrap(Delta.readProperties(rowNode, buffer));

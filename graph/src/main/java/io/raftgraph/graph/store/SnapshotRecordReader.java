@@ -4,41 +4,61 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 
 /** Reads and searches one list of a snapshot. */
 final class SnapshotRecordReader extends RecordReader {
-static final int MAX_BATCH_BYTES = 16 << 10;
+  static final int MAX_BATCH_BYTES = 16 << 10;
 
-private static final int SEARCH_BATCH_BYTES = 96;
+  private static final int SEARCH_BATCH_BYTES = 96;
 
-/** Covers the length of any record. */
-private static final int MIN_BATCH_BYTES = 8;
+  /** Covers the length of any record. */
+  private static final int MIN_BATCH_BYTES = 8;
 
-private final SnapshotWindow window = new SnapshotWindow();
-private final ListLocation list;
-private SnapshotContent content = SnapshotContent.EMPTY;
-private long batchEndOffset;
+  private final SnapshotWindow window = new SnapshotWindow();
+  private final ListLocation list;
+  private SnapshotContent content = SnapshotContent.EMPTY;
+  private long batchEndOffset;
 
-/** The offset in the snapshot of the first byte of the record's array. */
-private long arrayOffset;
+  /** The offset in the snapshot of the first byte of the record's array. */
+  private long arrayOffset;
 
-private int nextBatchBytes;
+  private int nextBatchBytes;
 
-/** The reader follows changes of {@code list} when it is opened again. */
-SnapshotRecordReader(ListLocation list) { this.list = list; }
+  /** The reader follows changes of {@code list} when it is opened again. */
+  SnapshotRecordReader(ListLocation list) {
+    this.list = list;
+  }
 
-/** Moves before the first record. The first batch will have about {@code batchCount} records. */
-void open(Snapshot snapshot, int batchCount) { content = snapshot.content; moveTo(list.listOffset, list.estimateBytes(batchCount)); }
+  /** Moves before the first record. The first batch will have about {@code batchCount} records. */
+  void open(Snapshot snapshot, int batchCount) {
+    content = snapshot.content;
+    moveTo(list.listOffset, list.estimateBytes(batchCount));
+  }
 
-long getRecordOffset() { return arrayOffset + record.start; }
+  long getRecordOffset() {
+    return arrayOffset + record.start;
+  }
 
-/** If deleted pages follow the current record, moves to a deleted record near their end and returns true. */
-boolean skipPages(DeletedPages deletedPages) {
-long offset = getRecordOffset();
-long runEnd = deletedPages.findLivePage(offset);
-if (runEnd - offset <= DeletedPages.PAGE_BYTES) { return false; }
-int low = 0;
-int high = ListIndex.getBlockCount(list.recordCount) - 1;
-while (low < high) { int block = (low + high + 1) >>> 1; if (getBlockOffset(block) < runEnd) { low = block; } else { high = block - 1; } }
-moveTo(Math.max(offset, getBlockOffset(low)), list.estimateBytes(ListIndex.BLOCK_RECORDS));
-return next(); }
+  /**
+   * If deleted pages follow the current record, moves to a deleted record near their end and
+   * returns true.
+   */
+  boolean skipPages(DeletedPages deletedPages) {
+    long offset = getRecordOffset();
+    long runEnd = deletedPages.findLivePage(offset);
+    if (runEnd - offset <= DeletedPages.PAGE_BYTES) {
+      return false;
+    }
+    int low = 0;
+    int high = ListIndex.getBlockCount(list.recordCount) - 1;
+    while (low < high) {
+      int block = (low + high + 1) >>> 1;
+      if (getBlockOffset(block) < runEnd) {
+        low = block;
+      } else {
+        high = block - 1;
+      }
+    }
+    moveTo(Math.max(offset, getBlockOffset(low)), list.estimateBytes(ListIndex.BLOCK_RECORDS));
+    return next();
+  }
 
   /** Moves before the block whose range contains {@code position}. */
   void seekBlock(EdgeRecord position, SymbolTable labels) {
@@ -61,7 +81,7 @@ return next(); }
 
   /** Moves to the record with the identity of {@code position}, if there is one. */
   boolean findIdentity(Snapshot snapshot, EdgeRecord position) {
-open(snapshot, list.recordCount);
+    open(snapshot, list.recordCount);
     if (!ListIndex.isPresent(list.recordCount)) {
       return scanForIdentity(position, list.recordCount);
     }
@@ -76,7 +96,8 @@ open(snapshot, list.recordCount);
         return false;
       }
       if (((entry ^ (int) hash) & ~blockMask) == 0) {
-        moveTo(getBlockOffset((entry & blockMask) - 1), list.estimateBytes(ListIndex.BLOCK_RECORDS));
+        moveTo(
+            getBlockOffset((entry & blockMask) - 1), list.estimateBytes(ListIndex.BLOCK_RECORDS));
         if (scanForIdentity(position, ListIndex.BLOCK_RECORDS)) {
           return true;
         }
@@ -105,13 +126,14 @@ open(snapshot, list.recordCount);
       index = window.loadRange(content, offset, batchBytes);
     }
     setBatch(window.array(), index, batchBytes);
-arrayOffset = offset - index;
+    arrayOffset = offset - index;
     batchEndOffset = offset + batchBytes;
     return true;
   }
 
   private long getBlockOffset(int block) {
-    return list.listOffset + window.readLong(content, list.listOffset + list.recordBytes + (long) block * Long.BYTES);
+    return list.listOffset
+        + window.readLong(content, list.listOffset + list.recordBytes + (long) block * Long.BYTES);
   }
 
   private void moveTo(long offset, int batchBytes) {

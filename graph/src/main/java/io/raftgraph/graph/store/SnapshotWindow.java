@@ -6,7 +6,7 @@ import java.util.zip.CRC32C;
 
 /** A reusable, verified heap copy of a range of a snapshot. Not thread-safe. */
 final class SnapshotWindow {
-  /** Zeros after the range, which end a varint that the range cuts and allow word accesses. */
+  /** Follows the range, for word accesses. The array ends with zeros, which end a cut varint. */
   private static final int PADDING_BYTES = ShortRanges.MAX_BYTES;
 
   private final CRC32C checksum = new CRC32C();

@@ -3,9 +3,7 @@ package io.raftgraph.graph.store;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -20,13 +18,13 @@ final class SymbolTable {
   static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 128;
 
-/** The concatenated entries, and padding that lets {@link ShortRanges} read whole words. */
-private byte[] entryBytes = new byte[ShortRanges.MAX_BYTES];
+  /** The concatenated entries, and padding that lets {@link ShortRanges} read whole words. */
+  private byte[] entryBytes = new byte[ShortRanges.MAX_BYTES];
 
-/** The offset of each entry, and of the end of the last. */
-private int[] entryOffsets = new int[2];
+  /** The offset of each entry, and of the end of the last. */
+  private int[] entryOffsets = new int[2];
 
-private int entryCount;
+  private int entryCount;
 
   /** A linear-probing table of ids plus 1, at most a quarter full. */
   private short[] slots = new short[32];
@@ -70,44 +68,94 @@ private int entryCount;
     return result.wrap(array, start, value);
   }
 
-int getEntryCount() { return entryCount; }
+  int getEntryCount() {
+    return entryCount;
+  }
 
-byte[] getEntryBytes() { return entryBytes; }
+  byte[] getEntryBytes() {
+    return entryBytes;
+  }
 
-/** Returns the offset in {@link #getEntryBytes} at which entry {@code id} starts and the previous one ends. */
-int getEntryOffset(int id) { return entryOffsets[id]; }
+  /**
+   * Returns the offset in {@link #getEntryBytes} at which entry {@code id} starts and the previous
+   * one ends.
+   */
+  int getEntryOffset(int id) {
+    return entryOffsets[id];
+  }
 
-int findId(Slice text) { return slots[findSlot(text.array(), text.offset(), text.length())] - 1; }
+  int findId(Slice text) {
+    return slots[findSlot(text.array(), text.offset(), text.length())] - 1;
+  }
 
-/** Returns the id of {@code text}, adding it if the limits allow, or else {@link #ABSENT}. */
-int intern(Slice text) { return intern(text.array(), text.offset(), text.length()); }
+  /** Returns the id of {@code text}, adding it if the limits allow, or else {@link #ABSENT}. */
+  int intern(Slice text) {
+    return intern(text.array(), text.offset(), text.length());
+  }
 
-int intern(byte[] array, int offset, int length) {
-int id = slots[findSlot(array, offset, length)] - 1;
-return id == ABSENT && entryCount < MAX_ENTRY_COUNT && length <= MAX_ENTRY_BYTES ? addEntry(array, offset, length) : id; }
+  int intern(byte[] array, int offset, int length) {
+    int id = slots[findSlot(array, offset, length)] - 1;
+    return id == ABSENT && entryCount < MAX_ENTRY_COUNT && length <= MAX_ENTRY_BYTES
+        ? addEntry(array, offset, length)
+        : id;
+  }
 
-SymbolTable copy() { SymbolTable copy = new SymbolTable(); copy.entryBytes = entryBytes.clone(); copy.entryOffsets = entryOffsets.clone(); copy.entryCount = entryCount; copy.slots = slots.clone(); return copy; }
+  SymbolTable copy() {
+    SymbolTable copy = new SymbolTable();
+    copy.entryBytes = entryBytes.clone();
+    copy.entryOffsets = entryOffsets.clone();
+    copy.entryCount = entryCount;
+    copy.slots = slots.clone();
+    return copy;
+  }
 
-void writeTo(WireWriter output) { output.writeVarint(entryCount); for (int id = 0; id < entryCount; id++) { getEntry(id, new Slice()).writeDelimited(output); } }
+  void writeTo(WireWriter output) {
+    output.writeVarint(entryCount);
+    for (int id = 0; id < entryCount; id++) {
+      getEntry(id, new Slice()).writeDelimited(output);
+    }
+  }
 
-private Slice getEntry(int id, Slice result) { return result.wrap(entryBytes, entryOffsets[id], getEntryLength(id)); }
+  private Slice getEntry(int id, Slice result) {
+    return result.wrap(entryBytes, entryOffsets[id], getEntryLength(id));
+  }
 
-private int getEntryLength(int id) { return entryOffsets[id + 1] - entryOffsets[id]; }
+  private int getEntryLength(int id) {
+    return entryOffsets[id + 1] - entryOffsets[id];
+  }
 
-private int addEntry(byte[] array, int offset, int length) {
-int end = entryOffsets[entryCount] + length;
-if (end + ShortRanges.MAX_BYTES > entryBytes.length) { entryBytes = Arrays.copyOf(entryBytes, 2 * end + ShortRanges.MAX_BYTES); }
-if (entryCount + 1 == entryOffsets.length) { entryOffsets = Arrays.copyOf(entryOffsets, 2 * entryOffsets.length); }
-System.arraycopy(array, offset, entryBytes, end - length, length);
-int firstUnindexedId = entryCount++;
-entryOffsets[entryCount] = end;
-if (4 * entryCount > slots.length) { slots = new short[2 * slots.length]; firstUnindexedId = 0; }
-for (int id = firstUnindexedId; id < entryCount; id++) { slots[findSlot(entryBytes, entryOffsets[id], getEntryLength(id))] = (short) (id + 1); }
-return entryCount - 1; }
+  private int addEntry(byte[] array, int offset, int length) {
+    int end = entryOffsets[entryCount] + length;
+    if (end + ShortRanges.MAX_BYTES > entryBytes.length) {
+      entryBytes = Arrays.copyOf(entryBytes, 2 * end + ShortRanges.MAX_BYTES);
+    }
+    if (entryCount + 1 == entryOffsets.length) {
+      entryOffsets = Arrays.copyOf(entryOffsets, 2 * entryOffsets.length);
+    }
+    System.arraycopy(array, offset, entryBytes, end - length, length);
+    int firstUnindexedId = entryCount++;
+    entryOffsets[entryCount] = end;
+    if (4 * entryCount > slots.length) {
+      slots = new short[2 * slots.length];
+      firstUnindexedId = 0;
+    }
+    for (int id = firstUnindexedId; id < entryCount; id++) {
+      slots[findSlot(entryBytes, entryOffsets[id], getEntryLength(id))] = (short) (id + 1);
+    }
+    return entryCount - 1;
+  }
 
-private int findSlot(byte[] array, int offset, int length) {
-int mask = slots.length - 1;
-for (int slot = ShortRanges.hashRange(array, offset, length) & mask; ; slot = (slot + 1) & mask) {
-int id = slots[slot] - 1;
-if (id == ABSENT || (getEntryLength(id) == length && ShortRanges.areEqual(entryBytes, entryOffsets[id], array, offset, length))) { return slot; } } }
+  private int findSlot(byte[] array, int offset, int length) {
+    int mask = slots.length - 1;
+    for (int slot = ShortRanges.hashRange(array, offset, length) & mask;
+        ;
+        slot = (slot + 1) & mask) {
+      int id = slots[slot] - 1;
+      if (id == ABSENT
+          || (getEntryLength(id) == length
+              && ShortRanges.areEqual(entryBytes, entryOffsets[id], array, offset, length))) {
+        return slot;
+      }
+    }
+  }
 }

@@ -17,13 +17,19 @@ final class Varints {
 
   static long readLong(byte[] array, int offset) {
     long word = readWord(array, offset);
-return (~word & CONTINUATION_BITS) != 0 ? decodeWord(word) : readBytewise(array, offset); }
+    return (~word & CONTINUATION_BITS) != 0 ? decodeWord(word) : readBytewise(array, offset);
+  }
 
-/** Returns the varint in the low bytes of {@code word}, which must hold all of it. */
-static long decodeWord(long word) { long stopBits = ~word & CONTINUATION_BITS; return Long.compress(word, (stopBits ^ (stopBits - 1)) & ~CONTINUATION_BITS); }
+  /** Returns the varint in the low bytes of {@code word}, which must hold all of it. */
+  static long decodeWord(long word) {
+    long stopBits = ~word & CONTINUATION_BITS;
+    return Long.compress(word, (stopBits ^ (stopBits - 1)) & ~CONTINUATION_BITS);
+  }
 
-/** Returns the number of bytes that {@link #decodeWord} decodes. */
-static int getLength(long word) { return 1 + (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3); }
+  /** Returns the number of bytes that {@link #decodeWord} decodes. */
+  static int getLength(long word) {
+    return 1 + (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3);
+  }
 
   /** Returns 8 bytes at {@code offset}, or only continuation bits if fewer remain. */
   static long readWord(byte[] array, int offset) {
@@ -45,8 +51,11 @@ static int getLength(long word) { return 1 + (Long.numberOfTrailingZeros(~word &
 
   /** Returns the offset after the varint at {@code offset}. */
   static int skip(byte[] array, int offset) {
-long word = readWord(array, offset);
-return (~word & CONTINUATION_BITS) != 0 ? offset + getLength(word) : skipBytewise(array, offset); }
+    long word = readWord(array, offset);
+    return (~word & CONTINUATION_BITS) != 0
+        ? offset + getLength(word)
+        : skipBytewise(array, offset);
+  }
 
   private static int skipBytewise(byte[] array, int offset) {
     while (array[offset] < 0) {

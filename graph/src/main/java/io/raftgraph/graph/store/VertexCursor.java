@@ -91,7 +91,8 @@ public final class VertexCursor {
   /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
   public void writeProperties(WireWriter output, int fieldNumber) {
     Slice stored = readStoredProperties();
-PropertyCodec.expand(stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, fieldNumber, output);
+    PropertyCodec.expand(
+        stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, fieldNumber, output);
   }
 
   /** Returns the non-empty edge lists, sorted by direction and then by the label's bytes. */
@@ -118,7 +119,7 @@ PropertyCodec.expand(stored.array(), stored.offset(), stored.end(), view.propert
   /** Returns, by list key, the net change of degree of each list that a delta mentions. */
   SortedMap<Slice, Long> getDegreeChanges() {
     checkPositioned();
-view.applyQueueFor(hash, true);
+    view.applyQueueFor(hash, true);
     SortedMap<Slice, Long> changes = new TreeMap<>();
     for (Delta delta : view.deltas) {
       long list = Delta.getFirstList(delta.findVertex(id, hash));
@@ -130,7 +131,11 @@ view.applyQueueFor(hash, true);
     return changes;
   }
 
-Slice readStoredProperties() { return exists() ? row.readProperties(view, storedProperties) : storedProperties.wrap(storedBuffer.clear()); }
+  Slice readStoredProperties() {
+    return exists()
+        ? row.readProperties(view, storedProperties)
+        : storedProperties.wrap(storedBuffer.clear());
+  }
 
   private void moveTo(GraphView source, Slice vertex, int vertexHash) {
     view = source;
@@ -140,7 +145,12 @@ Slice readStoredProperties() { return exists() ? row.readProperties(view, stored
     modificationCount = -1;
   }
 
-private void loadRow() { checkPositioned(); view.applyQueueFor(hash, false); modificationCount = view.modificationCount; version = row.findVersion(view, id, hash); }
+  private void loadRow() {
+    checkPositioned();
+    view.applyQueueFor(hash, false);
+    modificationCount = view.modificationCount;
+    version = row.findVersion(view, id, hash);
+  }
 
   private void checkPositioned() {
     view.checkOpen();

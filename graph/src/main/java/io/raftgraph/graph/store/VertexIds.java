@@ -5,8 +5,8 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /** Reads canonically encoded {@link VertexId} messages, in which an empty field is absent. */
 public final class VertexIds {
-  private static final int LABEL_TAG = (VertexId.LABEL_FIELD_NUMBER << 3) | 2;
-private static final int KEY_TAG = (VertexId.KEY_FIELD_NUMBER << 3) | 2;
+  static final int LABEL_TAG = (VertexId.LABEL_FIELD_NUMBER << 3) | 2;
+  static final int KEY_TAG = (VertexId.KEY_FIELD_NUMBER << 3) | 2;
 
   private VertexIds() {}
 
@@ -48,31 +48,12 @@ private static final int KEY_TAG = (VertexId.KEY_FIELD_NUMBER << 3) | 2;
    * because shard routing fixes the high ones.
    */
   static int hash(Slice id) {
-return toScanHash(id.hash64()); }
+    return toScanHash(id.hash64());
+  }
 
-static int toScanHash(long idHash) { return (int) idHash & Integer.MAX_VALUE; }
-
-/**
- * Appends the delimited id whose label symbol and delimited key are at {@code offset}. Returns false
- * instead unless the label is in {@code labels}, no field is empty, and each varint has one byte.
- */
-static boolean writeShortId(byte[] array, int offset, SymbolTable labels, WireWriter output) {
-int symbol = array[offset];
-if (symbol < 0 || SymbolTable.isInline(array, offset)) { return false; }
-int labelOffset = labels.getEntryOffset(symbol >>> 1);
-int labelBytes = labels.getEntryOffset((symbol >>> 1) + 1) - labelOffset;
-int keyBytes = array[offset + 1];
-int idBytes = labelBytes + keyBytes + 4;
-if (labelBytes == 0 || keyBytes <= 0 || idBytes > Byte.MAX_VALUE) { return false; }
-int start = output.reserve(1 + idBytes);
-byte[] target = output.array();
-ShortRanges.setInt(target, start, idBytes | (LABEL_TAG << 8) | (labelBytes << 16));
-int keyField = ShortRanges.appendRange(labels.getEntryBytes(), labelOffset, labelBytes, target, start + 3);
-target[keyField] = KEY_TAG;
-target[keyField + 1] = (byte) keyBytes;
-ShortRanges.appendRange(array, offset + 2, keyBytes, target, keyField + 2);
-return true; }
-
+  static int toScanHash(long idHash) {
+    return (int) idHash & Integer.MAX_VALUE;
+  }
 
   private static boolean hasLabel(Slice id) {
     return !id.isEmpty() && id.array()[id.offset()] == LABEL_TAG;

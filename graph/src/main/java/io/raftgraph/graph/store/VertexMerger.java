@@ -13,7 +13,7 @@ final class VertexMerger {
   private final VertexCursor vertex = new VertexCursor();
   private final VertexHeader oldHeader = new VertexHeader();
   private final ListId listId = new ListId();
-private final WireWriter idBuffer = new WireWriter();
+  private final WireWriter idBuffer = new WireWriter();
   private final WireWriter entries = new WireWriter();
   private final ArrayDeque<Slice> changedListKeys = new ArrayDeque<>();
   private int hash;
@@ -74,7 +74,7 @@ private final WireWriter idBuffer = new WireWriter();
     }
     if (changedKey != null) {
       ListId.writeId(vertex.id(), changedKey, idBuffer.clear());
-listMerger.open(source, listId.wrap(idBuffer.array(), 0));
+      listMerger.open(source, listId.wrap(idBuffer.array(), 0));
     }
     return changedKey != null;
   }

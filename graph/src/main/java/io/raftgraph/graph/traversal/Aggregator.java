@@ -2,7 +2,9 @@ package io.raftgraph.graph.traversal;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.raftgraph.graph.store.EdgeRun;
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AggregateRequest;
@@ -85,6 +87,23 @@ public final class Aggregator {
         addExtreme(slot, index, kind, Numbers.getBits(reader));
       }
     }
+  }
+
+  /** Adds up to {@code maxCount} edges of {@code run} to group 0, and returns their number. */
+  int addRun(EdgeRun run, int maxCount) {
+    boolean hasOnlyOneSum = groupSlots == 1 + SUM_SLOTS && sumNames.size() == 1;
+    int symbol = hasOnlyOneSum ? run.findIntegerSymbol(sumNames.get(0)) : -1;
+    int slot = getFirstSlot(0);
+    int count = 0;
+    for (; count < maxCount && run.next(); count++) {
+      if (hasOnlyOneSum && run.findInteger(symbol)) {
+        state[slot]++;
+        addInteger(slot + 1, run.integerValue(), run.integerValue() >> 63);
+      } else {
+        addEdge(0, run);
+      }
+    }
+    return count;
   }
 
   /** Writes group 0 for {@link #mergePartial}. */

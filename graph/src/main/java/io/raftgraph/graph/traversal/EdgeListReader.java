@@ -2,6 +2,7 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.wire.WireReader;
@@ -40,7 +41,7 @@ public final class EdgeListReader implements PropertySource {
 
   /** Appends {@code row}, with details unless {@code projection} is null. */
   static void writeEdge(EdgeRow row, @Nullable Projection projection, WireWriter output) {
-    row.writeNeighbor(output);
+    row.neighbor().writeDelimited(output);
     if (projection == null) {
       output.writeByte(0);
       return;

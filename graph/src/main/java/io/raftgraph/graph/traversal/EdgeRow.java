@@ -1,6 +1,7 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 
@@ -13,9 +14,6 @@ interface EdgeRow extends PropertySource {
   Slice label();
 
   Slice neighbor();
-
-/** Appends {@link #neighbor} after its length as a varint. */
-default void writeNeighbor(WireWriter output) { neighbor().writeDelimited(output); }
 
   Slice key();
 

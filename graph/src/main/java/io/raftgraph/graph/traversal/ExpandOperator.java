@@ -1,6 +1,7 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.EdgeRun;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
@@ -14,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  * additional lower bound of the timestamps. {@link EdgeListReader} reads the record.
  */
 final class ExpandOperator implements LocalOperator {
+  /** Bounds the output by which a run can exceed the limit of a read. */
+  private static final int MAX_RUN_EDGES = 64;
+
+  private final EdgeRun run = new EdgeRun();
   private final ExpandParameters parameters = new ExpandParameters();
   private final EdgeMerge merge = new EdgeMerge();
   private final VertexCursor vertexCursor = new VertexCursor();
   private final Slice neighborLabel = new Slice();
   private Slice vertex = new Slice();
+  private boolean supportsRuns;
   private long fromMs;
   private int statusOffset;
   private long matchCount;
@@ -32,6 +38,7 @@ final class ExpandOperator implements LocalOperator {
   @Override
   public void configure(WireReader input) {
     parameters.read(input);
+    supportsRuns = RunSelector.supports(parameters);
   }
 
   @Override
@@ -68,6 +75,19 @@ final class ExpandOperator implements LocalOperator {
       selectEdge(row, output);
     }
     return parameters.edgeCost;
+  }
+
+  @Override
+  public int examineRun(long maxCount, WireWriter output) {
+    long count = Math.min(Math.min(maxCount, MAX_RUN_EDGES), parameters.limit - matchCount);
+    if (!supportsRuns || count <= 0 || isolation != null || !(lastRow instanceof ListCursor list)) {
+      return 0;
+    }
+    list.getCursor().beginRun(run);
+    int selectedCount = RunSelector.selectEdges(run, (int) count, parameters, output);
+    list.getCursor().endRun(run);
+    matchCount += selectedCount;
+    return selectedCount;
   }
 
   /** Prepares for changes of {@code store} before the next edge is examined. */

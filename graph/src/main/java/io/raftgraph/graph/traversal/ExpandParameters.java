@@ -89,7 +89,8 @@ public final class ExpandParameters {
   }
 
   /**
-   * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin, and returns the flags.
+   * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin,
+   * and returns the flags.
    */
   int readListSelection(WireReader input) {
     int flags = input.readVarint32();

@@ -16,7 +16,7 @@ final class ListCursor implements EdgeRow, Comparable<ListCursor> {
   private Slice label = new Slice();
 
   void selectList(EdgeDirection direction, Slice label, long expectedEdgeCount) {
-cursor.setExpectedEdgeCount(expectedEdgeCount);
+    cursor.setExpectedEdgeCount(expectedEdgeCount);
     this.direction = direction;
     this.label = label;
   }
@@ -48,6 +48,10 @@ cursor.setExpectedEdgeCount(expectedEdgeCount);
     return cursor.next();
   }
 
+  EdgeCursor getCursor() {
+    return cursor;
+  }
+
   long getDegree() {
     return cursor.degree();
   }
@@ -73,9 +77,6 @@ cursor.setExpectedEdgeCount(expectedEdgeCount);
   }
 
   @Override
-public void writeNeighbor(WireWriter output) { cursor.writeNeighbor(output); }
-
-@Override
   public Slice key() {
     return cursor.key();
   }

@@ -28,4 +28,12 @@ interface LocalOperator {
   default int examineEdge(WireWriter output) {
     return 0;
   }
+
+  /**
+   * May examine up to {@code maxCount} further edges of cost 1 right after {@link #examineEdge}.
+   * Returns their number.
+   */
+  default int examineRun(long maxCount, WireWriter output) {
+    return 0;
+  }
 }

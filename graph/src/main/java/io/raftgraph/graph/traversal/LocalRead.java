@@ -118,6 +118,10 @@ public final class LocalRead {
       int edgeCost = operator.examineEdge(output);
       cost += edgeCost;
       exceededEdgeLimit = edgeCost > 0 && ++edgeCount > maxEdgeCount;
+      int runCount =
+          operator.examineRun(Math.min(maxCost - cost, maxEdgeCount - edgeCount), output);
+      cost += runCount;
+      edgeCount += runCount;
       if (exceededEdgeLimit || output.size() > maxOutputBytes) {
         output.truncate(completedBytes);
         return true;

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Property;

@@ -51,10 +51,22 @@ public final class ReadPrefetcher {
   private void addListsOfVertex(GraphStore store) {
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
-        lists.addList(store, vertex, EdgeDirection.OUT, selection.labels.get(index), selection.fromMs, selection.limit);
+        lists.addList(
+            store,
+            vertex,
+            EdgeDirection.OUT,
+            selection.labels.get(index),
+            selection.fromMs,
+            selection.limit);
       }
       if (selection.followsIn) {
-        lists.addList(store, vertex, EdgeDirection.IN, selection.labels.get(index), selection.fromMs, selection.limit);
+        lists.addList(
+            store,
+            vertex,
+            EdgeDirection.IN,
+            selection.labels.get(index),
+            selection.fromMs,
+            selection.limit);
       }
     }
   }

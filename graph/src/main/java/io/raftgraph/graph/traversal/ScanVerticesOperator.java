@@ -2,6 +2,7 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;

@@ -1,12 +1,13 @@
 package io.raftgraph.graph.memory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
 import org.agrona.UnsafeApi;
+import org.junit.jupiter.api.Test;
 
 class BlockPoolTest {
   private final BlockPool pool = new BlockPool();
@@ -23,18 +24,23 @@ class BlockPoolTest {
 
   @Test
   void blocksOfConcurrentThreadsNeverOverlap() {
-    IntStream.range(0, 4).parallel().forEach(seed -> {
-      Random random = new Random(seed);
-      List<Block> blocks = new ArrayList<>();
-      for (int step = 0; step < 20_000; step++) {
-        blocks.add(allocateMarkedBlock((1024 << random.nextInt(10)) + (step % 7 == 0 ? 8 : 0), random.nextLong()));
-        if (blocks.size() > 50) {
-          checkAndFreeBlock(blocks.remove(random.nextInt(blocks.size())));
-        }
-        pool.extendReserve();
-      }
-      blocks.forEach(this::checkAndFreeBlock);
-    });
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(
+            seed -> {
+              Random random = new Random(seed);
+              List<Block> blocks = new ArrayList<>();
+              for (int step = 0; step < 20_000; step++) {
+                blocks.add(
+                    allocateMarkedBlock(
+                        (1024 << random.nextInt(10)) + (step % 7 == 0 ? 8 : 0), random.nextLong()));
+                if (blocks.size() > 50) {
+                  checkAndFreeBlock(blocks.remove(random.nextInt(blocks.size())));
+                }
+                pool.extendReserve();
+              }
+              blocks.forEach(this::checkAndFreeBlock);
+            });
   }
 
   @Test
@@ -67,7 +73,8 @@ class BlockPoolTest {
 
   private void checkAndFreeBlock(Block block) {
     assertThat(UnsafeApi.getLong(block.address())).isEqualTo(block.marker());
-    assertThat(UnsafeApi.getLong(block.address() + block.byteCount() - Long.BYTES)).isEqualTo(block.marker());
+    assertThat(UnsafeApi.getLong(block.address() + block.byteCount() - Long.BYTES))
+        .isEqualTo(block.marker());
     pool.freeBlock(block.address(), block.byteCount());
   }
 }

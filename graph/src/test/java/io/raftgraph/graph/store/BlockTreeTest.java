@@ -26,7 +26,10 @@ class BlockTreeTest {
       for (long step = 1; step < 12_000; step++) {
         Slice neighbor = StoreFixtures.encodeMessage(generator.nextVertex());
         store.labels.intern(VertexIds.getLabel(neighbor, new Slice()));
-positions.add(encoder.encodePosition(store, generator.nextTimestamp(), neighbor, Slice.of("k" + step)).copySortKey());
+        positions.add(
+            encoder
+                .encodePosition(store, generator.nextTimestamp(), neighbor, Slice.of("k" + step))
+                .copySortKey());
         EdgeRecord probe = generator.pickElement(positions);
         Map.Entry<EdgeRecord, Long> floor = expected.floorEntry(probe);
         assertThat(tree.findFloor(probe))

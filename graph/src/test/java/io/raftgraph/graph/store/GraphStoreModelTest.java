@@ -35,7 +35,7 @@ class GraphStoreModelTest {
   private final GraphStore storeWithoutCheckpoints = new GraphStore();
   private final List<PendingCheckpoint> pendingCheckpoints = new ArrayList<>();
   private final EdgeCursor edges = new EdgeCursor();
-private final EdgePrefetcher prefetcher = new EdgePrefetcher();
+  private final EdgePrefetcher prefetcher = new EdgePrefetcher();
   private final VertexCursor vertices = new VertexCursor();
   private GraphStore store = new GraphStore();
   private Random random;
@@ -163,11 +163,23 @@ private final EdgePrefetcher prefetcher = new EdgePrefetcher();
     ListName list = generator.nextList();
     Identity identity = pickIdentity(list, 60);
     Half expected = model.getList(list).get(identity);
-prefetcher.addList(store, list.encodeVertex(), list.direction(), list.encodeLabel(), Long.MIN_VALUE, sequence % 40);
-prefetcher.addEdgeLookup(store, list.encodeVertex(), list.direction(), list.encodeLabel(), identity.encodeNeighbor(), identity.encodeKey());
-prefetcher.addVertexLookup(store, list.encodeVertex());
-prefetcher.loadLists();
-edges.setExpectedEdgeCount(sequence % 40);
+    prefetcher.addList(
+        store,
+        list.encodeVertex(),
+        list.direction(),
+        list.encodeLabel(),
+        Long.MIN_VALUE,
+        sequence % 40);
+    prefetcher.addEdgeLookup(
+        store,
+        list.encodeVertex(),
+        list.direction(),
+        list.encodeLabel(),
+        identity.encodeNeighbor(),
+        identity.encodeKey());
+    prefetcher.addVertexLookup(store, list.encodeVertex());
+    prefetcher.loadLists();
+    edges.setExpectedEdgeCount(sequence % 40);
     boolean found =
         edges.find(
             store,

@@ -1,8 +1,5 @@
 package io.raftgraph.graph.store;
 
-import java.util.Comparator;
-import java.util.Random;
-import java.util.TreeSet;
 import static io.raftgraph.graph.store.EdgeDirection.IN;
 import static io.raftgraph.graph.store.EdgeDirection.OUT;
 import static io.raftgraph.graph.store.StoreFixtures.encodeAccount;
@@ -13,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -86,27 +86,40 @@ class GraphStoreTest {
   }
 
   @Test
-void scanOverLongRunsOfDeletedEdgesReturnsExactlyTheOthers() {
-TreeSet<Long> expected = new TreeSet<>(Comparator.reverseOrder());
-for (long timestampMs = 0; timestampMs < 40_000; timestampMs++) { putEdgeAt(timestampMs); expected.add(timestampMs); }
-takeCheckpoint(store);
-Random random = new Random(1);
-for (int round = 0; round < 20; round++) {
-long start = round == 0 ? 0 : random.nextLong(40_000);
-for (long timestampMs = start; timestampMs < start + 5000; timestampMs++) { store.deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY); expected.remove(timestampMs); }
-putEdgeAt(start + 2500);
-expected.add(start + 2500);
-if (round == 10) { store.freeze().close(); }
+  void scanOverLongRunsOfDeletedEdgesReturnsExactlyTheOthers() {
+    TreeSet<Long> expected = new TreeSet<>(Comparator.reverseOrder());
+    for (long timestampMs = 0; timestampMs < 40_000; timestampMs++) {
+      putEdgeAt(timestampMs);
+      expected.add(timestampMs);
+    }
+    takeCheckpoint(store);
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      long start = round == 0 ? 0 : random.nextLong(40_000);
+      for (long timestampMs = start; timestampMs < start + 5000; timestampMs++) {
+        store.deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
+        expected.remove(timestampMs);
+      }
+      putEdgeAt(start + 2500);
+      expected.add(start + 2500);
+      if (round == 10) {
+        store.freeze().close();
+      }
 
-List<Long> actual = new ArrayList<>();
-edges.open(store, SOURCE, OUT, LABEL);
-while (edges.next()) { actual.add(edges.timestampMs()); }
-assertThat(actual).isEqualTo(List.copyOf(expected));
-}}
+      List<Long> actual = new ArrayList<>();
+      edges.open(store, SOURCE, OUT, LABEL);
+      while (edges.next()) {
+        actual.add(edges.timestampMs());
+      }
+      assertThat(actual).isEqualTo(List.copyOf(expected));
+    }
+  }
 
-private void putEdgeAt(long timestampMs) { store.putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY); }
+  private void putEdgeAt(long timestampMs) {
+    store.putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
+  }
 
-@Test
+  @Test
   void cursorSeesAListWhoseLabelIsFirstUsedAfterItOpened() {
     edges.open(store, SOURCE, OUT, LABEL);
     store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, Long.MAX_VALUE, 1, EMPTY);
@@ -154,7 +167,8 @@ private void putEdgeAt(long timestampMs) { store.putEdge(SOURCE, OUT, LABEL, enc
   void edgeListenerReadsTheStateBeforeEachChange() {
     List<Long> degrees = new ArrayList<>();
     store.addEdgeListener(
-        (vertex, direction, label, _, _) -> degrees.add(edges.open(store, vertex, direction, label).degree()));
+        (vertex, direction, label, _, _) ->
+            degrees.add(edges.open(store, vertex, direction, label).degree()));
     store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
     store.deleteEdge(SOURCE, OUT, LABEL, TARGET, EMPTY);
     assertThat(degrees).containsExactly(0L, 1L);

@@ -82,7 +82,7 @@ public final class StoreFixtures {
     }
   }
 
-  static byte[] takeCheckpoint(GraphStore store) {
+  public static byte[] takeCheckpoint(GraphStore store) {
     return finishCheckpoint(store, store.freeze(), Long.MAX_VALUE);
   }
 }

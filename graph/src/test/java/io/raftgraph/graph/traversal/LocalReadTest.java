@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.StoreFixtures;
+import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +88,73 @@ final class LocalReadTest {
     }
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void runsWriteWhatSingleEdgesDo(long seed) {
+    Random random = new Random(seed);
+    AggregateRequest sum = AggregateRequest.newBuilder().addSum("amount").build();
+    List<ExpandOutput> outputs =
+        List.of(
+            new ExpandOutput.Neighbors(),
+            new ExpandOutput.Edges(null, null),
+            new ExpandOutput.Edges(List.of(), createVertex(3)),
+            new ExpandOutput.PartialAggregates(sum),
+            new ExpandOutput.PartialAggregates(sum.toBuilder().addMax("amount").build()));
+    for (int round = 0; round < 300; round++) {
+      IntStream.range(0, 5).forEach(_ -> putIrregularEdge(random));
+      changeRandomEdge(random);
+      if (round % 70 == 30) {
+        StoreFixtures.takeCheckpoint(store);
+      }
+      Step step =
+          Step.newBuilder()
+              .addLabels("paid")
+              .setDirection(random.nextBoolean() ? Direction.IN : Direction.OUT)
+              .setFromMs(random.nextLong(version))
+              .build();
+      long limit = random.nextInt(1, 200);
+      List<Object> results = new ArrayList<>();
+      // A slice of cost 1 leaves no room for a run.
+      for (int sliceCost : List.of(1, Integer.MAX_VALUE)) {
+        beginExpansion(step, limit, null, outputs.get(round % outputs.size()), Integer.MAX_VALUE);
+        while (!read.runSlice(store, sliceCost)) {}
+        results.add(List.of(Slice.of(read.getOutput().toByteArray()), read.getExaminedEdgeCount()));
+      }
+      assertThat(results.getLast()).isEqualTo(results.getFirst());
+    }
+  }
+
+  private void putIrregularEdge(Random random) {
+    VertexId.Builder neighbor =
+        VertexId.newBuilder().setLabel("account").setKey("a" + random.nextInt(20));
+    PropertyMap.Builder properties = PropertyMap.newBuilder();
+    Property.Builder amount =
+        Property.newBuilder()
+            .setName("amount")
+            .setIntegerValue(random.nextLong() >> random.nextInt(64));
+    switch (random.nextInt(30)) {
+      case 0 -> neighbor.setLabel("L".repeat(random.nextInt(140)));
+      case 1 -> neighbor.setKey("k".repeat(random.nextInt(140)));
+      case 2 -> amount.setDoubleValue(0.5);
+      case 3 -> amount.setName("other");
+      case 4 ->
+          properties
+              .addPropertiesBuilder()
+              .setName("age")
+              .setStringValue("v".repeat(random.nextInt(140)));
+      default -> {}
+    }
+    store.putEdge(
+        HUB,
+        random.nextBoolean() ? EdgeDirection.OUT : EdgeDirection.IN,
+        Slice.of("paid"),
+        Slice.of(neighbor.build().toByteArray()),
+        Slice.of("k".repeat(random.nextInt(40))),
+        ++version - random.nextInt(3),
+        version,
+        Slice.of(properties.addProperties(amount).build().toByteArray()));
+  }
+
   @Test
   void recordThatExceedsTheByteLimitIsDroppedWhole() {
     Random random = new Random(1);
@@ -97,10 +168,15 @@ final class LocalReadTest {
   }
 
   private void beginExpansion(Step step, long limit, @Nullable EdgePosition after, int maxBytes) {
+    beginExpansion(step, limit, after, new ExpandOutput.Edges(null, null), maxBytes);
+  }
+
+  private void beginExpansion(
+      Step step, long limit, @Nullable EdgePosition after, ExpandOutput output, int maxBytes) {
     WireWriter request = new WireWriter();
     LocalRead.writeLimits(Long.MAX_VALUE, maxBytes, request);
     int start = request.beginDelimited();
-    ExpandParameters.write(step, limit, after, new ExpandOutput.Edges(null, null), request);
+    ExpandParameters.write(step, limit, after, output, request);
     request.endDelimited(start);
     LocalRead.writeItem(HUB, Long.MIN_VALUE, request);
     read.close();

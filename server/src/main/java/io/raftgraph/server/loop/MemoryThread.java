@@ -4,7 +4,9 @@ import io.raftgraph.graph.memory.BlockPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Takes the page faults of {@link BlockPool#SHARED} off the event loops, and releases its excess. */
+/**
+ * Takes the page faults of {@link BlockPool#SHARED} off the event loops, and releases its excess.
+ */
 public final class MemoryThread {
   private static final long RELEASE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -12,7 +14,12 @@ public final class MemoryThread {
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   public static void start() {
-    Thread thread = Thread.ofPlatform().name("memory").daemon().priority(Thread.MIN_PRIORITY).start(MemoryThread::maintainPool);
+    Thread thread =
+        Thread.ofPlatform()
+            .name("memory")
+            .daemon()
+            .priority(Thread.MIN_PRIORITY)
+            .start(MemoryThread::maintainPool);
     BlockPool.SHARED.setSlabListener(() -> LockSupport.unpark(thread));
   }
 

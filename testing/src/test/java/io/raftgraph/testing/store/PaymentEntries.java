@@ -85,6 +85,7 @@ final class PaymentEntries {
       for (int shard = 0; shard < shards.length; shard++) {
         if (payloads[shard] != null) {
           shards[shard].apply(0, payloads[shard]);
+          shards[shard].getGraph().applyQueue();
         }
       }
     };

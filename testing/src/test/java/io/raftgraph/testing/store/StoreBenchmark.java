@@ -1,6 +1,5 @@
 package io.raftgraph.testing.store;
 
-import io.raftgraph.server.loop.MemoryThread;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.VertexLabel;
@@ -10,6 +9,7 @@ import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.graph.store.SnapshotWriter;
+import io.raftgraph.server.loop.MemoryThread;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.LocalFileSystem;
@@ -54,10 +54,13 @@ public final class StoreBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
-MemoryThread.start();
+    MemoryThread.start();
     benchmark.loadDataSet();
     benchmark.takeCheckpoints();
-    for (int round = 1; round <= 4; round++) { benchmark.runPayments(); } benchmark.takeCheckpoints();
+    for (int round = 1; round <= 4; round++) {
+      benchmark.runPayments();
+    }
+    benchmark.takeCheckpoints();
     RiskCheckReads reads = benchmark.reads;
     double checkCount = (double) benchmark.nextPayment / REPLICA_COUNT;
     System.out.printf(
@@ -93,6 +96,7 @@ MemoryThread.start();
 
   /** A loop leads a third of its replicas, so it serves one check for three applied payments. */
   private void runPayments() {
+    long startNs = System.nanoTime();
     double applyUs = 0;
     double readUs = 0;
     for (int count = 1; count <= ROUND_PAYMENT_COUNT; count++, nextPayment++) {
@@ -113,8 +117,11 @@ MemoryThread.start();
       }
     }
     double checkCount = (double) ROUND_PAYMENT_COUNT / REPLICA_COUNT;
+    // The time to build requests shows how fast a shared machine was during the round.
+    double otherUs = (double) (System.nanoTime() - startNs) / 1e3 - readUs - applyUs;
     System.out.printf(
-        "per payment: reads %.1f us, applies %.1f us%n", readUs / checkCount, applyUs / checkCount);
+        "per payment: reads %.1f us, applies %.1f us, other %.0f us%n",
+        readUs / checkCount, applyUs / checkCount, otherUs / checkCount);
   }
 
   private void takeCheckpoints() throws IOException {

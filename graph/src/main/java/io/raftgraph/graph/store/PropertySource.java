@@ -1,7 +1,4 @@
-package io.raftgraph.graph.traversal;
-
-import io.raftgraph.graph.store.PropertyReader;
-import io.raftgraph.graph.store.Slice;
+package io.raftgraph.graph.store;
 
 /** The properties of one vertex or edge. */
 public interface PropertySource {
