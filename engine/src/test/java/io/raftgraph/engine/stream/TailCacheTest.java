@@ -8,6 +8,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,11 +58,16 @@ class TailCacheTest {
   private void appendEntries(int entryCount, int keyPaddingLength) {
     for (int count = 0; count < entryCount; count++) {
       long index = cache.getEndIndex();
-      Change.Builder change =
-          Change.newBuilder().setSequence(index).setOperation(Change.Operation.DELETE_VERTEX);
-      change.getVertexBuilder().setLabel("account").setKey(index + " ".repeat(keyPaddingLength));
+      ChangeView change = new ChangeView();
+      change.operation = Change.Operation.DELETE_VERTEX;
+      change.source.wrap(
+          VertexId.newBuilder()
+              .setLabel("account")
+              .setKey(index + " ".repeat(keyPaddingLength))
+              .build()
+              .toByteArray());
       EntryWriter entry = new EntryWriter().begin(0, index);
-      entry.appendChange(new ChangeView().decode(Slice.of(change.build().toByteArray())));
+      entry.appendChange(change);
       cache.appendEntry(TERM, true, entry.finish(), CAPACITY_BYTES);
     }
   }

@@ -14,6 +14,7 @@ import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
@@ -32,6 +33,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +169,44 @@ class ConsumerFailoverIT {
         .map(SnapshotRow::getVertex)
         .containsExactlyInAnyOrderElementsOf(vertices);
     consumer.close();
+  }
+
+  @Test
+  void blockedHandlerOfOneShardDoesNotDelayAnother() {
+    CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+    RecordingHandler handler =
+        new RecordingHandler() {
+          @Override
+          public void onChange(ChangeEvent event) throws Exception {
+            if (event.getShard() == 0) {
+              unblocked.join();
+            }
+            super.onChange(event);
+          }
+        };
+    try (ExecutorService executor = Executors.newFixedThreadPool(2);
+        ChangeConsumer consumer =
+            ChangeConsumer.newBuilder(cluster.getClient())
+                .setStart(StartPosition.latest())
+                .setHandlerExecutor(executor)
+                .start(handler)) {
+      consumer.getStarted().join();
+      try {
+        // Each shard gets several times its credit and the call's flow control window.
+        for (int shard : List.of(0, 3)) {
+          for (VertexId vertex : createVertexIds("blocked", shard, 40)) {
+            cluster
+                .getClient()
+                .write(Mutations.putVertex(vertex, Map.of("text", "x".repeat(100_000))));
+          }
+        }
+        waitUntilAsserted(() -> assertThat(handler.changes).hasSize(40));
+      } finally {
+        unblocked.complete(true);
+      }
+
+      waitUntilAsserted(() -> assertThat(handler.changes).hasSize(80));
+    }
   }
 
   @Test

@@ -94,6 +94,30 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void heartbeatTokensAreAcknowledged() {
+    RecordingHandler handler = new RecordingHandler();
+    try (ChangeConsumer member = createMember("heartbeats").start(handler)) {
+      member.getStarted().join();
+
+      writeVertices(cluster, "unmatched", 0, 20);
+
+      waitUntilAsserted(
+          () -> {
+            JsonNode description =
+                cluster
+                    .runCommand("group", "describe", "heartbeats", "--format=json")
+                    .requireSuccess()
+                    .parseJson();
+            assertThat(description.findValues("owner")).hasSize(SHARD_COUNT);
+            assertThat(description.findValues("lag_changes"))
+                .hasSize(SHARD_COUNT)
+                .allMatch(lag -> lag.asLong() == 0);
+          });
+      assertThat(handler.changes).isEmpty();
+    }
+  }
+
+  @Test
   void newGroupMustSayWhereItStarts() {
     ChangeConsumer consumer =
         ChangeConsumer.newBuilder(cluster.getClient()).setGroup("no-start").start(_ -> {});
