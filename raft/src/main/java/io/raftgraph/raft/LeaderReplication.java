@@ -99,9 +99,9 @@ final class LeaderReplication {
     // Counting replicas commits only entries of this term (figure 8 of the Raft paper).
     if (index >= termStartIndex && index > log.commitIndex()) {
       log.commitThrough(index);
-      state.lag.observeCommitIndex(index);
-      state.requestFlush();
-    }
+      state.lag.observeCommitIndex(index); state.requestFlush(); } else if (state.configuration().index() > log.commitIndex()) {
+// A withheld promotion may have become sendable.
+state.requestFlush(); }
   }
 
   private void updateMode(FollowerProgress member, Message.AppendReply reply) {
@@ -121,8 +121,29 @@ final class LeaderReplication {
    * election among replicas that count it as a voter, and it would not campaign itself.
    */
   private long getSendLimit(FollowerProgress member) {
-    return member.voter ? log.lastIndex() : log.commitIndex();
+    return member.voter && !isPromotionWithheld(member) ? log.lastIndex() : log.commitIndex(); }
+
+/**
+ * A learner learns of its promotion only once a majority of the earlier voters holds it for good.
+ * Otherwise it could collect the vote of a replica that then loses its disk, and whose term query
+ * finds no configuration that names the candidate.
+ */
+private boolean isPromotionWithheld(FollowerProgress member) {
+  long index = state.configuration().index();
+  if (index <= Math.max(log.commitIndex(), member.matchIndex)) {
+    return false;
   }
+  Configuration previous = log.committedConfiguration();
+  if (previous.index() == 0 || previous.isVoter(member.nodeId)) {
+    return false;
+  }
+  long requiredIndex = Math.max(index, termStartIndex);
+  int holderCount = log.durableIndex() >= requiredIndex ? 1 : 0;
+  for (FollowerProgress other : followers.members()) {
+    holderCount += other.isCounted() && other.matchIndex >= requiredIndex ? 1 : 0;
+  }
+  return holderCount < previous.quorumSize();
+}
 
   private boolean canSendEntries(FollowerProgress member) {
     return member.mode == Mode.STREAM

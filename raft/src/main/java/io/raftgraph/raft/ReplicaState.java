@@ -19,7 +19,7 @@ final class ReplicaState {
   private long incarnation;
   private HardState hardState;
   private long hardStatePosition;
-  private long durablePosition;
+  private long durablePosition; private long withheldUntilPosition;
   private boolean flushRequested;
 
   ReplicaState(
@@ -110,7 +110,11 @@ final class ReplicaState {
     return true;
   }
 
-  void sendMessage(int peerId, Message message) {
+  /** Drops all outgoing messages until the present hard state is durable. */
+void withholdMessages() { withheldUntilPosition = hardStatePosition; }
+
+void sendMessage(int peerId, Message message) {
+if (durablePosition < withheldUntilPosition) { return; }
     host.sendMessage(
         peerId, new Envelope(nodeId, incarnation, getPeerIncarnation(peerId), term(), message));
   }

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.server.loop.AsyncTeardown;
+import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.NodeServer;
 import io.raftgraph.server.config.ServerConfig;
 import java.nio.file.Path;
@@ -27,8 +29,9 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    NodeServer server =
-        new NodeServer(ServerConfig.load(configFile, System.getenv(), allowInsecure));
+    ServerConfig config = ServerConfig.load(configFile, System.getenv(), allowInsecure);
+if (config.settings().get(ServerSettings.ASYNC_TEARDOWN)) { AsyncTeardown.startHelper(); }
+NodeServer server = new NodeServer(config);
     server.start();
     Runtime.getRuntime()
         .addShutdownHook(

@@ -22,6 +22,8 @@ public final class ThreadScheduling {
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
       Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
+private static final String SYSTEM = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+
   private ThreadScheduling() {}
 
   /**
@@ -52,7 +54,7 @@ public final class ThreadScheduling {
   public static void setTimeSlice(long sliceUs) {
     Long systemCall =
         SCHED_SETATTR_NUMBERS.get(
-            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+            SYSTEM);
     if (systemCall != null) {
       try (Arena arena = Arena.ofConfined()) {
         // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
@@ -65,28 +67,13 @@ public final class ThreadScheduling {
                 TimeUnit.MICROSECONDS.toNanos(sliceUs),
                 0,
                 0);
-        callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
+        NativeFunctions.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
       }
     }
   }
 
-  /** Calls a function of the C library with integer arguments, unless the system lacks it. */
-  private static void callFunction(String function, long... arguments) {
-    Linker linker = Linker.nativeLinker();
-    Optional<MemorySegment> address = linker.defaultLookup().find(function);
-    if (address.isEmpty()) {
-      return;
-    }
-    ValueLayout[] layouts =
-        Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
-    try {
-      linker
-          .downcallHandle(address.get(), FunctionDescriptor.ofVoid(layouts))
-          .invokeWithArguments(Arrays.stream(arguments).boxed().toList());
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call the C function " + function, e);
-    }
-  }
+/** Returns whether the system call numbers and constants of this package apply. */
+static boolean isSupportedSystem() { return SCHED_SETATTR_NUMBERS.containsKey(SYSTEM); }
 
   private static BitSet getCpus(int threadId) {
     return callWithMask("sched_getaffinity", threadId, new BitSet());
@@ -102,7 +89,7 @@ public final class ThreadScheduling {
       MemorySegment mask =
           arena.allocateFrom(
               ValueLayout.JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_BYTES / Long.BYTES));
-      callFunction(function, threadId, mask.byteSize(), mask.address());
+      NativeFunctions.callFunction(function, threadId, mask.byteSize(), mask.address());
       return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
     }
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
@@ -24,7 +25,10 @@ final class CommitObserver implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(CommitObserver.class);
 
   private static final class Group {
-    final List<Entry> entries = new ArrayList<>();
+    /** The log of each history epoch. The replicas of an old epoch may continue to commit. */
+final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
+
+/** Meaningless after an override. */
     final List<Change> changes = new ArrayList<>();
     final Map<Long, Integer> leadersByTerm = new HashMap<>();
   }
@@ -33,7 +37,7 @@ final class CommitObserver implements ReplicaListener {
   private final List<Group> groups;
 
   private final Coverage coverage;
-  private final BitSet overriddenShards = new BitSet();
+  
   private long unmirroredChangeCount;
 
   CommitObserver(int shardCount, Coverage coverage) {
@@ -45,13 +49,10 @@ final class CommitObserver implements ReplicaListener {
     return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
   }
 
-  /** Stops comparing the entries of {@code shard}, whose history a test is about to override. */
-  void acceptDataLoss(int shard) {
-    overriddenShards.set(shard);
-  }
+  
 
   long getLastIndex(int shard) {
-    return groups.get(shard).entries.size();
+    return groups.get(shard).logs.getLast().size();
   }
 
   long getLastSequence(int shard) {
@@ -87,19 +88,20 @@ final class CommitObserver implements ReplicaListener {
 
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
-    if (overriddenShards.get(replica.getShard())) {
-      return;
-    }
     Group group = groups.get(replica.getShard());
-    if (entry.index() == group.entries.size() + 1L) {
-      group.entries.add(entry);
+int epoch = HistoryEpochs.getEpoch(replica.getTerm());
+while (epoch >= group.logs.size()) {
+  group.logs.add(new ArrayList<>(group.logs.getLast().subList(0, (int) entry.index() - 1)));
+}
+List<Entry> entries = group.logs.get(epoch);
+if (entry.index() == entries.size() + 1L) { entries.add(entry);
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry.payload());
       } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {
         coverage.increment("raft.configuration_changes");
       }
     }
-    Entry committed = group.entries.get((int) entry.index() - 1);
+    Entry committed = entries.get((int) entry.index() - 1);
     if (committed.term() != entry.term() || !Arrays.equals(committed.payload(), entry.payload())) {
       throw new PromiseViolation(
           "P1",

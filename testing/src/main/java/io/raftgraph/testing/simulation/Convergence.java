@@ -1,5 +1,8 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.retention.RetentionFloor;
@@ -20,7 +23,45 @@ final class Convergence {
   /** Starts each obstacle that a backfill in progress explains. */
   static final String AWAITS_BACKFILL = "awaiting backfill: ";
 
+private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
+  private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
+  private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
+  private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
+
   private Convergence() {}
+
+  /** Runs until no request is pending and no obstacle remains, or throws after the timeout. */
+static void awaitSettlement(SimulatedCluster cluster, Clients clients, Supplier<List<String>> otherObstacles) { Scheduler scheduler = cluster.scheduler; Supplier<List<String>> obstacles = () -> Stream.concat(findObstacles(cluster).stream(), otherObstacles.get().stream()).toList();
+    BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && obstacles.get().isEmpty();
+
+    // Only a backfill may take longer: its duration grows with the number of segments.
+    long timeoutEndNs = scheduler.getNowNs() + PROGRESS_TIMEOUT_NS;
+    boolean isBackfilling =
+        scheduler.runUntil(
+            () ->
+                clients.getPendingCount() == 0
+                    && obstacles.get().stream()
+                        .allMatch(obstacle -> obstacle.startsWith(Convergence.AWAITS_BACKFILL)),
+            PROGRESS_TIMEOUT_NS);
+    boolean settled = scheduler.runUntil(isSettled, timeoutEndNs - scheduler.getNowNs());
+    long deadlineNs = scheduler.getNowNs() + MAX_BACKFILL_NS;
+    while (!settled && isBackfilling && scheduler.getNowNs() < deadlineNs) {
+      double segmentCount = sumCounters(cluster, BACKFILL_COUNTER);
+      settled = scheduler.runUntil(isSettled, BACKFILL_STEP_TIMEOUT_NS);
+      isBackfilling = sumCounters(cluster, BACKFILL_COUNTER) > segmentCount;
+    }
+    if (!settled) {
+      throw new PromiseViolation(
+          "progress", clients.getPendingCount(), "requests are pending, and", obstacles.get());
+    }
+  }
+
+  static double sumCounters(SimulatedCluster cluster, String name) {
+    return cluster.getProcesses().stream()
+        .mapToDouble(process -> process.getMeterRegistry().counter(name).count())
+        .sum();
+  }
+
 
   static String describeReplica(Replica replica) {
     RaftNode raft = replica.getRaft();
@@ -44,9 +85,7 @@ final class Convergence {
       return List.of("no node runs");
     }
     List<String> obstacles = new ArrayList<>();
-    if (cluster.observer.getUnmirroredChangeCount() != 0) {
-      obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
-    }
+    
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
       int joiningNode = topology.getPlacement(shard).getJoiningNode();
       for (int nodeId : topology.getReplicaNodes(shard)) {

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -70,4 +71,6 @@ record Profile(
         faults,
         settings);
   }
+
+Profile withoutFaults(Set<Fault> excluded) { return new Profile(nodeCount, shardCount, replicaCount, vertexCount, clientCount, networkDelayNs, diskDelayNs, faultIntervalNs, faults.stream().filter(fault -> !excluded.contains(fault)).toList(), settings); }
 }

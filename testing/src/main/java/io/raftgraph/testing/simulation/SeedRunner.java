@@ -8,7 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs a range of seeds on several threads, and collects their failures and coverage. */
 final class SeedRunner {
-  private final Coverage coverage = new Coverage();
+  private static final int SEEDS_PER_OVERRIDE_RUN = 10;
+
+private final Coverage coverage = new Coverage();
   private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
   /** Starts no further seed once {@code maxFailureCount} seeds have failed. */
@@ -43,6 +45,7 @@ final class SeedRunner {
     Coverage seedCoverage = new Coverage();
     try {
       Simulation.runSeed(seed, seedCoverage);
+if (seed % SEEDS_PER_OVERRIDE_RUN == 0) { OverrideSimulation.runSeed(seed, seedCoverage); }
     } catch (RuntimeException | Error e) {
       failures.put(seed, e);
     }

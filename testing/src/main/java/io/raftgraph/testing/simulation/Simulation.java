@@ -10,22 +10,16 @@ import java.util.function.BooleanSupplier;
 
 /** One run: load under faults, a healed phase that must make progress, and the checks. */
 final class Simulation implements AutoCloseable {
-  private static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
-  private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
-  private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
-  private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
-  private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
-
+  static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
+  
   final SimulatedCluster cluster;
   final Clients clients;
   final FaultInjector faults;
 
-  private final Scheduler scheduler;
   private final List<SimulatedConsumer> consumers = new ArrayList<>();
 
   /** Starts the cluster, its clients and its consumers. */
   Simulation(Scheduler scheduler, Profile profile, Coverage coverage) {
-    this.scheduler = scheduler;
     cluster = new SimulatedCluster(scheduler, profile, coverage);
     cluster.logEvent(profile.toString());
     clients = new Clients(cluster);
@@ -53,51 +47,21 @@ final class Simulation implements AutoCloseable {
     consumers.forEach(SimulatedConsumer::stopDisruptions);
     clients.stopLoad();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
-    awaitSettlement();
+    Convergence.awaitSettlement(cluster, clients, this::findObstacles);
     for (Consistency consistency : List.of(Consistency.LEADER, Consistency.FOLLOWER)) {
       clients.workload.createReadsOfAllElements(consistency).forEach(clients::sendUntilSuccessful);
     }
-    awaitSettlement();
+    Convergence.awaitSettlement(cluster, clients, this::findObstacles);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
-    if (!faults.damage.hasDamagedDisk() && sumCounters("raftgraph.retention.history.losses") > 0) {
+    if (!faults.damage.hasDamagedDisk() && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
       throw new PromiseViolation("P4", "retained changes were lost without disk damage");
     }
   }
 
-  private void awaitSettlement() {
-    BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && findObstacles().isEmpty();
-
-    // Only a backfill may take longer: its duration grows with the number of segments.
-    long timeoutEndNs = scheduler.getNowNs() + PROGRESS_TIMEOUT_NS;
-    boolean isBackfilling =
-        scheduler.runUntil(
-            () ->
-                clients.getPendingCount() == 0
-                    && findObstacles().stream()
-                        .allMatch(obstacle -> obstacle.startsWith(Convergence.AWAITS_BACKFILL)),
-            PROGRESS_TIMEOUT_NS);
-    boolean settled = scheduler.runUntil(isSettled, timeoutEndNs - scheduler.getNowNs());
-    long deadlineNs = scheduler.getNowNs() + MAX_BACKFILL_NS;
-    while (!settled && isBackfilling && scheduler.getNowNs() < deadlineNs) {
-      double segmentCount = sumCounters(BACKFILL_COUNTER);
-      settled = scheduler.runUntil(isSettled, BACKFILL_STEP_TIMEOUT_NS);
-      isBackfilling = sumCounters(BACKFILL_COUNTER) > segmentCount;
-    }
-    if (!settled) {
-      throw new PromiseViolation(
-          "progress", clients.getPendingCount(), "requests are pending, and", findObstacles());
-    }
-  }
-
-  private double sumCounters(String name) {
-    return cluster.getProcesses().stream()
-        .mapToDouble(process -> process.getMeterRegistry().counter(name).count())
-        .sum();
-  }
-
   private List<String> findObstacles() {
-    List<String> obstacles = new ArrayList<>(Convergence.findObstacles(cluster));
+    List<String> obstacles = new ArrayList<>();
+if (cluster.observer.getUnmirroredChangeCount() != 0) { obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror"); }
     for (SimulatedConsumer consumer : consumers) {
       if (!consumer.hasCaughtUp()) {
         obstacles.add(consumer.toString());
