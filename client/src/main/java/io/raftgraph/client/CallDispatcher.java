@@ -1,5 +1,6 @@
 package io.raftgraph.client;
 
+import java.util.LinkedHashSet;
 import io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
@@ -48,7 +49,7 @@ final class CallDispatcher {
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
-  private final Set<PendingCall> delayedCalls = new HashSet<>();
+  private final Set<PendingCall> delayedCalls = new LinkedHashSet<>();
   private boolean stallCheckScheduled;
   private boolean topologySuspect;
   private volatile boolean closed;
@@ -84,8 +85,9 @@ final class CallDispatcher {
     }
   }
 
-  void completeCall(PendingCall call, byte[] response, int offset, int length) {
-    inFlightBytes.addAndGet(-call.getMemoryBytes());
+  void completeCall(PendingCall call, byte[] response, int offset, int length) { inFlightBytes.addAndGet(-call.getMemoryBytes());
+// Like TCP's slow start, this doubles the retries per round trip once an outage has ended.
+for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); i++) { resumeCall(delayedCalls.iterator().next()); }
     try {
       call.handler.onResponse(response, offset, length);
     } catch (RuntimeException failure) {
@@ -99,7 +101,7 @@ final class CallDispatcher {
         error.getCode() == ErrorCode.UNAVAILABLE
             || error.getCode() == ErrorCode.NO_QUORUM
             || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    long delayMs = call.recordFailure(error, ClusterClock.getMonotonicMs());
+    long delayMs = call.recordFailure(error, ClusterClock.getMonotonicMs(), delayedCalls.size());
     if (delayMs < 0 || closed) {
       failCall(call, call.getFinalError());
     } else if (delayMs == 0) {
@@ -129,9 +131,8 @@ final class CallDispatcher {
   }
 
   private void resumeCall(PendingCall call) {
-    if (delayedCalls.remove(call)) {
-      enqueueCall(call);
-    }
+    if (!delayedCalls.remove(call)) { return; }
+if (call.isRetryPeriodOver(ClusterClock.getMonotonicMs())) { failCall(call, call.getFinalError()); } else { enqueueCall(call); }
   }
 
   private void enqueueCall(PendingCall call) {
@@ -216,7 +217,7 @@ final class CallDispatcher {
   /** Thread-safe. */
   private void failReadyCalls() {
     for (PendingCall call = readyCalls.poll(); call != null; call = readyCalls.poll()) {
-      call.recordFailure(CLOSED_ERROR, call.deadlineMs);
+      call.recordFailure(CLOSED_ERROR, call.deadlineMs, 0);
       failCall(call, call.getFinalError());
     }
   }

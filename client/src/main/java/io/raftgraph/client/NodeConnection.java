@@ -45,7 +45,10 @@ final class NodeConnection implements BatchStream.Listener {
 
   private boolean probing;
   private boolean fetchingTopology;
-  private long nextCallId = 1;
+  /** Linking a lambda at the first failover would discard the compiled response path. */
+private final BiConsumer<Void, Throwable> onTopologyFetched = (unused, failure) -> fetchingTopology = false;
+
+private long nextCallId = 1;
   private long openTimeMs;
   private long receiveTimeMs;
   private long routingVersion;
@@ -156,7 +159,7 @@ final class NodeConnection implements BatchStream.Listener {
       fetchingTopology = true;
       tracker
           .fetchTopology(address, PROBE_TIMEOUT_MS)
-          .whenComplete((unused, failure) -> fetchingTopology = false);
+          .whenComplete(onTopologyFetched);
     }
     if (!established) {
       established = true;

@@ -99,8 +99,8 @@ final class LeaderReplication {
     // Counting replicas commits only entries of this term (figure 8 of the Raft paper).
     if (index >= termStartIndex && index > log.commitIndex()) {
       log.commitThrough(index);
-      state.lag.observeCommitIndex(index); state.requestFlush(); } else if (state.configuration().index() > log.commitIndex()) {
-// A withheld promotion may have become sendable.
+      state.lag.observeCommitIndex(index); state.requestFlush(); } else if (getAnnouncedCommitIndex() > log.appliedIndex() || state.configuration().index() > log.commitIndex()) {
+// The local fsync has finished last, or a withheld promotion may have become sendable.
 state.requestFlush(); }
   }
 
@@ -154,8 +154,10 @@ private boolean isPromotionWithheld(FollowerProgress member) {
 
   private boolean lacksCommitIndex(FollowerProgress member) {
     return member.mode == Mode.STREAM
-        && member.sentCommitIndex < Math.min(log.commitIndex(), member.nextIndex - 1);
-  }
+        && member.sentCommitIndex < Math.min(getAnnouncedCommitIndex(), member.nextIndex - 1); }
+
+/** No follower applies an entry before the leader does, so a leader read sees all that any stream has shown. */
+private long getAnnouncedCommitIndex() { return Math.min(log.commitIndex(), log.durableIndex()); }
 
   private void sendEntries(FollowerProgress member) {
     while (canSendEntries(member)) {
@@ -199,15 +201,14 @@ private boolean isPromotionWithheld(FollowerProgress member) {
             member.generation,
             previousIndex,
             log.getTerm(previousIndex),
-            entries,
-            log.commitIndex(),
+            entries, getAnnouncedCommitIndex(),
             followers.getReplicatedIndex(),
             log.lastIndex(),
             reads.round(),
             member.replyRequired,
             member.echoedTimeNs,
             member.echoedIndex));
-    member.sentCommitIndex = log.commitIndex();
+    member.sentCommitIndex = getAnnouncedCommitIndex();
     member.replyRequired = false;
     member.echoedTimeNs = 0;
     if (!entries.isEmpty()) {

@@ -255,7 +255,10 @@ public final class RaftNode {
     return roles.isRepairing();
   }
 
-  public long commitIndex() {
+  /** Returns whether the group has lately committed much faster than this replica's disk has synced. */
+public boolean hasSlowDisk() { return roles.diskLag.hasLaggedRecently(); }
+
+public long commitIndex() {
     return log.commitIndex();
   }
 

@@ -32,7 +32,7 @@ public final class ServerCommand implements Callable<Integer> {
     ServerConfig config = ServerConfig.load(configFile, System.getenv(), allowInsecure);
 if (config.settings().get(ServerSettings.ASYNC_TEARDOWN)) { AsyncTeardown.startHelper(); }
 NodeServer server = new NodeServer(config);
-    server.start();
+    server.start(); ClassPreloader.startPreloading();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -18,7 +18,10 @@ public final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int WARM_UP_INTERVALS = 20;
-  private static final long BUSY_CHANGES_PER_INTERVAL = 2000;
+  private static final long BUSY_CHANGES_PER_INTERVAL = 200;
+
+/** A busier loop asks for nothing: it would starve the compiler, which runs at a low priority. */
+private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8 / 10;
   private static final long MAX_REQUESTER_LAG_MS = 500;
   private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -27,7 +30,7 @@ public final class LeaderBalancer {
   private final Replicas replicas;
   private boolean isStopping;
   private long lastSequenceSum;
-  private int busyIntervals;
+  private int busyIntervals; private long lastCpuTimeNs;
 
   private LeaderBalancer(EngineLoop loop) {
     this.loop = loop;
@@ -77,7 +80,10 @@ public final class LeaderBalancer {
         replicas.isCatchingUp()
             ? List.of()
             : replicas.getAll().stream().filter(this::shouldLead).toList();
-    if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !candidates.isEmpty()) {
+    long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
+boolean isSaturated = cpuTimeNs - lastCpuTimeNs > MAX_CPU_TIME_PER_INTERVAL_NS;
+lastCpuTimeNs = cpuTimeNs;
+if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !isSaturated && !candidates.isEmpty()) {
       Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
       loop.getMessenger()
           .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
@@ -107,7 +113,7 @@ public final class LeaderBalancer {
     RaftNode raft = replica.getRaft();
     return raft.role() == Role.FOLLOWER
         && raft.leaderId() != Configuration.NO_NODE
-        && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
+        && !raft.hasSlowDisk() && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
         && isPreferred(replica.getShard(), loop.getNodeId(), raft.leaderId());
   }
 

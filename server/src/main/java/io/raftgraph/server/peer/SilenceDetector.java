@@ -1,13 +1,11 @@
 package io.raftgraph.server.peer;
 
 /**
- * Suspects a peer whose dense traffic stops, well before its connections close or an election
- * timeout ends. The kernel closes the sockets of a killed process only after it has freed the
- * process's memory, which takes hundreds of milliseconds.
+ * Suspects a peer whose dense traffic stops, well before an election timeout ends. A power loss or a
+ * network cut closes no connection.
  *
- * <p>Silence is counted in ticks, so a pause of this node accuses no peer. Each wrong suspicion
- * doubles the threshold for a while, so a peer that is merely slow causes no series of elections.
- * Not thread-safe.
+ * <p>Silence is counted in ticks, so a pause of this node accuses no peer. The threshold is a multiple
+ * of the longest recent gap, so a peer that is merely slow causes no election. Not thread-safe.
  */
 final class SilenceDetector {
   static final long TICK_MS = 10;
@@ -19,7 +17,8 @@ final class SilenceDetector {
     CLEAR_SUSPICION
   }
 
-  private static final int MIN_SUSPICION_TICKS = 5;
+  private static final int MIN_SUSPICION_TICKS = 10;
+private static final int GAP_MULTIPLIER = 5;
   private static final int MAX_SUSPICION_TICKS = 80;
 
   /** The consecutive ticks with traffic that make it dense. */
@@ -27,10 +26,11 @@ final class SilenceDetector {
 
   private static final int DECAY_TICKS = 1000;
 
-  private int suspicionTicks = MIN_SUSPICION_TICKS;
+  /** A new connection's peer may have just started, and stalls while it compiles. */
+private int suspicionTicks = MAX_SUSPICION_TICKS;
   private int activeTicks;
   private int silentTicks;
-  private int ticksUntilDecay;
+  private int ticksUntilDecay = DECAY_TICKS;
   private boolean isSuspected;
 
   /** Returns whether the next tick can lead to an action. */
@@ -62,12 +62,12 @@ final class SilenceDetector {
         silentTicks == 0
             ? Math.min(activeTicks + 1, 2 * DENSE_TICKS)
             : activeTicks - DENSE_TICKS / 5;
-    silentTicks = 0;
-    if (!isSuspected) {
+    if (GAP_MULTIPLIER * silentTicks > suspicionTicks / 2) { setSuspicionTicks(Math.max(suspicionTicks, GAP_MULTIPLIER * silentTicks)); }
+silentTicks = 0; if (!isSuspected) {
       return Action.NONE;
     }
     isSuspected = false;
-    setSuspicionTicks(2 * suspicionTicks);
+    
     return Action.CLEAR_SUSPICION;
   }
 

@@ -1,0 +1,30 @@
+package io.raftgraph.server;
+
+import com.google.common.reflect.ClassPath;
+
+/**
+ * Initializes the node's classes before the request path is compiled. Compiled code that meets an
+ * uninitialized class is discarded, and a failover is the first use of many; see journal/failover.md.
+ */
+public final class ClassPreloader {
+  private static final Pattern NODE_CLASS_NAME = Pattern.compile("io\\.raftgraph\\.(engine|graph|raft|server|storage)\\.[\\w.$]+");
+
+  private ClassPreloader() {}
+
+  public static void startPreloading() {
+    Thread.ofPlatform().name("class-preloader").daemon().priority(Thread.MIN_PRIORITY).start(ClassPreloader::initializeClasses);
+  }
+
+  private static void initializeClasses() {
+    ClassLoader loader = ClassLoader.getSystemClassLoader();
+    try {
+      for (ClassPath.ClassInfo info : ClassPath.from(loader).getAllClasses()) {
+        if (NODE_CLASS_NAME.matcher(info.getName()).matches()) {
+          Class.forName(info.getName(), true, loader);
+        }
+      }
+    } catch (IOException | ClassNotFoundException e) {
+      LoggerFactory.getLogger(ClassPreloader.class).warn("cannot preload classes, so the first failover will be slower", e);
+    }
+  }
+}
