@@ -36,6 +36,9 @@ public final class Subscription {
   private final StartResolver resolver;
   private final LingerTimer lingerTimer;
 
+  /** Linking a lambda at the first failover would discard the compiled delivery path. */
+  private final Runnable fetchTask = this::fetchBatch;
+
   /** Null unless a replica has verified {@code position}, and that is outside a snapshot. */
   private @Nullable TailReader tailReader;
 
@@ -277,7 +280,7 @@ public final class Subscription {
     } else if (isCaughtUp) {
       awaitChange(hasAdvanced);
     } else if (!isClosed) {
-      service.getCatchUpQueue().addTurn(this, reply.items().length(), this::fetchBatch);
+      service.getCatchUpQueue().addTurn(this, reply.items().length(), fetchTask);
     }
   }
 

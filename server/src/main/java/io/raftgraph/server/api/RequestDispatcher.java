@@ -51,7 +51,10 @@ public final class RequestDispatcher {
   private final Pacer pacer;
   private final RequestQueue<QueuedCall> queue = new RequestQueue<>();
   private final WireReader reader = new WireReader();
-  private boolean isDrainRequested;
+  /** Linking a lambda at the first backlog would discard the compiled request path. */
+private final Runnable drainTask = this::drainQueue;
+
+private boolean isDrainRequested;
   private boolean isDrainTimerScheduled;
   private volatile boolean isStopping;
   private long nowNs;
@@ -147,7 +150,7 @@ public final class RequestDispatcher {
   private void requestDrain() {
     if (!isDrainRequested && !queue.isEmpty()) {
       isDrainRequested = true;
-      thread.getIoLoop().execute(this::drainQueue);
+      thread.getIoLoop().execute(drainTask);
     }
   }
 
