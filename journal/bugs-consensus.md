@@ -20,6 +20,8 @@
 | Simulator, 1 of 76,000 | A log recovered from a snapshot alone restarted its offsets at 0, and peers copied them. No quarantined segment then matched, and retained changes were lost | Match by index and term, and rebase the offset |
 | Simulator, 1 of 100,000 | Two pre-candidates with different cluster maps each ranked itself first and answered every request with another. Duplication multiplied them until memory ran out | Repeat a request once per log position |
 | Simulator, 1 of 100,000 | **Divergence** with one replica: a shard moved back to an earlier node, whose repair stopped at an old configuration with itself as the only voter. It elected itself | A replica that started empty trusts no such configuration until it has been current |
+| A scripted test of the documented gap | **Two leaders in one term.** Only the learner received its promotion, and campaigned. A voter voted for it, lost its disk, could not find that term, and voted again | The learner receives its promotion only once a majority of the earlier voters holds it |
+| Reading the code for the override simulation | An override was announced before it was durable. Peers discarded their data, and a power loss then undid the override, so its replica would discard the last copy | Send nothing until it is durable |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 
@@ -36,3 +38,13 @@ the first replacement too lenient on those two points.
 Two faults were wrong. Overlapping pauses reordered a node's connection events, so it kept a live peer disconnected.
 Four seeds applied a refused write, each with a relay and duplication active: the simulator
 duplicated relayed batches with the calls inside them, which the transport never does.
+
+## Second reading of those three changes
+
+Read by a model that did not write them.
+
+| Change | Verdict |
+|---|---|
+| Pauses keep event order (c3c6d54) | As strict. A pause lasts as long as before, and no check changed. The lost orderings, a connect notice overtaking its disconnect, cannot occur: `Peer` reports both under one lock. Loops and messages are still reordered by their own random delays |
+| Relayed calls are not duplicated (ba186f3) | Right, and slightly wider than needed. `Platform.send` promises at most one delivery, and `PeerLink` never resends a frame. The change also stops duplicating other messages inside a relayed batch; those are still duplicated on direct links and reach the same handlers |
+| The backfill's timeout (d49c1c6, ba186f3) | Weaker in one intended respect: a backfill that advances may take 5 minutes more. Everything else must still settle in 60 s, except a move whose destination is backfilling. Progress is summed over the cluster, so a stuck backfill is reported only when the others end; it is still reported. Accepted |

@@ -45,6 +45,8 @@ always tell. Entries wait for the local fsync instead, and a leader with a stall
 - After an override, a returning replica may hold committed entries that conflict with the new log. The first
   idea, an override index and term in the configuration, fails for a replica that misses two overrides. An
   epoch in the high bits of the term needs no other state.
-- Not closed: a voter that votes for a just-promoted candidate known to no other voter, and loses its disk
+- Closed later: a voter that votes for a just-promoted candidate known to no other voter, and loses its disk
   while that election is still open, cannot learn that term. Asking learners too would close it, but then a
   dead learner would block the restart after a power loss.
+  Sending the promotion only after it commits would block the replacement of a dead voter, which needs the new
+  voter's acknowledgement. A majority of the earlier voters is enough, and a replacement has one.

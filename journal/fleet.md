@@ -63,6 +63,17 @@ were ready 64 to 113 s after the restart, most of them only after the load had e
 partly with other payment numbers, and they are not in the history file. The first findings fit that: the run's first writes
 were answered `UNCHANGED`. The other findings were not traced. A 45 s repetition on a new cluster with 6M edges, also overloaded and with a rack down for 12 s, had 0 violations in 8.6M answers (30 undecided). It was not repeated with 600M edges.
 
+Two later experiments tested that guess.
+
+| Experiment | Result |
+|---|---|
+| Three local nodes, scale 0.005, 3,000/s, no fault | 0 violations |
+| The same after a start that was killed 4 s into its warm-up | 31,725, of which 29,777 wrong answers; the first findings are `UNCHANGED` writes |
+| The model alone at scale 1: 13M payments, one generator's 1.3M checks, and a history that lacks the edges of the first 10,000 payments, which is 4 s of a 40 s ramp to 50,000/s | 52,769 wrong answers. With half of the requests failing, as in the run, that predicts 26,000 |
+
+So the aborted start alone produces these findings in about the reported number. The run's records are gone, so a few other
+violations among them cannot be excluded. The benchmark now refuses a cluster that holds writes that its history lacks.
+
 ## Open: a returning rack overloads the cluster
 
 On 15 nodes at 10,000/s, a rack was down for 60 s. Check p99 per second reached 0.8 s at the kill, and was mostly 80 to 200 ms

@@ -1,13 +1,12 @@
 package io.raftgraph.client;
 
-import java.util.LinkedHashSet;
 import io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -85,9 +84,12 @@ final class CallDispatcher {
     }
   }
 
-  void completeCall(PendingCall call, byte[] response, int offset, int length) { inFlightBytes.addAndGet(-call.getMemoryBytes());
-// Like TCP's slow start, this doubles the retries per round trip once an outage has ended.
-for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); i++) { resumeCall(delayedCalls.iterator().next()); }
+  void completeCall(PendingCall call, byte[] response, int offset, int length) {
+    inFlightBytes.addAndGet(-call.getMemoryBytes());
+    // Like TCP's slow start, this doubles the retries per round trip once an outage has ended.
+    for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); i++) {
+      resumeCall(delayedCalls.iterator().next());
+    }
     try {
       call.handler.onResponse(response, offset, length);
     } catch (RuntimeException failure) {
@@ -131,8 +133,14 @@ for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); 
   }
 
   private void resumeCall(PendingCall call) {
-    if (!delayedCalls.remove(call)) { return; }
-if (call.isRetryPeriodOver(ClusterClock.getMonotonicMs())) { failCall(call, call.getFinalError()); } else { enqueueCall(call); }
+    if (!delayedCalls.remove(call)) {
+      return;
+    }
+    if (call.isRetryPeriodOver(ClusterClock.getMonotonicMs())) {
+      failCall(call, call.getFinalError());
+    } else {
+      enqueueCall(call);
+    }
   }
 
   private void enqueueCall(PendingCall call) {

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The batch stream to one node, its unanswered calls and the node's health. Owned by the loop. */
@@ -45,10 +46,13 @@ final class NodeConnection implements BatchStream.Listener {
 
   private boolean probing;
   private boolean fetchingTopology;
-  /** Linking a lambda at the first failover would discard the compiled response path. */
-private final BiConsumer<Void, Throwable> onTopologyFetched = (unused, failure) -> fetchingTopology = false;
 
-private long nextCallId = 1;
+  /** Linking a lambda at the first failover would discard the compiled response path. */
+  @SuppressWarnings("UnnecessaryLambda")
+  private final BiConsumer<Void, Throwable> onTopologyFetched =
+      (unused, failure) -> fetchingTopology = false;
+
+  private long nextCallId = 1;
   private long openTimeMs;
   private long receiveTimeMs;
   private long routingVersion;
@@ -157,9 +161,7 @@ private long nextCallId = 1;
     if (reportedVersion != routingVersion && !fetchingTopology) {
       routingVersion = reportedVersion;
       fetchingTopology = true;
-      tracker
-          .fetchTopology(address, PROBE_TIMEOUT_MS)
-          .whenComplete(onTopologyFetched);
+      tracker.fetchTopology(address, PROBE_TIMEOUT_MS).whenComplete(onTopologyFetched);
     }
     if (!established) {
       established = true;

@@ -10,7 +10,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /** One request across its attempts. Owned by the client's loop after submission. */
 final class PendingCall {
   private static final int OVERHEAD_BYTES = 256;
-  private static final long MAX_BACKOFF_MS = 500; private static final int UNPACED_RETRY_COUNT = 2;
+  private static final long MAX_BACKOFF_MS = 500;
+  private static final int UNPACED_RETRY_COUNT = 2;
 
   /** Retries end before the server's default deduplication window of 5 minutes does. */
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
@@ -71,15 +72,22 @@ final class PendingCall {
         type == CallType.WRITE ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message);
   }
 
-  boolean hasFailedRepeatedly() { return failureCount > UNPACED_RETRY_COUNT; }
+  boolean hasFailedRepeatedly() {
+    return failureCount > UNPACED_RETRY_COUNT;
+  }
 
-boolean isRetryPeriodOver(long nowMs) { return nowMs >= retryDeadlineMs; }
+  boolean isRetryPeriodOver(long nowMs) {
+    return nowMs >= retryDeadlineMs;
+  }
 
-/** Records a failed attempt. Returns the delay before the next one, or -1 if there is none.
- *
- * @param delayedCallCount the client's calls that wait for a retry. Each adds up to 1 ms, so that
- * together they send about 2,000 attempts a second to a cluster that is overloaded or starting
- */ long recordFailure(ErrorDetail failure, long nowMs, int delayedCallCount) {
+  /**
+   * Records a failed attempt. Returns the delay before the next one, or -1 if there is none.
+   *
+   * @param delayedCallCount the client's calls that wait for a retry. Each adds up to 1 ms, so that
+   *     together they send about 2,000 attempts a second to a cluster that is overloaded or
+   *     starting
+   */
+  long recordFailure(ErrorDetail failure, long nowMs, int delayedCallCount) {
     ambiguous |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN || hasUnknownPart(error);
     // A later refusal does not undo the part that an earlier attempt applied.
     if (error.getCode() != ErrorCode.PARTIALLY_APPLIED
@@ -87,13 +95,19 @@ boolean isRetryPeriodOver(long nowMs) { return nowMs >= retryDeadlineMs; }
       error = failure;
     }
     boolean overloaded = failure.getCode() == ErrorCode.OVERLOADED;
-int exponent = failureCount++ + (overloaded ? 6 : 0);
+    int exponent = failureCount++ + (overloaded ? 6 : 0);
     long maxDelayMs = Math.min(MAX_BACKOFF_MS, 1L << Math.min(exponent, 16));
     long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 2, maxDelayMs);
-    if (!isRetryable(failure) || isRetryPeriodOver(nowMs + delayMs)) { return -1; }
-if (overloaded || hasFailedRepeatedly()) { delayMs += ThreadLocalRandom.current().nextLong(delayedCallCount + 1L); }
-// Excess load is shed. After an outage, other calls' successes resume this call early.
-return overloaded && isRetryPeriodOver(nowMs + delayMs) ? -1 : Math.min(delayMs, retryDeadlineMs - nowMs);
+    if (!isRetryable(failure) || isRetryPeriodOver(nowMs + delayMs)) {
+      return -1;
+    }
+    if (overloaded || hasFailedRepeatedly()) {
+      delayMs += ThreadLocalRandom.current().nextLong(delayedCallCount + 1L);
+    }
+    // Excess load is shed. After an outage, other calls' successes resume this call early.
+    return overloaded && isRetryPeriodOver(nowMs + delayMs)
+        ? -1
+        : Math.min(delayMs, retryDeadlineMs - nowMs);
   }
 
   /** Returns the error to report after the last {@link #recordFailure}. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -148,5 +149,19 @@ class ClientRetryTest {
 
     assertThatThrownBy(() -> client.write(oversized)).hasMessageStartingWith("LIMIT_EXCEEDED");
     assertThat(nodes.getCalls()).isEmpty();
+  }
+
+  @Test
+  void manyOverloadedRequestsShareTheirRetries() {
+    int requestCount = 20_000;
+    nodes.scriptResults(FakeNode.createFailure(ErrorCode.OVERLOADED));
+
+    List<CompletableFuture<WriteResponse>> results =
+        Stream.generate(() -> client.writeAsync(SHORT_WRITE)).limit(requestCount).toList();
+
+    assertThat(results)
+        .allMatch(result -> result.handle((response, failure) -> failure != null).join());
+    // Backoff alone allows five attempts within the timeout.
+    assertThat(nodes.getCalls().size()).isLessThan(2 * requestCount);
   }
 }

@@ -26,7 +26,7 @@ public final class HistoryEpochs {
     Membership.appendConfiguration(state.log, term, List.of(state.nodeId), learners);
     state.persistVote(term, state.nodeId);
     state.persistRecovering(false);
-// A peer that sees the new epoch discards its data, so a crash must not undo the epoch.
-state.withholdMessages();
+    // A peer that sees the new epoch discards its data, so a crash must not undo the epoch.
+    state.withholdMessages();
   }
 }

@@ -99,9 +99,13 @@ final class LeaderReplication {
     // Counting replicas commits only entries of this term (figure 8 of the Raft paper).
     if (index >= termStartIndex && index > log.commitIndex()) {
       log.commitThrough(index);
-      state.lag.observeCommitIndex(index); state.requestFlush(); } else if (getAnnouncedCommitIndex() > log.appliedIndex() || state.configuration().index() > log.commitIndex()) {
-// The local fsync has finished last, or a withheld promotion may have become sendable.
-state.requestFlush(); }
+      state.lag.observeCommitIndex(index);
+      state.requestFlush();
+    } else if (getAnnouncedCommitIndex() > log.appliedIndex()
+        || state.configuration().index() > log.commitIndex()) {
+      // The local fsync has finished last, or a withheld promotion may have become sendable.
+      state.requestFlush();
+    }
   }
 
   private void updateMode(FollowerProgress member, Message.AppendReply reply) {
@@ -121,29 +125,30 @@ state.requestFlush(); }
    * election among replicas that count it as a voter, and it would not campaign itself.
    */
   private long getSendLimit(FollowerProgress member) {
-    return member.voter && !isPromotionWithheld(member) ? log.lastIndex() : log.commitIndex(); }
+    return member.voter && !isPromotionWithheld(member) ? log.lastIndex() : log.commitIndex();
+  }
 
-/**
- * A learner learns of its promotion only once a majority of the earlier voters holds it for good.
- * Otherwise it could collect the vote of a replica that then loses its disk, and whose term query
- * finds no configuration that names the candidate.
- */
-private boolean isPromotionWithheld(FollowerProgress member) {
-  long index = state.configuration().index();
-  if (index <= Math.max(log.commitIndex(), member.matchIndex)) {
-    return false;
+  /**
+   * A learner learns of its promotion only once a majority of the earlier voters holds it for good.
+   * Otherwise it could collect the vote of a replica that then loses its disk, and whose term query
+   * finds no configuration that names the candidate.
+   */
+  private boolean isPromotionWithheld(FollowerProgress member) {
+    long index = state.configuration().index();
+    if (index <= Math.max(log.commitIndex(), member.matchIndex)) {
+      return false;
+    }
+    Configuration previous = log.committedConfiguration();
+    if (previous.index() == 0 || previous.isVoter(member.nodeId)) {
+      return false;
+    }
+    long requiredIndex = Math.max(index, termStartIndex);
+    int holderCount = log.durableIndex() >= requiredIndex ? 1 : 0;
+    for (FollowerProgress other : followers.members()) {
+      holderCount += other.isCounted() && other.matchIndex >= requiredIndex ? 1 : 0;
+    }
+    return holderCount < previous.quorumSize();
   }
-  Configuration previous = log.committedConfiguration();
-  if (previous.index() == 0 || previous.isVoter(member.nodeId)) {
-    return false;
-  }
-  long requiredIndex = Math.max(index, termStartIndex);
-  int holderCount = log.durableIndex() >= requiredIndex ? 1 : 0;
-  for (FollowerProgress other : followers.members()) {
-    holderCount += other.isCounted() && other.matchIndex >= requiredIndex ? 1 : 0;
-  }
-  return holderCount < previous.quorumSize();
-}
 
   private boolean canSendEntries(FollowerProgress member) {
     return member.mode == Mode.STREAM
@@ -154,10 +159,16 @@ private boolean isPromotionWithheld(FollowerProgress member) {
 
   private boolean lacksCommitIndex(FollowerProgress member) {
     return member.mode == Mode.STREAM
-        && member.sentCommitIndex < Math.min(getAnnouncedCommitIndex(), member.nextIndex - 1); }
+        && member.sentCommitIndex < Math.min(getAnnouncedCommitIndex(), member.nextIndex - 1);
+  }
 
-/** No follower applies an entry before the leader does, so a leader read sees all that any stream has shown. */
-private long getAnnouncedCommitIndex() { return Math.min(log.commitIndex(), log.durableIndex()); }
+  /**
+   * No follower applies an entry before the leader does, so a leader read sees all that any stream
+   * has shown.
+   */
+  private long getAnnouncedCommitIndex() {
+    return Math.min(log.commitIndex(), log.durableIndex());
+  }
 
   private void sendEntries(FollowerProgress member) {
     while (canSendEntries(member)) {
@@ -201,7 +212,8 @@ private long getAnnouncedCommitIndex() { return Math.min(log.commitIndex(), log.
             member.generation,
             previousIndex,
             log.getTerm(previousIndex),
-            entries, getAnnouncedCommitIndex(),
+            entries,
+            getAnnouncedCommitIndex(),
             followers.getReplicatedIndex(),
             log.lastIndex(),
             reads.round(),

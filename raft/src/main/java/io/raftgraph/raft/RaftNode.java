@@ -255,10 +255,14 @@ public final class RaftNode {
     return roles.isRepairing();
   }
 
-  /** Returns whether the group has lately committed much faster than this replica's disk has synced. */
-public boolean hasSlowDisk() { return roles.diskLag.hasLaggedRecently(); }
+  /**
+   * Returns whether the group has lately committed much faster than this replica's disk has synced.
+   */
+  public boolean hasSlowDisk() {
+    return roles.diskLag.hasLaggedRecently();
+  }
 
-public long commitIndex() {
+  public long commitIndex() {
     return log.commitIndex();
   }
 

@@ -19,7 +19,8 @@ final class ReplicaState {
   private long incarnation;
   private HardState hardState;
   private long hardStatePosition;
-  private long durablePosition; private long withheldUntilPosition;
+  private long durablePosition;
+  private long withheldUntilPosition;
   private boolean flushRequested;
 
   ReplicaState(
@@ -111,10 +112,14 @@ final class ReplicaState {
   }
 
   /** Drops all outgoing messages until the present hard state is durable. */
-void withholdMessages() { withheldUntilPosition = hardStatePosition; }
+  void withholdMessages() {
+    withheldUntilPosition = hardStatePosition;
+  }
 
-void sendMessage(int peerId, Message message) {
-if (durablePosition < withheldUntilPosition) { return; }
+  void sendMessage(int peerId, Message message) {
+    if (durablePosition < withheldUntilPosition) {
+      return;
+    }
     host.sendMessage(
         peerId, new Envelope(nodeId, incarnation, getPeerIncarnation(peerId), term(), message));
   }

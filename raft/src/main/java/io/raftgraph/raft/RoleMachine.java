@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Owns the transitions between roles, and routes each event to the part that handles it. */
 final class RoleMachine {
   final Election election;
-  final Recovery recovery; final DiskLagMonitor diskLag;
+  final Recovery recovery;
+  final DiskLagMonitor diskLag;
 
   private final ReplicaState state;
 
@@ -23,7 +24,8 @@ final class RoleMachine {
 
   RoleMachine(ReplicaState state) {
     this.state = state;
-    recovery = new Recovery(state); diskLag = new DiskLagMonitor(state);
+    recovery = new Recovery(state);
+    diskLag = new DiskLagMonitor(state);
     election = new Election(state, recovery);
   }
 
@@ -119,8 +121,11 @@ final class RoleMachine {
     completeTransitions();
   }
 
-  void tick() { diskLag.tick();
-if (leader != null && diskLag.shouldGiveUpLeadership()) { leader.transfer.startTransfer(Configuration.NO_NODE); }
+  void tick() {
+    diskLag.tick();
+    if (leader != null && diskLag.shouldGiveUpLeadership()) {
+      leader.transfer.startTransfer(Configuration.NO_NODE);
+    }
     if (leader != null && !leader.checkHealth()) {
       clearRole();
     } else if (leader == null && election.isTimedOut()) {

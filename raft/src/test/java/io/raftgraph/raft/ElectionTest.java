@@ -91,24 +91,25 @@ class ElectionTest {
   }
 
   @Test
-void leaderWithSlowDiskGivesUpLeadership() {
-  TestCluster cluster = TestCluster.startWithLeader(3);
-  TestReplica slowReplica = cluster.replicas.get(1);
-  for (int syncCount = 0; syncCount < 8 && slowReplica.node.isLeader(); syncCount++) {
-    slowReplica.diskStalled = true;
-    cluster.proposeEntries(1, 1);
-    cluster.runFor(200);
-    slowReplica.diskStalled = false;
-    cluster.runUntilIdle();
+  void leaderWithSlowDiskGivesUpLeadership() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    TestReplica slowReplica = cluster.replicas.get(1);
+    for (int syncCount = 0; syncCount < 8 && slowReplica.node.isLeader(); syncCount++) {
+      slowReplica.diskStalled = true;
+      cluster.proposeEntries(1, 1);
+      cluster.runFor(200);
+      slowReplica.diskStalled = false;
+      cluster.runUntilIdle();
+    }
+    assertThat(cluster.getLeaderIds()).hasSize(1).doesNotContain(1);
+    assertThat(slowReplica.node.hasSlowDisk()).isTrue();
+
+    cluster.runFor(10_000);
+    assertThat(slowReplica.node.hasSlowDisk()).isFalse();
   }
-  assertThat(cluster.getLeaderIds()).hasSize(1).doesNotContain(1);
-  assertThat(slowReplica.node.hasSlowDisk()).isTrue();
 
-  cluster.runFor(10_000);
-  assertThat(slowReplica.node.hasSlowDisk()).isFalse();
-}
-
-@Test void transferPausesProposalsAndKeepsPendingEntries() {
+  @Test
+  void transferPausesProposalsAndKeepsPendingEntries() {
     TestCluster cluster = TestCluster.startWithLeader(3);
     Entry entry = cluster.getNode(1).propose(new byte[1]);
 

@@ -1,10 +1,10 @@
 package io.raftgraph.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -56,49 +56,55 @@ class MembershipTest {
   }
 
   @Test
-void voteForUnknownPromotedCandidateIsNotRepeatedAfterDiskLoss() {
-  // The promotion is sent to node 4 alone, and the leader crashes before its own fsync.
-  repeatUntilDone(() -> leader.addLearner(4));
-  cluster.startWithEmptyDisk(4);
-  cluster.runFor(1000);
-  assertThat(leader.promoteLearner(4)).isEqualTo(MembershipResult.IN_PROGRESS);
-  cluster.replicas.get(1).diskStalled = true;
-  cluster.dropFilter = packet -> packet.receiverId() != 4;
-  cluster.runUntilIdle();
-  Predicate<TestCluster.Packet> isAppend = packet -> packet.envelope().message() instanceof Message.Append;
-  cluster.dropFilter = isAppend;
-  cluster.restartReplica(1);
-  startCampaign(1);
-  assertThat(cluster.getLeaderIds()).containsExactly(1);
+  void voteForUnknownPromotedCandidateIsNotRepeatedAfterDiskLoss() {
+    // The promotion is sent to node 4 alone, and the leader crashes before its own fsync.
+    repeatUntilDone(() -> leader.addLearner(4));
+    cluster.startWithEmptyDisk(4);
+    cluster.runFor(1000);
+    assertThat(leader.promoteLearner(4)).isEqualTo(MembershipResult.IN_PROGRESS);
+    cluster.replicas.get(1).diskStalled = true;
+    cluster.dropFilter = packet -> packet.receiverId() != 4;
+    cluster.runUntilIdle();
+    Predicate<TestCluster.Packet> isAppend =
+        packet -> packet.envelope().message() instanceof Message.Append;
+    cluster.dropFilter = isAppend;
+    cluster.restartReplica(1);
+    startCampaign(1);
+    assertThat(cluster.getLeaderIds()).containsExactly(1);
 
-  // If node 4 campaigns, node 2 votes for it, and the request to node 3 is delayed.
-  List<TestCluster.Packet> delayedRequests = new ArrayList<>();
-  Predicate<TestCluster.Packet> isDelayed = packet -> packet.receiverId() == 3
-      && packet.envelope().message() instanceof Message.VoteRequest request && !request.preVote() && delayedRequests.add(packet);
-  cluster.dropFilter = isAppend.or(isDelayed).or(packet -> packet.receiverId() == 1);
-  cluster.getNode(4).onPeerDisconnected(1); cluster.runUntilIdle(); startCampaign(4);
+    // If node 4 campaigns, node 2 votes for it, and the request to node 3 is delayed.
+    List<TestCluster.Packet> delayedRequests = new ArrayList<>();
+    Predicate<TestCluster.Packet> isDelayed =
+        packet ->
+            packet.receiverId() == 3
+                && packet.envelope().message() instanceof Message.VoteRequest request
+                && !request.preVote()
+                && delayedRequests.add(packet);
+    cluster.dropFilter = isAppend.or(isDelayed).or(packet -> packet.receiverId() == 1);
+    cluster.getNode(4).onPeerDisconnected(1);
+    cluster.runUntilIdle();
+    startCampaign(4);
 
-  cluster.isolateReplica(4);
-  cluster.dropFilter = cluster.dropFilter.or(isAppend.and(packet -> packet.receiverId() == 3));
-  cluster.startWithEmptyDisk(2);
-  cluster.runFor(400);
-  assertThat(cluster.getNode(1).transferLeadership(2)).isTrue();
-  cluster.dropFilter = cluster.dropFilter.or(packet -> packet.receiverId() == 3);
-  cluster.runUntilIdle();
-  cluster.healNetwork();
-  cluster.packets.addAll(delayedRequests);
-  cluster.runUntilIdle();
+    cluster.isolateReplica(4);
+    cluster.dropFilter = cluster.dropFilter.or(isAppend.and(packet -> packet.receiverId() == 3));
+    cluster.startWithEmptyDisk(2);
+    cluster.runFor(400);
+    assertThat(cluster.getNode(1).transferLeadership(2)).isTrue();
+    cluster.dropFilter = cluster.dropFilter.or(packet -> packet.receiverId() == 3);
+    cluster.runUntilIdle();
+    cluster.healNetwork();
+    cluster.packets.addAll(delayedRequests);
+    cluster.runUntilIdle();
 
-  assertThat(cluster.getLeaderIds()).containsExactly(2);
-  
-}
+    assertThat(cluster.getLeaderIds()).containsExactly(2);
+  }
 
-private void startCampaign(int nodeId) {
-  cluster.getNode(nodeId).campaign();
-  cluster.runUntilIdle();
-}
+  private void startCampaign(int nodeId) {
+    cluster.getNode(nodeId).campaign();
+    cluster.runUntilIdle();
+  }
 
-private void repeatUntilDone(Supplier<MembershipResult> request) {
+  private void repeatUntilDone(Supplier<MembershipResult> request) {
     for (int attempt = 0; attempt < 10 && request.get() != MembershipResult.DONE; attempt++) {
       cluster.runFor(100);
     }

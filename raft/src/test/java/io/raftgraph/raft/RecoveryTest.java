@@ -101,17 +101,18 @@ class RecoveryTest {
   }
 
   @Test
-void overrideThatIsNotDurableMakesNoReplicaDiscardItsData() {
-  cluster.replicas.get(3).diskStalled = true;
-  cluster.getNode(3).forceLeadership();
-  cluster.runFor(300);
-  cluster.restartReplica(3);
-  cluster.runFor(300);
+  void overrideThatIsNotDurableMakesNoReplicaDiscardItsData() {
+    cluster.replicas.get(3).diskStalled = true;
+    cluster.getNode(3).forceLeadership();
+    cluster.runFor(300);
+    cluster.restartReplica(3);
+    cluster.runFor(300);
 
-  assertThat(cluster.replicas.values()).noneMatch(replica -> replica.historyReplaced);
-}
+    assertThat(cluster.replicas.values()).noneMatch(replica -> replica.historyReplaced);
+  }
 
-@Test void groupThatLostEveryDiskDoesNotRestartEmpty() {
+  @Test
+  void groupThatLostEveryDiskDoesNotRestartEmpty() {
     List.of(1, 2, 3).forEach(cluster::startWithEmptyDisk);
     cluster.runFor(10_000);
 

@@ -119,17 +119,17 @@ class ReplicationTest {
     assertThat(cluster.getNode(1).commitIndex()).isLessThan(earlier.index());
   }
 
-@Test
-void followerAppliesNoEntryBeforeItsLeader() {
-  TestCluster group = TestCluster.startWithLeader(3);
-  group.replicas.get(1).diskStalled = true;
-  Entry entry = group.proposeEntries(1, 1);
-  group.runFor(300);
-  assertThat(group.getNode(1).commitIndex()).isEqualTo(entry.index());
-  assertThat(group.getNode(2).appliedIndex()).isLessThan(entry.index());
+  @Test
+  void followerAppliesNoEntryBeforeItsLeader() {
+    TestCluster group = TestCluster.startWithLeader(3);
+    group.replicas.get(1).diskStalled = true;
+    Entry entry = group.proposeEntries(1, 1);
+    group.runFor(300);
+    assertThat(group.getNode(1).commitIndex()).isEqualTo(entry.index());
+    assertThat(group.getNode(2).appliedIndex()).isLessThan(entry.index());
 
-  group.replicas.get(1).diskStalled = false;
-  group.runUntilIdle();
-  assertThat(group.getNode(2).appliedIndex()).isEqualTo(entry.index());
-}
+    group.replicas.get(1).diskStalled = false;
+    group.runUntilIdle();
+    assertThat(group.getNode(2).appliedIndex()).isEqualTo(entry.index());
+  }
 }

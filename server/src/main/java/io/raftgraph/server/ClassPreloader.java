@@ -1,18 +1,27 @@
 package io.raftgraph.server;
 
 import com.google.common.reflect.ClassPath;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /**
  * Initializes the node's classes before the request path is compiled. Compiled code that meets an
- * uninitialized class is discarded, and a failover is the first use of many; see journal/failover.md.
+ * uninitialized class is discarded, and a failover is the first use of many; see
+ * journal/failover.md.
  */
 public final class ClassPreloader {
-  private static final Pattern NODE_CLASS_NAME = Pattern.compile("io\\.raftgraph\\.(engine|graph|raft|server|storage)\\.[\\w.$]+");
+  private static final Pattern NODE_CLASS_NAME =
+      Pattern.compile("io\\.raftgraph\\.(engine|graph|raft|server|storage)\\.[\\w.$]+");
 
   private ClassPreloader() {}
 
   public static void startPreloading() {
-    Thread.ofPlatform().name("class-preloader").daemon().priority(Thread.MIN_PRIORITY).start(ClassPreloader::initializeClasses);
+    Thread.ofPlatform()
+        .name("class-preloader")
+        .daemon()
+        .priority(Thread.MIN_PRIORITY)
+        .start(ClassPreloader::initializeClasses);
   }
 
   private static void initializeClasses() {
@@ -24,7 +33,8 @@ public final class ClassPreloader {
         }
       }
     } catch (IOException | ClassNotFoundException e) {
-      LoggerFactory.getLogger(ClassPreloader.class).warn("cannot preload classes, so the first failover will be slower", e);
+      LoggerFactory.getLogger(ClassPreloader.class)
+          .warn("cannot preload classes, so the first failover will be slower", e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.server.ClassPreloader;
 import io.raftgraph.server.loop.AsyncTeardown;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.NodeServer;

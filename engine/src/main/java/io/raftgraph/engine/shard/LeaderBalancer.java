@@ -20,8 +20,9 @@ public final class LeaderBalancer {
   private static final int WARM_UP_INTERVALS = 20;
   private static final long BUSY_CHANGES_PER_INTERVAL = 200;
 
-/** A busier loop asks for nothing: it would starve the compiler, which runs at a low priority. */
-private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8 / 10;
+  /** A busier loop asks for nothing: it would starve the compiler, which runs at a low priority. */
+  private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8 / 10;
+
   private static final long MAX_REQUESTER_LAG_MS = 500;
   private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -30,7 +31,8 @@ private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8
   private final Replicas replicas;
   private boolean isStopping;
   private long lastSequenceSum;
-  private int busyIntervals; private long lastCpuTimeNs;
+  private int busyIntervals;
+  private long lastCpuTimeNs;
 
   private LeaderBalancer(EngineLoop loop) {
     this.loop = loop;
@@ -81,9 +83,12 @@ private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8
             ? List.of()
             : replicas.getAll().stream().filter(this::shouldLead).toList();
     long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
-boolean isSaturated = cpuTimeNs - lastCpuTimeNs > MAX_CPU_TIME_PER_INTERVAL_NS;
-lastCpuTimeNs = cpuTimeNs;
-if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !isSaturated && !candidates.isEmpty()) {
+    boolean isSaturated = cpuTimeNs - lastCpuTimeNs > MAX_CPU_TIME_PER_INTERVAL_NS;
+    lastCpuTimeNs = cpuTimeNs;
+    if (!isStopping
+        && !isWarmingUp(!candidates.isEmpty())
+        && !isSaturated
+        && !candidates.isEmpty()) {
       Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
       loop.getMessenger()
           .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
@@ -113,7 +118,8 @@ if (!isStopping && !isWarmingUp(!candidates.isEmpty()) && !isSaturated && !candi
     RaftNode raft = replica.getRaft();
     return raft.role() == Role.FOLLOWER
         && raft.leaderId() != Configuration.NO_NODE
-        && !raft.hasSlowDisk() && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
+        && !raft.hasSlowDisk()
+        && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
         && isPreferred(replica.getShard(), loop.getNodeId(), raft.leaderId());
   }
 

@@ -51,10 +51,11 @@ public final class RequestDispatcher {
   private final Pacer pacer;
   private final RequestQueue<QueuedCall> queue = new RequestQueue<>();
   private final WireReader reader = new WireReader();
-  /** Linking a lambda at the first backlog would discard the compiled request path. */
-private final Runnable drainTask = this::drainQueue;
 
-private boolean isDrainRequested;
+  /** Linking a lambda at the first backlog would discard the compiled request path. */
+  private final Runnable drainTask = this::drainQueue;
+
+  private boolean isDrainRequested;
   private boolean isDrainTimerScheduled;
   private volatile boolean isStopping;
   private long nowNs;

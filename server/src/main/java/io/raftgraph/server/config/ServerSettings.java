@@ -88,8 +88,12 @@ public final class ServerSettings {
           "node.cycle_interval",
           "400us",
           "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every third interval.");
-  public static final Setting<Boolean> ASYNC_TEARDOWN = Setting.ofBoolean("node.async_teardown", true, "On Linux, a helper process frees the memory of a killed node, so that its connections close at once.");
-public static final Setting<Integer> MAX_PENDING_REQUESTS =
+  public static final Setting<Boolean> ASYNC_TEARDOWN =
+      Setting.ofBoolean(
+          "node.async_teardown",
+          true,
+          "On Linux, a helper process frees the memory of a killed node, so that its connections close at once.");
+  public static final Setting<Integer> MAX_PENDING_REQUESTS =
       Setting.ofCount(
           "admission.max_pending_requests", 16384, "Per event loop: all unanswered requests.");
   public static final Setting<Long> MAX_PENDING_SIZE =
@@ -135,7 +139,8 @@ public static final Setting<Integer> MAX_PENDING_REQUESTS =
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
-    definitions.add(ASYNC_TEARDOWN); definitions.addAll(Engine.SETTINGS);
+    definitions.add(ASYNC_TEARDOWN);
+    definitions.addAll(Engine.SETTINGS);
     return definitions;
   }
 

@@ -1,12 +1,12 @@
 package io.raftgraph.server.loop;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Optional;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Optional;
 
 /** Calls the C library from cold paths. */
 final class NativeFunctions {
@@ -25,11 +25,13 @@ final class NativeFunctions {
     if (address.isEmpty()) {
       return -1;
     }
-    ValueLayout[] layouts = Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
+    ValueLayout[] layouts =
+        Collections.nCopies(arguments.length, ValueLayout.JAVA_LONG).toArray(ValueLayout[]::new);
     try {
-      return (long) Linker.nativeLinker()
-          .downcallHandle(address.get(), FunctionDescriptor.of(ValueLayout.JAVA_LONG, layouts))
-          .invokeWithArguments(Arrays.stream(arguments).boxed().toList());
+      return (long)
+          Linker.nativeLinker()
+              .downcallHandle(address.get(), FunctionDescriptor.of(ValueLayout.JAVA_LONG, layouts))
+              .invokeWithArguments(Arrays.stream(arguments).boxed().toList());
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call the C function " + function, e);
     }

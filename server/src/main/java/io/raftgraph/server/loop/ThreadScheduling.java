@@ -1,15 +1,11 @@
 package io.raftgraph.server.loop;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,7 +18,8 @@ public final class ThreadScheduling {
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
       Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
-private static final String SYSTEM = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+  private static final String SYSTEM =
+      System.getProperty("os.name") + " " + System.getProperty("os.arch");
 
   private ThreadScheduling() {}
 
@@ -52,9 +49,7 @@ private static final String SYSTEM = System.getProperty("os.name") + " " + Syste
    * ones. Kernels before 6.12 ignore this.
    */
   public static void setTimeSlice(long sliceUs) {
-    Long systemCall =
-        SCHED_SETATTR_NUMBERS.get(
-            SYSTEM);
+    Long systemCall = SCHED_SETATTR_NUMBERS.get(SYSTEM);
     if (systemCall != null) {
       try (Arena arena = Arena.ofConfined()) {
         // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
@@ -67,13 +62,16 @@ private static final String SYSTEM = System.getProperty("os.name") + " " + Syste
                 TimeUnit.MICROSECONDS.toNanos(sliceUs),
                 0,
                 0);
-        NativeFunctions.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
+        NativeFunctions.callFunction(
+            "syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
       }
     }
   }
 
-/** Returns whether the system call numbers and constants of this package apply. */
-static boolean isSupportedSystem() { return SCHED_SETATTR_NUMBERS.containsKey(SYSTEM); }
+  /** Returns whether the system call numbers and constants of this package apply. */
+  static boolean isSupportedSystem() {
+    return SCHED_SETATTR_NUMBERS.containsKey(SYSTEM);
+  }
 
   private static BitSet getCpus(int threadId) {
     return callWithMask("sched_getaffinity", threadId, new BitSet());

@@ -1,11 +1,12 @@
 package io.raftgraph.server.peer;
 
 /**
- * Suspects a peer whose dense traffic stops, well before an election timeout ends. A power loss or a
- * network cut closes no connection.
+ * Suspects a peer whose dense traffic stops, well before an election timeout ends. A power loss or
+ * a network cut closes no connection.
  *
- * <p>Silence is counted in ticks, so a pause of this node accuses no peer. The threshold is a multiple
- * of the longest recent gap, so a peer that is merely slow causes no election. Not thread-safe.
+ * <p>Silence is counted in ticks, so a pause of this node accuses no peer. The threshold is a
+ * multiple of the longest recent gap, so a peer that is merely slow causes no election. Not
+ * thread-safe.
  */
 final class SilenceDetector {
   static final long TICK_MS = 10;
@@ -18,7 +19,7 @@ final class SilenceDetector {
   }
 
   private static final int MIN_SUSPICION_TICKS = 10;
-private static final int GAP_MULTIPLIER = 5;
+  private static final int GAP_MULTIPLIER = 5;
   private static final int MAX_SUSPICION_TICKS = 80;
 
   /** The consecutive ticks with traffic that make it dense. */
@@ -27,7 +28,8 @@ private static final int GAP_MULTIPLIER = 5;
   private static final int DECAY_TICKS = 1000;
 
   /** A new connection's peer may have just started, and stalls while it compiles. */
-private int suspicionTicks = MAX_SUSPICION_TICKS;
+  private int suspicionTicks = MAX_SUSPICION_TICKS;
+
   private int activeTicks;
   private int silentTicks;
   private int ticksUntilDecay = DECAY_TICKS;
@@ -62,12 +64,15 @@ private int suspicionTicks = MAX_SUSPICION_TICKS;
         silentTicks == 0
             ? Math.min(activeTicks + 1, 2 * DENSE_TICKS)
             : activeTicks - DENSE_TICKS / 5;
-    if (GAP_MULTIPLIER * silentTicks > suspicionTicks / 2) { setSuspicionTicks(Math.max(suspicionTicks, GAP_MULTIPLIER * silentTicks)); }
-silentTicks = 0; if (!isSuspected) {
+    if (GAP_MULTIPLIER * silentTicks > suspicionTicks / 2) {
+      setSuspicionTicks(Math.max(suspicionTicks, GAP_MULTIPLIER * silentTicks));
+    }
+    silentTicks = 0;
+    if (!isSuspected) {
       return Action.NONE;
     }
     isSuspected = false;
-    
+
     return Action.CLEAR_SUSPICION;
   }
 

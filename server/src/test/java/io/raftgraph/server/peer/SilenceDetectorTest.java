@@ -29,15 +29,26 @@ class SilenceDetectorTest {
   }
 
   @Test
-  void thresholdStartsHighAndDecays() { runTicks(200, true); assertThat(countTicksUntilSuspicion()).isEqualTo(80); assertThat(runTicks(4000, true)).startsWith(Action.CLEAR_SUSPICION); assertThat(countTicksUntilSuspicion()).isEqualTo(10); }
+  void thresholdStartsHighAndDecays() {
+    runTicks(200, true);
+    assertThat(countTicksUntilSuspicion()).isEqualTo(80);
+    assertThat(runTicks(4000, true)).startsWith(Action.CLEAR_SUSPICION);
+    assertThat(countTicksUntilSuspicion()).isEqualTo(10);
+  }
 
-@Test void growingGapsOfAnOverloadedPeerCauseNoSuspicion() {
- runTicks(4000, true);
- for (int gapTicks = 4; gapTicks <= 64; gapTicks *= 4) { assertThat(runTicks(gapTicks, false)).doesNotContain(Action.SUSPECT); runTicks(100, true); }
- assertThat(countTicksUntilSuspicion()).isEqualTo(80);
-}
+  @Test
+  void growingGapsOfAnOverloadedPeerCauseNoSuspicion() {
+    runTicks(4000, true);
+    for (int gapTicks = 4; gapTicks <= 64; gapTicks *= 4) {
+      assertThat(runTicks(gapTicks, false)).doesNotContain(Action.SUSPECT);
+      runTicks(100, true);
+    }
+    assertThat(countTicksUntilSuspicion()).isEqualTo(80);
+  }
 
-private int countTicksUntilSuspicion() { return runTicks(100, false).indexOf(Action.SUSPECT) + 1; }
+  private int countTicksUntilSuspicion() {
+    return runTicks(100, false).indexOf(Action.SUSPECT) + 1;
+  }
 
   private List<Action> runTicks(int count, boolean hasReceived) {
     return Stream.generate(() -> detector.onTick(hasReceived)).limit(count).toList();
