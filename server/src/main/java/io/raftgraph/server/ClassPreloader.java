@@ -16,6 +16,7 @@ public final class ClassPreloader {
 
   private ClassPreloader() {}
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   public static void startPreloading() {
     Thread.ofPlatform()
         .name("class-preloader")

@@ -1,10 +1,10 @@
 package io.raftgraph.cli.admin;
 
 import io.raftgraph.server.ClassPreloader;
-import io.raftgraph.server.loop.AsyncTeardown;
-import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.NodeServer;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.loop.AsyncTeardown;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -31,9 +31,12 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     ServerConfig config = ServerConfig.load(configFile, System.getenv(), allowInsecure);
-if (config.settings().get(ServerSettings.ASYNC_TEARDOWN)) { AsyncTeardown.startHelper(); }
-NodeServer server = new NodeServer(config);
-    server.start(); ClassPreloader.startPreloading();
+    if (config.settings().get(ServerSettings.ASYNC_TEARDOWN)) {
+      AsyncTeardown.startHelper();
+    }
+    NodeServer server = new NodeServer(config);
+    server.start();
+    ClassPreloader.startPreloading();
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

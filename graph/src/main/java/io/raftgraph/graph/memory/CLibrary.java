@@ -2,6 +2,7 @@ package io.raftgraph.graph.memory;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
@@ -18,14 +19,21 @@ public final class CLibrary {
 
   private CLibrary() {}
 
-  /** Calls a function with integer arguments and ignores its result, unless the system lacks it. */
-  public static void callFunction(String function, long... arguments) {
+  public static Optional<MemorySegment> findFunction(String function) {
+    return Linker.nativeLinker().defaultLookup().find(function);
+  }
+
+  /**
+   * Calls a function with integer arguments, and returns its result, or -1 if the system lacks it.
+   * The caller narrows an {@code int} result.
+   */
+  public static long callFunction(String function, long... arguments) {
     Optional<MethodHandle> handle =
         HANDLES.computeIfAbsent(new Signature(function, arguments.length), CLibrary::linkFunction);
     try {
-      if (handle.isPresent()) {
-        handle.get().invokeWithArguments(Arrays.stream(arguments).boxed().toList());
-      }
+      return handle.isEmpty()
+          ? -1
+          : (long) handle.get().invokeWithArguments(Arrays.stream(arguments).boxed().toList());
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call the C function " + function, e);
     }
@@ -37,9 +45,10 @@ public final class CLibrary {
     ValueLayout[] layouts =
         Collections.nCopies(signature.argumentCount(), ValueLayout.JAVA_LONG)
             .toArray(ValueLayout[]::new);
-    return linker
-        .defaultLookup()
-        .find(signature.function())
-        .map(address -> linker.downcallHandle(address, FunctionDescriptor.ofVoid(layouts)));
+    return findFunction(signature.function())
+        .map(
+            address ->
+                linker.downcallHandle(
+                    address, FunctionDescriptor.of(ValueLayout.JAVA_LONG, layouts)));
   }
 }

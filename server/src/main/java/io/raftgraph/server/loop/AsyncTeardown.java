@@ -1,7 +1,8 @@
 package io.raftgraph.server.loop;
 
-import static io.raftgraph.server.loop.NativeFunctions.callFunction;
+import static io.raftgraph.graph.memory.CLibrary.callFunction;
 
+import io.raftgraph.graph.memory.CLibrary;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -38,8 +39,7 @@ public final class AsyncTeardown {
 
   /** Starts the helper if the system supports it: Linux 5.9 and glibc 2.34, or later. */
   public static void startHelper() {
-    if (ThreadScheduling.isSupportedSystem()
-        && NativeFunctions.findFunction("close_range").isPresent()) {
+    if (ThreadScheduling.isSupportedSystem() && CLibrary.findFunction("close_range").isPresent()) {
       CompletableFuture<Boolean> started = new CompletableFuture<>();
       Thread.ofPlatform()
           .name("async-teardown")
@@ -73,7 +73,7 @@ public final class AsyncTeardown {
     long readEnd = pipe.get(ValueLayout.JAVA_INT, 0);
     // `clone` passes one argument, and `fgetc` is a blocking read that takes one.
     long stream = callFunction("fdopen", readEnd, arena.allocateFrom("r").address());
-    long entryPoint = NativeFunctions.findFunction("fgetc_unlocked").orElseThrow().address();
+    long entryPoint = CLibrary.findFunction("fgetc_unlocked").orElseThrow().address();
     long stackTop = arena.allocate(STACK_BYTES, 16).address() + STACK_BYTES;
     MemorySegment signals = arena.allocate(SIGNAL_SET_BYTES, Long.BYTES);
     signals.set(ValueLayout.JAVA_LONG, 0, BLOCKED_SIGNALS);

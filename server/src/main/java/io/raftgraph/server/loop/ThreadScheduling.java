@@ -1,5 +1,6 @@
 package io.raftgraph.server.loop;
 
+import io.raftgraph.graph.memory.CLibrary;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -62,8 +63,7 @@ public final class ThreadScheduling {
                 TimeUnit.MICROSECONDS.toNanos(sliceUs),
                 0,
                 0);
-        NativeFunctions.callFunction(
-            "syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
+        CLibrary.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
       }
     }
   }
@@ -87,7 +87,7 @@ public final class ThreadScheduling {
       MemorySegment mask =
           arena.allocateFrom(
               ValueLayout.JAVA_LONG, Arrays.copyOf(cpus.toLongArray(), MASK_BYTES / Long.BYTES));
-      NativeFunctions.callFunction(function, threadId, mask.byteSize(), mask.address());
+      CLibrary.callFunction(function, threadId, mask.byteSize(), mask.address());
       return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
     }
   }

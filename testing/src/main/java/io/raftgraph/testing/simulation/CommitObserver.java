@@ -1,15 +1,14 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +25,11 @@ final class CommitObserver implements ReplicaListener {
 
   private static final class Group {
     /** The log of each history epoch. The replicas of an old epoch may continue to commit. */
-final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
+    final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
 
-/** Meaningless after an override. */
+    /** Meaningless after an override. */
     final List<Change> changes = new ArrayList<>();
+
     final Map<Long, Integer> leadersByTerm = new HashMap<>();
   }
 
@@ -37,7 +37,7 @@ final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
   private final List<Group> groups;
 
   private final Coverage coverage;
-  
+
   private long unmirroredChangeCount;
 
   CommitObserver(int shardCount, Coverage coverage) {
@@ -48,8 +48,6 @@ final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
   List<List<Change>> getChangesByShard() {
     return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
   }
-
-  
 
   long getLastIndex(int shard) {
     return groups.get(shard).logs.getLast().size();
@@ -89,12 +87,13 @@ final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
     Group group = groups.get(replica.getShard());
-int epoch = HistoryEpochs.getEpoch(replica.getTerm());
-while (epoch >= group.logs.size()) {
-  group.logs.add(new ArrayList<>(group.logs.getLast().subList(0, (int) entry.index() - 1)));
-}
-List<Entry> entries = group.logs.get(epoch);
-if (entry.index() == entries.size() + 1L) { entries.add(entry);
+    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
+    while (epoch >= group.logs.size()) {
+      group.logs.add(new ArrayList<>(group.logs.getLast().subList(0, (int) entry.index() - 1)));
+    }
+    List<Entry> entries = group.logs.get(epoch);
+    if (entry.index() == entries.size() + 1L) {
+      entries.add(entry);
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry.payload());
       } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {

@@ -1,8 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.retention.RetentionFloor;
@@ -16,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the replicas of a healed cluster have reached the same state. */
@@ -23,7 +23,7 @@ final class Convergence {
   /** Starts each obstacle that a backfill in progress explains. */
   static final String AWAITS_BACKFILL = "awaiting backfill: ";
 
-private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
+  private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
   private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
   private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
   private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
@@ -31,7 +31,12 @@ private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
   private Convergence() {}
 
   /** Runs until no request is pending and no obstacle remains, or throws after the timeout. */
-static void awaitSettlement(SimulatedCluster cluster, Clients clients, Supplier<List<String>> otherObstacles) { Scheduler scheduler = cluster.scheduler; Supplier<List<String>> obstacles = () -> Stream.concat(findObstacles(cluster).stream(), otherObstacles.get().stream()).toList();
+  static void awaitSettlement(
+      SimulatedCluster cluster, Clients clients, Supplier<List<String>> otherObstacles) {
+    Scheduler scheduler = cluster.scheduler;
+    Supplier<List<String>> obstacles =
+        () ->
+            Stream.concat(findObstacles(cluster).stream(), otherObstacles.get().stream()).toList();
     BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && obstacles.get().isEmpty();
 
     // Only a backfill may take longer: its duration grows with the number of segments.
@@ -62,7 +67,6 @@ static void awaitSettlement(SimulatedCluster cluster, Clients clients, Supplier<
         .sum();
   }
 
-
   static String describeReplica(Replica replica) {
     RaftNode raft = replica.getRaft();
     return "shard %d on node %d: %s%s, term %d, leader %d, applied %d of %d, %s"
@@ -85,7 +89,7 @@ static void awaitSettlement(SimulatedCluster cluster, Clients clients, Supplier<
       return List.of("no node runs");
     }
     List<String> obstacles = new ArrayList<>();
-    
+
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
       int joiningNode = topology.getPlacement(shard).getJoiningNode();
       for (int nodeId : topology.getReplicaNodes(shard)) {

@@ -1,16 +1,17 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.ArrayList;
-import io.raftgraph.raft.Configuration;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
+import java.util.ArrayList;
 import java.util.List;
-import io.raftgraph.graph.state.MirrorLink;
-import io.raftgraph.engine.shard.Replica;
 import java.util.Set;
 import java.util.SplittableRandom;
+
 /**
  * A run in which an operator overrides groups under faults, also while their majority lives. Saved
  * writes may be lost, so the history is not checked. The replicas of one epoch must still agree on
@@ -20,7 +21,8 @@ final class OverrideSimulation {
   private static final long MEAN_ATTEMPT_INTERVAL_NS = 150 * Scheduler.MILLISECOND_NS;
 
   /** After an override one disk holds the only copy. */
-  private static final Set<Fault> DISK_DAMAGE = Set.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
+  private static final Set<Fault> DISK_DAMAGE =
+      Set.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -36,7 +38,9 @@ final class OverrideSimulation {
 
   static void runSeed(long seed, Coverage coverage) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    try (SimulatedCluster cluster = new SimulatedCluster(scheduler, Profile.draw(scheduler).withoutFaults(DISK_DAMAGE), coverage)) {
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler, Profile.draw(scheduler).withoutFaults(DISK_DAMAGE), coverage)) {
       cluster.logEvent("with overrides: " + cluster.profile);
       new OverrideSimulation(cluster).runPhases();
     }
@@ -49,7 +53,9 @@ final class OverrideSimulation {
     faults.startRandomFaults();
     while (scheduler.getNowNs() < Simulation.FAULT_PHASE_NS) {
       scheduler.runFor(scheduler.drawDelayNs(MEAN_ATTEMPT_INTERVAL_NS));
-      attemptOverride(scheduler.drawElement(cluster.getMachines()), scheduler.getRandom().nextInt(overrideCounts.length));
+      attemptOverride(
+          scheduler.drawElement(cluster.getMachines()),
+          scheduler.getRandom().nextInt(overrideCounts.length));
     }
     faults.healCluster();
     clients.stopLoad();
@@ -61,13 +67,24 @@ final class OverrideSimulation {
   /** The operator overrides a shard again only on a replica that has seen the last override. */
   private void attemptOverride(Machine machine, int shard) {
     SimulatedProcess process = machine.process;
-    if (process == null || !process.hasReplicaMatching(shard, replica -> replica.getRaft().leaderId() == Configuration.NO_NODE && HistoryEpochs.getEpoch(replica.getTerm()) == overrideCounts[shard])) {
+    if (process == null
+        || !process.hasReplicaMatching(
+            shard,
+            replica ->
+                replica.getRaft().leaderId() == Configuration.NO_NODE
+                    && HistoryEpochs.getEpoch(replica.getTerm()) == overrideCounts[shard])) {
       return;
     }
     cluster.logEvent("overriding shard " + shard + " on " + machine);
     overrideCounts[shard]++;
-    ClientConnection.sendRequest(cluster, process,
-        ForceLeaderRequest.newBuilder().setShard(shard).setNode(machine.nodeId).setAcceptDataLoss(true).build(),
+    ClientConnection.sendRequest(
+        cluster,
+        process,
+        ForceLeaderRequest.newBuilder()
+            .setShard(shard)
+            .setNode(machine.nodeId)
+            .setAcceptDataLoss(true)
+            .build(),
         result -> {
           if (!(result instanceof ErrorDetail error)) {
             cluster.coverage.increment("override.accepted");
@@ -85,7 +102,11 @@ final class OverrideSimulation {
         for (int target = 0; replica != null && target < overrideCounts.length; target++) {
           MirrorLink link = replica.getState().findLink(target);
           if (link != null && link.getTrimmedVersion() != link.getTailVersion()) {
-            obstacles.add("mirrors for shard " + target + " remain in " + Convergence.describeReplica(replica));
+            obstacles.add(
+                "mirrors for shard "
+                    + target
+                    + " remain in "
+                    + Convergence.describeReplica(replica));
           }
         }
       }

@@ -1,9 +1,9 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -72,5 +72,17 @@ record Profile(
         settings);
   }
 
-Profile withoutFaults(Set<Fault> excluded) { return new Profile(nodeCount, shardCount, replicaCount, vertexCount, clientCount, networkDelayNs, diskDelayNs, faultIntervalNs, faults.stream().filter(fault -> !excluded.contains(fault)).toList(), settings); }
+  Profile withoutFaults(Set<Fault> excluded) {
+    return new Profile(
+        nodeCount,
+        shardCount,
+        replicaCount,
+        vertexCount,
+        clientCount,
+        networkDelayNs,
+        diskDelayNs,
+        faultIntervalNs,
+        faults.stream().filter(fault -> !excluded.contains(fault)).toList(),
+        settings);
+  }
 }

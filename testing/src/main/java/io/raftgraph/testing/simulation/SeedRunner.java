@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SeedRunner {
   private static final int SEEDS_PER_OVERRIDE_RUN = 10;
 
-private final Coverage coverage = new Coverage();
+  private final Coverage coverage = new Coverage();
   private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
 
   /** Starts no further seed once {@code maxFailureCount} seeds have failed. */
@@ -45,7 +45,9 @@ private final Coverage coverage = new Coverage();
     Coverage seedCoverage = new Coverage();
     try {
       Simulation.runSeed(seed, seedCoverage);
-if (seed % SEEDS_PER_OVERRIDE_RUN == 0) { OverrideSimulation.runSeed(seed, seedCoverage); }
+      if (seed % SEEDS_PER_OVERRIDE_RUN == 0) {
+        OverrideSimulation.runSeed(seed, seedCoverage);
+      }
     } catch (RuntimeException | Error e) {
       failures.put(seed, e);
     }

@@ -6,12 +6,11 @@ import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 
 /** One run: load under faults, a healed phase that must make progress, and the checks. */
 final class Simulation implements AutoCloseable {
   static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
-  
+
   final SimulatedCluster cluster;
   final Clients clients;
   final FaultInjector faults;
@@ -54,14 +53,17 @@ final class Simulation implements AutoCloseable {
     Convergence.awaitSettlement(cluster, clients, this::findObstacles);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
-    if (!faults.damage.hasDamagedDisk() && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
+    if (!faults.damage.hasDamagedDisk()
+        && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
       throw new PromiseViolation("P4", "retained changes were lost without disk damage");
     }
   }
 
   private List<String> findObstacles() {
     List<String> obstacles = new ArrayList<>();
-if (cluster.observer.getUnmirroredChangeCount() != 0) { obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror"); }
+    if (cluster.observer.getUnmirroredChangeCount() != 0) {
+      obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
+    }
     for (SimulatedConsumer consumer : consumers) {
       if (!consumer.hasCaughtUp()) {
         obstacles.add(consumer.toString());

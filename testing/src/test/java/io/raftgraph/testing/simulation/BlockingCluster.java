@@ -123,7 +123,7 @@ public final class BlockingCluster implements AutoCloseable {
 
   /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */
   public void forceLeader(int nodeId, int shard) {
-    
+
     call(
         nodeId,
         ForceLeaderRequest.newBuilder()

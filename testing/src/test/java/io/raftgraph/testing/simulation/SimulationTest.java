@@ -21,7 +21,8 @@ class SimulationTest {
     }
     assertThat(coverage)
         .containsKeys(
-            "override.accepted", "raft.configuration_changes",
+            "override.accepted",
+            "raft.configuration_changes",
             "replica.state_replaced",
             "stream.SNAPSHOT_END",
             "stream.TOKEN_EXPIRED",
