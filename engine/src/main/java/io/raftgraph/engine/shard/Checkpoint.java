@@ -8,10 +8,11 @@ import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
+import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Map;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** A shard's state, frozen at an index that the log names, and not yet written as a snapshot. */
 record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozenState) {
@@ -22,16 +23,16 @@ record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozen
   static final String MARKER_KEY = "checkpoint";
 
   static final String CONFIGURATION_SECTION = "configuration";
-  private static final int STEP_BYTES = 256 << 10;
+  private static final int STEP_BYTES = 128 << 10;
 
   /**
    * Writes the snapshot file, and returns false if that was cancelled. Blocks.
    *
-   * @param shouldContinue called after each step with the number of bytes that the step wrote
+   * @param throttle called with the size of each part of the file, after it was written
    */
-  boolean write(FileSystem fileSystem, ShardLog log, LongPredicate shouldContinue)
+  boolean write(
+      FileSystem fileSystem, ShardLog log, LongConsumer throttle, BooleanSupplier isCancelled)
       throws IOException {
-    log.getSegments().sync();
     Map<String, SnapshotSection> sections = frozenState.sections();
     sections.put(CONFIGURATION_SECTION, output -> output.write(configuration.encode()));
     try (var file =
@@ -39,23 +40,18 @@ record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozen
             fileSystem,
             log.getSnapshots().preparePath(id),
             ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
-      SnapshotWriter writer =
-          new SnapshotWriter(
-              frozenState.graph(),
-              sections,
-              new OutputStream() {
-                @Override
-                public void write(int value) {
-                  file.write(new byte[] {(byte) value});
-                }
-
-                @Override
-                public void write(byte[] source, int offset, int length) {
-                  file.write(source, offset, length);
-                }
-              });
-      for (long position = 0; !writer.writeNext(STEP_BYTES); position = writer.getWrittenBytes()) {
-        if (!shouldContinue.test(writer.getWrittenBytes() - position)) {
+      log.getSegments().sync();
+      var throttledFile =
+          new FilterOutputStream(file) {
+            @Override
+            public void write(byte[] source, int offset, int length) {
+              file.write(source, offset, length);
+              throttle.accept(length);
+            }
+          };
+      SnapshotWriter writer = new SnapshotWriter(frozenState.graph(), sections, throttledFile);
+      while (!writer.writeNext(STEP_BYTES)) {
+        if (isCancelled.getAsBoolean()) {
           return false;
         }
       }

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,9 +134,17 @@ final class Checkpointer {
     }
     AtomicBoolean isCancelled = new AtomicBoolean();
     runningCancellation = isCancelled;
+    SnapshotId previousId = replica.getAppliedState().getSnapshotId();
+    Snapshot previous = replica.getState().getGraph().getSnapshot().retain();
     loop.runInBackground(
         Platform.Pool.BULK,
-        () -> write(checkpoint, isCancelled),
+        () -> {
+          try {
+            return write(checkpoint, previousId, previous, isCancelled);
+          } finally {
+            previous.release();
+          }
+        },
         snapshot -> {
           if (snapshot.isPresent() && !isCancelled.get()) {
             replica.getAppliedState().install(checkpoint, snapshot.get());
@@ -176,19 +185,19 @@ final class Checkpointer {
     return checkpoint;
   }
 
-  private Optional<Snapshot> write(Checkpoint checkpoint, AtomicBoolean isCancelled)
+  private Optional<Snapshot> write(
+      Checkpoint checkpoint, SnapshotId previousId, Snapshot previous, AtomicBoolean isCancelled)
       throws IOException {
     ShardLog log = replica.getShardLog();
-    boolean isWritten =
-        checkpoint.write(
-            platform.getFileSystem(),
-            log,
-            byteCount -> {
-              queue.throttle(byteCount);
-              return !isCancelled.get();
-            });
-    if (!isWritten) {
+    SnapshotRecycler recycler = queue.getRecycler();
+    recycler.reuseFile(
+        log.getSnapshots().preparePath(checkpoint.id()) + ChecksummedFileWriter.TEMPORARY_SUFFIX,
+        previous.getSizeBytes());
+    if (!checkpoint.write(platform.getFileSystem(), log, queue::throttle, isCancelled::get)) {
       return Optional.empty();
+    }
+    if (previousId.index() < checkpoint.id().index()) {
+      recycler.retireFile(log.getSnapshots().getPath(previousId), previous);
     }
     Snapshot snapshot = AppliedState.mapSnapshot(platform, log, checkpoint.id());
     for (SnapshotId id : log.getSnapshots().list()) {

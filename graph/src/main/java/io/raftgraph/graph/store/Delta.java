@@ -28,6 +28,11 @@ final class Delta {
   private static final int LIST_TOMBSTONE_COUNT = LIST_NEXT + 8;
   private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
 
+  /** With an id of 32 bytes. A node with a shorter one is followed by enough readable memory. */
+  static final int TYPICAL_VERTEX_NODE_BYTES = VERTEX_ID + Integer.BYTES + 32;
+
+  static final int TYPICAL_LIST_NODE_BYTES = LIST_ID + Integer.BYTES + 32;
+
   final RecordSets records;
   final RecordSets tombstones;
   final ReferenceCount references = new ReferenceCount(this::free);

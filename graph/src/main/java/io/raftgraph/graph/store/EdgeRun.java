@@ -74,6 +74,11 @@ public final class EdgeRun implements PropertySource {
     return recordOffset;
   }
 
+  long hashIdentity() {
+    int identityOffset = neighborKeyOffset - 2;
+    return Slice.hash64(array, identityOffset, getVersionOffset() - identityOffset);
+  }
+
   public boolean next() {
     int offset = recordEnd;
     // A batch is followed by padding, so this word and the next exist.

@@ -11,6 +11,7 @@ final class ListMerger {
 
   private final SnapshotOutput output;
   private final MergedListReader reader = new MergedListReader();
+  private final EdgeRun run = new EdgeRun();
   private final LongArrayList blockOffsets = new LongArrayList();
   private long[] identityHashes = new long[0];
   private int[] slots = new int[0];
@@ -42,7 +43,7 @@ final class ListMerger {
         throw new IllegalStateException(
             "a list does not have its stored degree "
                 + degree
-                + ": removeEdge named an absent edge");
+                + ": insertEdge named an existing edge");
       }
       if (record == null) {
         if (isIndexed) {
@@ -50,18 +51,35 @@ final class ListMerger {
         }
         return true;
       }
-      if (isIndexed) {
-        identityHashes[recordCount] = record.hashIdentity();
-        if (recordCount % ListIndex.BLOCK_RECORDS == 0) {
-          blockOffsets.addLong(recordBytes);
-        }
-      }
-      output.buffer.writeRaw(record.array, record.start, record.length());
-      output.flushIfFull();
-      recordCount++;
-      recordBytes += record.length();
+      writeRun(record, isIndexed);
     }
     return false;
+  }
+
+  /** Copies {@code first} and the run that follows it as one range. */
+  private void writeRun(EdgeRecord first, boolean isIndexed) throws IOException {
+    int start = first.start;
+    addRecord(isIndexed, isIndexed ? first.hashIdentity() : 0, recordBytes);
+    reader.openRun(run, Long.MIN_VALUE);
+    while (run.next()) {
+      addRecord(
+          isIndexed,
+          isIndexed ? run.hashIdentity() : 0,
+          recordBytes + run.getRecordOffset() - start);
+    }
+    first.moveTo(run.getRecordOffset());
+    output.write(first.array, start, first.end - start);
+    recordBytes += first.end - start;
+  }
+
+  private void addRecord(boolean isIndexed, long identityHash, long offset) {
+    if (isIndexed) {
+      identityHashes[recordCount] = identityHash;
+      if (recordCount % ListIndex.BLOCK_RECORDS == 0) {
+        blockOffsets.addLong(offset);
+      }
+    }
+    recordCount++;
   }
 
   private void writeIndex() throws IOException {

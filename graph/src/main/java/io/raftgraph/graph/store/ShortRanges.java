@@ -9,7 +9,7 @@ import org.agrona.UnsafeApi;
  * shorter, and at that size the call overhead of the JDK's routines exceeds their work. A {@code
  * VarHandle} would do, but the compiler stops inlining its many layers in large methods.
  */
-final class ShortRanges {
+public final class ShortRanges {
   static final int MAX_BYTES = 2 * Long.BYTES;
   static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
 
@@ -29,7 +29,7 @@ final class ShortRanges {
     UnsafeApi.putInt(array, getCheckedOffset(array, offset, Integer.BYTES), value);
   }
 
-  static long getLong(byte[] array, int offset) {
+  public static long getLong(byte[] array, int offset) {
     return UnsafeApi.getLong(array, getCheckedOffset(array, offset, Long.BYTES));
   }
 

@@ -24,12 +24,18 @@ public final class Snapshot extends GraphView {
   final SnapshotFooter footer;
 
   private final ReferenceCount references;
+  private volatile Runnable releaseListener = () -> {};
 
   private Snapshot(SnapshotContent content, SnapshotFooter footer, Runnable unmap) {
     super(new Delta[0], footer.labels(), footer.propertyPrefixes());
     this.content = content;
     this.footer = footer;
-    references = new ReferenceCount(unmap);
+    references =
+        new ReferenceCount(
+            () -> {
+              unmap.run();
+              releaseListener.run();
+            });
   }
 
   /**
@@ -60,6 +66,11 @@ public final class Snapshot extends GraphView {
 
   public void release() {
     references.release();
+  }
+
+  /** Sets the task that runs after the last reference is released. The caller holds a reference. */
+  public void setReleaseListener(Runnable listener) {
+    releaseListener = listener;
   }
 
   public long getSizeBytes() {

@@ -2,6 +2,8 @@ package io.raftgraph.graph.store;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ public final class SnapshotWriter {
   private final VertexScanner changedVertices = new VertexScanner();
   private final VertexHeader oldHeader = new VertexHeader();
   private final VertexTable oldTable = new VertexTable();
+  private final List<DeltaScanPrefetcher> prefetchers;
   private final VertexMerger vertexMerger;
 
   /** The first slot of the old table that is neither carried over nor replaced, and its data. */
@@ -49,6 +52,7 @@ public final class SnapshotWriter {
     this.sections = new TreeMap<>(sections);
     oldSnapshot = source.getSnapshot();
     oldTable.open(oldSnapshot);
+    prefetchers = Arrays.stream(source.deltas).map(DeltaScanPrefetcher::new).toList();
     output = new SnapshotOutput(target);
     vertexMerger = new VertexMerger(source, output, table);
   }
@@ -82,6 +86,7 @@ public final class SnapshotWriter {
   /** Also enters the unchanged vertices before that vertex into the new table. */
   private Phase findChangedVertex() {
     int previousHash = hasChangedVertex ? changedVertices.hash : VertexScanner.BEFORE_FIRST;
+    prefetchers.forEach(prefetcher -> prefetcher.advanceTo(previousHash));
     hasChangedVertex =
         changedVertices.findSuccessor(
             source.deltas, Snapshot.EMPTY, previousHash, vertexMerger.getId());

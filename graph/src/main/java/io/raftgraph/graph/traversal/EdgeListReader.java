@@ -3,6 +3,7 @@ package io.raftgraph.graph.traversal;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.wire.WireReader;
@@ -26,18 +27,24 @@ public final class EdgeListReader implements PropertySource {
   /** The status of the record of a vertex above {@code max_degree}. */
   public static final byte SKIPPED = 2;
 
+  /** The decoded details of an edge. */
+  private static final class Details {
+    final WireReader fields = new WireReader();
+    final Slice label = new Slice();
+    final Slice key = new Slice();
+    final Slice properties = new Slice();
+    boolean isIncoming;
+    long version;
+  }
+
   private final WireReader edges = new WireReader();
-  private final WireReader fields = new WireReader();
   private final Slice neighbor = new Slice();
-  private final Slice label = new Slice();
-  private final Slice key = new Slice();
-  private final Slice properties = new Slice();
   private int edgeOffset;
   private int detailsOffset;
   private boolean areDetailsDecoded;
-  private long timestampMs;
-  private boolean isIncoming;
-  private long version;
+
+  /** Most readers never need it. */
+  private @Nullable Details reusableDetails;
 
   /** Appends {@code row}, with details unless {@code projection} is null. */
   static void writeEdge(EdgeRow row, @Nullable Projection projection, WireWriter output) {
@@ -96,21 +103,21 @@ public final class EdgeListReader implements PropertySource {
   }
 
   public long getTimestampMs() {
-    decodeDetails();
-    return timestampMs;
+    return ShortRanges.getLong(edges.array(), detailsOffset);
   }
 
   /** Returns a copy of the current edge's position. */
   public EdgePosition getPosition() {
-    decodeDetails();
-    EdgeDirection direction = isIncoming ? EdgeDirection.IN : EdgeDirection.OUT;
-    return new EdgePosition(timestampMs, direction, label, neighbor, key).copy();
+    Details details = decodeDetails();
+    EdgeDirection direction = details.isIncoming ? EdgeDirection.IN : EdgeDirection.OUT;
+    return new EdgePosition(getTimestampMs(), direction, details.label, neighbor, details.key)
+        .copy();
   }
 
   @Override
   public boolean findProperty(Slice name, PropertyReader reader) {
-    decodeDetails();
-    return reader.wrap(properties).find(name);
+    Details details = decodeDetails();
+    return reader.wrap(details.properties).find(name);
   }
 
   /** Appends the current edge in the record's encoding. */
@@ -123,12 +130,12 @@ public final class EdgeListReader implements PropertySource {
    * halves of an edge give the same bytes.
    */
   public void writeIdentity(Slice vertex, WireWriter output) {
-    decodeDetails();
-    (isIncoming ? neighbor : vertex).writeField(output, Edge.SOURCE_FIELD_NUMBER);
-    label.writeField(output, Edge.LABEL_FIELD_NUMBER);
-    (isIncoming ? vertex : neighbor).writeField(output, Edge.TARGET_FIELD_NUMBER);
-    if (!key.isEmpty()) {
-      key.writeField(output, Edge.KEY_FIELD_NUMBER);
+    Details details = decodeDetails();
+    (details.isIncoming ? neighbor : vertex).writeField(output, Edge.SOURCE_FIELD_NUMBER);
+    details.label.writeField(output, Edge.LABEL_FIELD_NUMBER);
+    (details.isIncoming ? vertex : neighbor).writeField(output, Edge.TARGET_FIELD_NUMBER);
+    if (!details.key.isEmpty()) {
+      details.key.writeField(output, Edge.KEY_FIELD_NUMBER);
     }
   }
 
@@ -136,23 +143,29 @@ public final class EdgeListReader implements PropertySource {
   public void writeEdgeField(Slice vertex, int fieldNumber, WireWriter output) {
     int start = output.beginDelimitedField(fieldNumber);
     writeIdentity(vertex, output);
-    output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, timestampMs);
-    Projection.writeAsField(properties, Edge.PROPERTIES_FIELD_NUMBER, output);
-    output.writeVarintField(Edge.VERSION_FIELD_NUMBER, version);
+    Details details = decodeDetails();
+    output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, getTimestampMs());
+    Projection.writeAsField(details.properties, Edge.PROPERTIES_FIELD_NUMBER, output);
+    output.writeVarintField(Edge.VERSION_FIELD_NUMBER, details.version);
     output.endDelimited(start);
   }
 
-  private void decodeDetails() {
-    if (areDetailsDecoded) {
-      return;
+  private Details decodeDetails() {
+    if (reusableDetails == null) {
+      reusableDetails = new Details();
     }
-    areDetailsDecoded = true;
-    fields.wrap(edges.array(), detailsOffset, edges.position() - detailsOffset);
-    timestampMs = fields.readLong();
-    isIncoming = fields.readBoolean();
-    version = fields.readVarint();
-    label.readDelimited(fields);
-    key.readDelimited(fields);
-    properties.wrap(fields.array(), fields.position(), fields.remaining());
+    Details details = reusableDetails;
+    if (!areDetailsDecoded) {
+      areDetailsDecoded = true;
+      WireReader fields =
+          details.fields.wrap(edges.array(), detailsOffset, edges.position() - detailsOffset);
+      fields.skip(Long.BYTES);
+      details.isIncoming = fields.readBoolean();
+      details.version = fields.readVarint();
+      details.label.readDelimited(fields);
+      details.key.readDelimited(fields);
+      details.properties.wrap(fields.array(), fields.position(), fields.remaining());
+    }
+    return details;
   }
 }

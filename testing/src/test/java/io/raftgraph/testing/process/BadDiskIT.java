@@ -10,13 +10,16 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.Truncation;
 import io.raftgraph.storage.segment.LogPosition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -120,6 +123,39 @@ class BadDiskIT {
         fixture.awaitCounter(nodeId, "replicas.quarantined");
         fixture.awaitEqualDigests();
       }
+    }
+  }
+
+  @Test
+  void checkpointsOverwriteSupersededSnapshotsWithoutDamage() throws IOException {
+    try (RepairFixture fixture =
+        new RepairFixture(
+            directory,
+            "checkpoint.log.size=256KiB",
+            "log.segment.size=1MiB",
+            "raft.tail.size=8MiB")) {
+      fixture.writeVertices(Truncation.STEP_BYTES / 4096);
+      Set<Object> spareFileKeys = new HashSet<>();
+      waitUntil(
+          "a spare file has become a snapshot",
+          () -> {
+            fixture.writeVertices(16);
+            for (Path spare : fixture.listFiles(1, "recycled", ".spare")) {
+              spareFileKeys.add(Files.getAttribute(spare, "fileKey"));
+            }
+            return spareFileKeys.contains(
+                Files.getAttribute(
+                    fixture.listFiles(1, "shards/0", ".snapshot").getLast(), "fileKey"));
+          });
+      fixture.assertAllReplicasHoldAllWrites();
+      assertThat(fixture.getCounter(1, "replicas.quarantined")).isZero();
+
+      fixture.cluster.killNodes(1);
+      List<Path> spareFiles = fixture.listFiles(1, "recycled", ".spare");
+      fixture.cluster.startNodes(1);
+      fixture.assertAllReplicasHoldAllWrites();
+      assertThat(fixture.getCounter(1, "replicas.quarantined")).isZero();
+      assertThat(spareFiles).noneMatch(Files::exists);
     }
   }
 

@@ -14,7 +14,6 @@ import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.LocalFileSystem;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -147,21 +146,7 @@ public final class StoreBenchmark {
         var file =
             new ChecksummedFileWriter(
                 fileSystem, "snapshot", ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
-      new SnapshotWriter(
-              frozen.graph(),
-              Map.of(),
-              new OutputStream() {
-                @Override
-                public void write(int value) {
-                  file.write(new byte[] {(byte) value});
-                }
-
-                @Override
-                public void write(byte[] source, int offset, int length) {
-                  file.write(source, offset, length);
-                }
-              })
-          .writeNext(Long.MAX_VALUE);
+      new SnapshotWriter(frozen.graph(), Map.of(), file).writeNext(Long.MAX_VALUE);
       file.commit();
       Arena arena = Arena.ofShared();
       ChecksummedFile mapped = ChecksummedFile.map(fileSystem, "snapshot", arena);

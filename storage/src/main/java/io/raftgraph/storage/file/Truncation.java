@@ -1,0 +1,17 @@
+package io.raftgraph.storage.file;
+
+/** Frees the blocks of large files without occupying the device for long. */
+public final class Truncation {
+  public static final int STEP_BYTES = 4 << 20;
+
+  private Truncation() {}
+
+  /**
+   * Shrinks {@code file} to at most {@code size} bytes. Other files' writes run between the steps.
+   */
+  public static void truncateInSteps(StorageFile file, long size) {
+    for (long current = file.getSize(); current > size; current -= STEP_BYTES) {
+      file.truncate(Math.max(size, current - STEP_BYTES));
+    }
+  }
+}
