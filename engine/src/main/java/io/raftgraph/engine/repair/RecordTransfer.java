@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.segment.SegmentRecord;
@@ -20,6 +21,13 @@ final class RecordTransfer {
 
   /** Consumes the records in order. */
   interface Sink {
+    /**
+     * Called when {@code records} arrive, in any order. They are accepted after {@code onPrepared}.
+     */
+    default void prepare(List<SegmentRecord> records, Runnable onPrepared) {
+      onPrepared.run();
+    }
+
     /** Runs {@code onConsumed} in a later task, or calls {@link RecordTransfer#abort} instead. */
     void accept(RecordTransfer transfer, List<SegmentRecord> records, Runnable onConsumed);
   }
@@ -54,11 +62,13 @@ final class RecordTransfer {
     this.epoch = HistoryEpochs.getEpoch(replica.getTerm());
     this.nextIndex = firstIndex;
     this.lastIndex = lastIndex;
-    this.chunkSize =
-        Math.clamp(
-            replica.getLoop().getSettings().get(RepairSettings.CHUNK_SIZE), 1, MAX_CHUNK_SIZE);
+    this.chunkSize = getChunkSize(replica.getLoop());
     this.sink = sink;
     this.onFinished = onFinished;
+  }
+
+  static int getChunkSize(EngineLoop loop) {
+    return Math.clamp(loop.getSettings().get(RepairSettings.CHUNK_SIZE), 1, MAX_CHUNK_SIZE);
   }
 
   void start(long expectedBytes) {
@@ -133,15 +143,17 @@ final class RecordTransfer {
   }
 
   private void onRecords(long fromIndex, long toIndex, List<SegmentRecord> records) {
-    inFlightCount--;
-    receivedByFirstIndex.put(fromIndex, records);
     recordSizeEstimate =
-        (recordSizeEstimate
-                + records.stream().mapToLong(SegmentRecord::getEncodedSize).sum() / records.size())
-            / 2;
+        (recordSizeEstimate + SegmentRecord.sumEncodedSizes(records) / records.size()) / 2;
     if (fromIndex + records.size() <= toIndex) {
       missingRanges.put(fromIndex + records.size(), toIndex);
     }
-    advance();
+    sink.prepare(
+        records,
+        () -> {
+          inFlightCount--;
+          receivedByFirstIndex.put(fromIndex, records);
+          advance();
+        });
   }
 }

@@ -39,6 +39,7 @@ public final class RepairService implements Repairer {
       budgets.monitor(loop);
       LeaderOverride.install(loop);
       loop.getServices().add(Repairer.class, service);
+      loop.getServices().add(BacklogApplier.class, new BacklogApplier(loop));
       loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
       loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
       new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();

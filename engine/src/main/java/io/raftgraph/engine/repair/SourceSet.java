@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
  */
 final class SourceSet {
   /** The requests that a transfer has in flight or has not yet consumed. */
-  static final int WINDOW_SIZE = 8;
+  static final int WINDOW_SIZE = 16;
 
   private static final long REQUEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long FAILURE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);

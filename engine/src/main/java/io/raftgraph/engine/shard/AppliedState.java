@@ -1,6 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.PreparedEntry;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.raft.Configuration;
@@ -13,7 +14,6 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.lang.foreign.Arena;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppliedState implements AutoCloseable {
   private static final SnapshotId NO_SNAPSHOT = new SnapshotId(0, 0);
-  private static final int REPLAY_BATCH_BYTES = 1 << 20;
 
   private final ShardState state;
   private SnapshotId snapshotId;
@@ -59,18 +58,11 @@ public final class AppliedState implements AutoCloseable {
     AppliedState applied =
         snapshotId == null
             ? createEmpty(shard, shardCount)
-            : openSnapshot(platform, log, snapshotId, shard, shardCount);
+            : readSnapshot(
+                mapSnapshot(platform, log, snapshotId, true), snapshotId, shard, shardCount);
     try {
       applied.restoreStartTime(log.getSegments());
-      while (applied.index < log.getSegments().getLastIndex()) {
-        List<LogEntry> entries =
-            log.getSegments().readEntries(applied.index + 1, REPLAY_BATCH_BYTES);
-        if (entries.isEmpty()) {
-          throw new CorruptFileException(
-              ShardLog.getDirectory(shard), "entry " + (applied.index + 1) + " is missing");
-        }
-        entries.forEach(applied::apply);
-      }
+      new LogLoader(platform, log.getSegments(), applied).applyRemainingEntries();
       return applied;
     } catch (RuntimeException | Error e) {
       applied.close();
@@ -81,7 +73,11 @@ public final class AppliedState implements AutoCloseable {
   /** Returns the state that the snapshot {@code id} of {@code log} holds. Blocks. */
   public static AppliedState openSnapshot(
       Platform platform, ShardLog log, SnapshotId id, int shard, int shardCount) {
-    Snapshot snapshot = mapSnapshot(platform, log, id);
+    return readSnapshot(mapSnapshot(platform, log, id), id, shard, shardCount);
+  }
+
+  private static AppliedState readSnapshot(
+      Snapshot snapshot, SnapshotId id, int shard, int shardCount) {
     try {
       byte[] configuration = snapshot.readSection(Checkpoint.CONFIGURATION_SECTION);
       return new AppliedState(
@@ -91,13 +87,24 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   static Snapshot mapSnapshot(Platform platform, ShardLog log, SnapshotId id) {
+    return mapSnapshot(platform, log, id, false);
+  }
+
+  /**
+   * Reads the whole file, so that no loop waits for the disk, unless {@code skipsCachedFile} and
+   * the page cache holds it.
+   */
+  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
+  private static Snapshot mapSnapshot(
+      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedFile) {
     Arena arena = Arena.ofShared();
     ChecksummedFile file;
     try {
       file = ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena);
-      file.verify();
+      if (!(skipsCachedFile && file.content().isMapped() && file.content().isLoaded())) {
+        file.verify();
+      }
     } catch (RuntimeException e) {
       arena.close();
       throw e;
@@ -129,17 +136,22 @@ public final class AppliedState implements AutoCloseable {
 
   /** Applies the next committed entry. */
   public void apply(LogEntry entry) {
+    apply(entry, null);
+  }
+
+  void apply(LogEntry entry, @Nullable PreparedEntry prepared) {
     index = entry.index();
     term = entry.term();
     if (entry.type() == Entry.COMMAND) {
-      state.apply(index, entry.payload());
+      state.apply(index, entry.payload(), prepared);
     } else if (entry.type() == Entry.CONFIGURATION) {
       configuration = Configuration.decode(entry.payload());
     }
   }
 
+  /** Returns false while the frozen state may still lack mutations of the backlog. */
   boolean hasPendingCheckpoint() {
-    return pendingCheckpoint != null;
+    return pendingCheckpoint != null && state.getGraph().getBacklogBytes() == 0;
   }
 
   /** Returns the latest checkpoint that was not yet taken. The caller closes its frozen state. */
@@ -173,7 +185,8 @@ public final class AppliedState implements AutoCloseable {
 
   private void freeze() {
     discardPendingCheckpoint();
-    pendingCheckpoint = new Checkpoint(new SnapshotId(index, term), configuration, state.freeze());
+    pendingCheckpoint =
+        new Checkpoint(new SnapshotId(index, term), configuration, state.freezeBehindBacklog());
   }
 
   private void discardPendingCheckpoint() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.PreparedEntry;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Entry;
@@ -236,8 +237,15 @@ public final class Replica {
   }
 
   /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
-  public void applyCopiedEntry(LogEntry entry) {
-    applyEntry(ReplicaRaftHost.toEntry(entry));
+  public void applyCopiedEntry(LogEntry entry, @Nullable PreparedEntry prepared) {
+    applyEntry(ReplicaRaftHost.toEntry(entry), prepared);
+  }
+
+  /**
+   * Returns whether the graph has a backlog from a restart or a repair, which makes reads slower.
+   */
+  public boolean hasBacklog() {
+    return getState().getGraph().getBacklogBytes() > 0;
   }
 
   /**
@@ -306,12 +314,16 @@ public final class Replica {
   }
 
   void applyEntry(Entry entry) {
+    applyEntry(entry, null);
+  }
+
+  private void applyEntry(Entry entry, @Nullable PreparedEntry prepared) {
     if (isClosed) {
       return;
     }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
-      applied.apply(logEntry);
+      applied.apply(logEntry, prepared);
       log.commitEntry(logEntry, getState().getLoggedTimeMs());
       replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
     } catch (CorruptFileException e) {

@@ -86,11 +86,17 @@ public final class Replicas implements Topology.Listener {
         .anyMatch(other -> other.getServices().get(Replicas.class).isLoopCatchingUp);
   }
 
+  /** Returns whether a replica of this loop is being loaded or deleted. */
+  public boolean isLoading() {
+    return !busyShards.isEmpty();
+  }
+
   private void tick() {
     openReplicas.forEach(Replica::tick);
     isLoopCatchingUp =
-        !busyShards.isEmpty()
-            || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
+        isLoading()
+            || openReplicas.stream()
+                .anyMatch(replica -> replica.getRaft().isRepairing() || replica.hasBacklog());
   }
 
   public void addListener(ReplicaListener listener) {
@@ -204,6 +210,11 @@ public final class Replicas implements Topology.Listener {
         Platform.Pool.BULK,
         () -> AppliedState.load(platform, log, shard, topology.getShardCount()),
         applied -> {
+          LOG.info(
+              "Loaded shard {} from index {} to {}",
+              shard,
+              applied.getSnapshotId().index(),
+              applied.getIndex());
           open(applied);
           finishBackgroundWork(shard);
         },

@@ -2,6 +2,7 @@ package io.raftgraph.graph.log;
 
 import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphMutations;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.v1.Change;
@@ -75,6 +76,23 @@ public final class ChangeView {
   /** Converts the change of an out half into the change of its in half. */
   public void convertToMirror() {
     operation = isPut() ? Operation.PUT_IN_EDGE : Operation.DELETE_IN_EDGE;
+  }
+
+  /** Passes the effect of this change on its shard's graph to {@code graph}. */
+  public void applyTo(GraphMutations graph) {
+    if (operation == Operation.PUT_VERTEX) {
+      graph.putVertex(source, sequence, after);
+    } else if (operation == Operation.DELETE_VERTEX) {
+      graph.deleteVertex(source);
+    } else if (!isPut()) {
+      graph.deleteEdge(getOwner(), getDirection(), label, getNeighbor(), key);
+    } else if (hasBefore) {
+      graph.putEdge(
+          getOwner(), getDirection(), label, getNeighbor(), key, timestampMs, edgeVersion, after);
+    } else {
+      graph.insertEdge(
+          getOwner(), getDirection(), label, getNeighbor(), key, timestampMs, edgeVersion, after);
+    }
   }
 
   /** Reads what {@link #encode} wrote, and relies on its order of fields. */

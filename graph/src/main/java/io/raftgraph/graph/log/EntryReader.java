@@ -107,7 +107,7 @@ public final class EntryReader {
     return sequence;
   }
 
-  /** Returns the {@code Change.Operation} number of the current change. */
+  /** Returns the {@code Change.Operation} number of a change, or the code of a hidden record. */
   public int operationNumber() {
     return kind;
   }

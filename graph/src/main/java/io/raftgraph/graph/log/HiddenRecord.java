@@ -23,7 +23,7 @@ public enum HiddenRecord {
     this.code = code;
   }
 
-  static HiddenRecord fromCode(int code) {
+  public static HiddenRecord fromCode(int code) {
     for (HiddenRecord kind : KINDS) {
       if (kind.code == code) {
         return kind;

@@ -5,7 +5,7 @@ import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.outcome.OutcomeTable;
-import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Snapshot;
@@ -90,24 +90,31 @@ public final class ShardState implements AutoCloseable {
 
   /** Applies the committed data entry at {@code index}. */
   public void apply(long index, byte[] payload) {
-    Slice plain = EntryCompression.expand(plainPayload.wrap(payload));
-    if (entry.wrap(plain.array(), 0, plain.length()).firstSequence() != nextSequence) {
+    apply(index, payload, null);
+  }
+
+  /**
+   * Like {@link #apply(long, byte[])}. The mutations of {@code prepared} join the graph's backlog.
+   */
+  public void apply(long index, byte[] payload, @Nullable PreparedEntry prepared) {
+    if (entry.wrap(payload).firstSequence() != nextSequence) {
       throw new IllegalStateException(
           "entry %d of shard %d starts at sequence %d; expected %d"
               .formatted(index, shard, entry.firstSequence(), nextSequence));
     }
     loggedTimeMs = entry.loggedTimeMs();
-    while (entry.nextRecord()) {
-      if (entry.isChange()) {
-        applyChange(entry.body());
-      } else {
-        applyHiddenRecord(entry.hiddenKind(), entry.body());
-      }
+    int plainLength = EntryCompression.getExpandedLength(payload);
+    if (prepared != null
+        && graph.addToBacklog(
+            prepared.mutations(), prepared.mutationsOffset(), prepared.mutationsEnd())) {
+      applyEffects(prepared);
+    } else {
+      applyRecords(EntryCompression.expand(plainPayload.wrap(payload)));
     }
     nextSequence = entry.nextSequence();
-    compressionSavingBytes += plain.length() - payload.length;
+    compressionSavingBytes += plainLength - payload.length;
     if (evaluator != null) {
-      evaluator.onEntryApplied(plain.length());
+      evaluator.onEntryApplied(plainLength);
     }
     while (!unreportedUpdates.isEmpty()) {
       SystemValueUpdate update = unreportedUpdates.remove();
@@ -143,8 +150,12 @@ public final class ShardState implements AutoCloseable {
 
   /** Returns the shard of the encoded {@code vertex} id. */
   public int getShardOf(Slice vertex) {
+    return getShardOf(vertex, links.length);
+  }
+
+  static int getShardOf(Slice vertex, int shardCount) {
     return ShardRouting.getShard(
-        ShardRouting.hashVertex(vertex.array(), vertex.offset(), vertex.length()), links.length);
+        ShardRouting.hashVertex(vertex.array(), vertex.offset(), vertex.length()), shardCount);
   }
 
   /** Returns the applied graph, for reading only. */
@@ -221,6 +232,15 @@ public final class ShardState implements AutoCloseable {
 
   /** Captures the applied state. The caller closes the result, with or without installing it. */
   public FrozenState freeze() {
+    return captureState(graph.freeze());
+  }
+
+  /** See {@link GraphStore#freezeBehindBacklog}. */
+  public FrozenState freezeBehindBacklog() {
+    return captureState(graph.freezeBehindBacklog());
+  }
+
+  private FrozenState captureState(FrozenGraph frozenGraph) {
     compressionSavingBytes = 0;
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
@@ -232,7 +252,7 @@ public final class ShardState implements AutoCloseable {
         link.encode(output.writeVarint(peerShard));
       }
     }
-    return new FrozenState(graph.freeze(), output.toByteArray(), outcomes.freeze());
+    return new FrozenState(frozenGraph, output.toByteArray(), outcomes.freeze());
   }
 
   /** Replaces the graph data of {@code frozen} with the {@code snapshot} written from it. */
@@ -254,56 +274,51 @@ public final class ShardState implements AutoCloseable {
     return systemValues.getLastVersion();
   }
 
-  private void applyChange(Slice encoded) {
-    if (!change.decode(encoded).isVertex()) {
-      applyEdgeChange();
-      updateLink(encoded);
-    } else if (change.isPut()) {
-      graph.putVertex(change.source, change.sequence, change.after);
-    } else {
-      graph.deleteVertex(change.source);
+  private void applyRecords(Slice plain) {
+    entry.wrap(plain.array(), 0, plain.length());
+    while (entry.nextRecord()) {
+      if (!entry.isChange()) {
+        applyHiddenRecord(entry.hiddenKind(), entry.body());
+        continue;
+      }
+      change.decode(entry.body()).applyTo(graph);
+      if (!change.isVertex()) {
+        updateLink(
+            getShardOf(change.getNeighbor()), change.isInEdge(), change.edgeVersion, entry.body());
+      }
     }
   }
 
-  private void applyEdgeChange() {
-    Slice owner = change.getOwner();
-    Slice neighbor = change.getNeighbor();
-    EdgeDirection direction = change.getDirection();
-    if (!change.isPut()) {
-      graph.deleteEdge(owner, direction, change.label, neighbor, change.key);
-    } else if (change.hasBefore) {
-      graph.putEdge(
-          owner,
-          direction,
-          change.label,
-          neighbor,
-          change.key,
-          change.timestampMs,
-          change.edgeVersion,
-          change.after);
-    } else {
-      graph.insertEdge(
-          owner,
-          direction,
-          change.label,
-          neighbor,
-          change.key,
-          change.timestampMs,
-          change.edgeVersion,
-          change.after);
+  /** Like {@link #applyRecords}, but leaves the graph as it is. */
+  private void applyEffects(PreparedEntry prepared) {
+    WireReader effects =
+        new WireReader(
+            prepared.effects().array(),
+            prepared.effectsOffset(),
+            prepared.effectsEnd() - prepared.effectsOffset());
+    Slice encoded = new Slice();
+    while (effects.hasRemaining()) {
+      int tag = effects.readByte();
+      switch (tag) {
+        case EntryPreparer.IN_HALF ->
+            updateLink(effects.readVarint32(), true, effects.readLong(), encoded);
+        case EntryPreparer.OUT_HALF ->
+            updateLink(
+                effects.readVarint32(), false, effects.readLong(), encoded.readDelimited(effects));
+        default -> applyHiddenRecord(HiddenRecord.fromCode(tag), encoded.readDelimited(effects));
+      }
     }
   }
 
-  private void updateLink(Slice encodedChange) {
-    int peerShard = getShardOf(change.getNeighbor());
+  private void updateLink(int peerShard, boolean isInEdge, long edgeVersion, Slice encodedChange) {
     if (peerShard == shard) {
       return;
     }
-    if (change.isInEdge()) {
-      getLink(peerShard).setReceivedVersion(change.edgeVersion);
+    if (isInEdge) {
+      getLink(peerShard).setReceivedVersion(edgeVersion);
       return;
     }
-    int byteCount = getLink(peerShard).append(change.edgeVersion, encodedChange);
+    int byteCount = getLink(peerShard).append(edgeVersion, encodedChange);
     if (outboxListener != null) {
       outboxListener.onMirrorAdded(peerShard, byteCount);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mutable graph of one replica. One thread at a time owns it, and may hand it to another.
@@ -17,13 +18,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * <p>Any read or mutation may raise {@link io.raftgraph.storage.file.CorruptFileException}. The
  * store may then lack mutations, and the owner must close it.
  */
-public final class GraphStore extends GraphView implements AutoCloseable {
+public final class GraphStore extends GraphView implements GraphMutations, AutoCloseable {
+  /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
+  private static final long MAX_BACKLOG_BYTES = 768 << 20;
+
   private static final Slice NO_PROPERTIES = new Slice();
 
   private final MutationQueue queue = new MutationQueue();
   private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
   private MutationEncoder encoder;
+
+  /** Precedes the queue. Null if empty. While it is not, a read may change the deltas. */
+  private volatile @Nullable MutationBacklog backlog;
+
   private Snapshot snapshot;
   private long frozenGeneration;
   private long installedGeneration;
@@ -54,6 +62,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     return rowFinder.findVersion(this, vertex, hash);
   }
 
+  @Override
   public void putVertex(Slice vertex, long version, Slice properties) {
     if (version <= 0) {
       throw new IllegalArgumentException("version must be positive, but is " + version);
@@ -62,13 +71,13 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     finishMutation();
   }
 
-  /** Deletes the row of {@code vertex}, if it exists, and leaves its edges. */
+  @Override
   public void deleteVertex(Slice vertex) {
     encoder.writeVertex(vertex, 0, NO_PROPERTIES, queue.getOutput());
     finishMutation();
   }
 
-  /** Adds an edge half that the caller knows to be absent. Reads no older layer. */
+  @Override
   public void insertEdge(
       Slice vertex,
       EdgeDirection direction,
@@ -93,7 +102,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     finishMutation();
   }
 
-  /** Adds or replaces an edge half. */
+  @Override
   public void putEdge(
       Slice vertex,
       EdgeDirection direction,
@@ -118,7 +127,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     finishMutation();
   }
 
-  /** Removes an edge half, if it exists. */
+  @Override
   public void deleteEdge(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     notifyListeners(vertex, direction, label, neighbor, key);
@@ -135,10 +144,55 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   }
 
   /**
+   * Accepts the mutations between two offsets of {@code batch}, and applies them when their
+   * vertices are read or by {@link #applyBacklog}. Returns false if the caller must pass them
+   * singly instead.
+   */
+  public boolean addToBacklog(MutationBatch batch, int startOffset, int endOffset) {
+    if (!batch.isValidFor(this) || !edgeListeners.isEmpty()) {
+      return false;
+    }
+    beginChange();
+    applyQueue();
+    if (startOffset < endOffset) {
+      MutationBacklog current = backlog;
+      if (current == null) {
+        current = new MutationBacklog(this);
+        backlog = current;
+      }
+      current.addMutations(batch.output.array(), startOffset, endOffset);
+      applyBacklog(current.getSizeBytes() - MAX_BACKLOG_BYTES);
+    }
+    return true;
+  }
+
+  /** Applies at least {@code byteCount} bytes of the backlog, or all of it. */
+  public void applyBacklog(long byteCount) {
+    MutationBacklog current = backlog;
+    if (current != null) {
+      current.applyBytes(byteCount);
+      if (current.getSizeBytes() == 0) {
+        backlog = null;
+      }
+    }
+  }
+
+  public long getBacklogBytes() {
+    MutationBacklog current = backlog;
+    return current == null ? 0 : current.getSizeBytes();
+  }
+
+  /**
    * Returns the current state as an immutable view, and starts a new delta. The frozen delta
    * remains a layer that every read visits until a snapshot that covers it is installed.
    */
   public FrozenGraph freeze() {
+    applyAllMutations();
+    return freezeBehindBacklog();
+  }
+
+  /** Like {@link #freeze}, but the result must not be read until the backlog has been applied. */
+  public FrozenGraph freezeBehindBacklog() {
     beginChange();
     applyQueue();
     int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
@@ -180,12 +234,12 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
   public long getDeltaBytes() {
-    return deltas[0].getAllocatedBytes() + queue.getSizeBytes();
+    return deltas[0].getAllocatedBytes() + queue.getSizeBytes() + getBacklogBytes();
   }
 
   /** Returns the native memory of all deltas, frozen ones included, plus the snapshot's size. */
   public long getMemoryBytes() {
-    long byteCount = getSnapshotBytes() + queue.getSizeBytes();
+    long byteCount = getSnapshotBytes() + queue.getSizeBytes() + getBacklogBytes();
     for (Delta delta : deltas) {
       byteCount += delta.getAllocatedBytes();
     }
@@ -200,6 +254,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   public void close() {
     releaseLayers();
     freeLocationCache();
+    MutationBacklog current = backlog;
+    backlog = null;
+    if (current != null) {
+      current.free();
+    }
   }
 
   /** Applies queued mutations. Until the next mutation, several threads may then read the store. */
@@ -215,11 +274,44 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     }
   }
 
+  /**
+   * Applies the queue's content. Behind a backlog it applies as many older bytes, so that the
+   * backlog ends.
+   */
+  void applyMutations(byte[] array, int length) {
+    MutationBacklog current = backlog;
+    if (current == null) {
+      MutationApplier.applyMutations(this, array, 0, length);
+    } else {
+      current.addMutations(array, 0, length);
+      applyBacklog(current.countLiveBytes(length));
+    }
+  }
+
+  @Override
+  void applyAllMutations() {
+    applyBacklog(Long.MAX_VALUE);
+    applyQueue();
+  }
+
+  @Override
+  boolean applyBacklogFor(int firstHash, int lastHash) {
+    MutationBacklog current = backlog;
+    if (current == null || !current.applyPartition(firstHash, lastHash)) {
+      return false;
+    }
+    if (current.getSizeBytes() == 0) {
+      backlog = null;
+    }
+    return true;
+  }
+
   @Override
   void applyQueueFor(int vertexHash, boolean includesEdges) {
     if (queue.containsVertex(vertexHash, includesEdges)) {
       applyQueue();
     }
+    applyBacklogFor(vertexHash, vertexHash);
   }
 
   private void resetSnapshotCaches() {

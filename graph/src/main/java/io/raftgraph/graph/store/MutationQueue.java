@@ -51,6 +51,6 @@ final class MutationQueue {
     if (array.length > 2 * MAX_BYTES) {
       buffer = new WireWriter();
     }
-    MutationApplier.applyMutations(store, array, 0, length);
+    store.applyMutations(array, length);
   }
 }

@@ -55,7 +55,12 @@ public final class VertexCursor {
   public boolean next() {
     view.checkOpen();
     view.applyQueue();
-    if (!scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id)) {
+    boolean hasSuccessor;
+    do {
+      hasSuccessor = scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id);
+    } while (view.applyBacklogFor(
+        Math.max(0, hash), hasSuccessor ? scanner.hash : Integer.MAX_VALUE));
+    if (!hasSuccessor) {
       return false;
     }
     moveTo(view, scanner.id, scanner.hash);

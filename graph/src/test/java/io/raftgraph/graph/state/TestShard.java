@@ -36,10 +36,12 @@ final class TestShard implements AutoCloseable {
 
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
   private long appliedIndex;
+  private EntryPreparer preparer;
 
   TestShard(int shard, int shardCount) {
     leader = new ShardState(shard, shardCount);
     follower = new ShardState(shard, shardCount);
+    preparer = new EntryPreparer(follower);
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 
@@ -85,7 +87,7 @@ final class TestShard implements AutoCloseable {
       return;
     }
     leader.apply(++appliedIndex, payload);
-    follower.apply(appliedIndex, payload);
+    applyToFollower(payload);
     EntryReader reader = new EntryReader().wrap(payload);
     while (reader.nextChange()) {
       Change change = Change.parseFrom(reader.body().toByteArray());
@@ -95,6 +97,15 @@ final class TestShard implements AutoCloseable {
       assertThat(change.hasEdge() ? change.getEdge().getLabel() : change.getVertex().getLabel())
           .isEqualTo(reader.label().toUtf8String());
     }
+  }
+
+  /** Mixes the live path with that of a repair, whose dictionaries may be outdated. */
+  private void applyToFollower(byte[] payload) {
+    if (appliedIndex % 7 == 0) {
+      preparer = new EntryPreparer(follower);
+    }
+    follower.apply(
+        appliedIndex, payload, appliedIndex % 5 == 0 ? null : preparer.prepareEntry(payload));
   }
 
   void commitAll() throws IOException {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,10 +43,13 @@ class GraphStoreModelTest {
   private GraphGenerator generator;
   private long sequence;
 
+  /** Null unless the seed sends most mutations through the backlog. */
+  private MutationBatch batch;
+
   private record PendingCheckpoint(FrozenGraph frozen, Set<Record> expectedRows) {}
 
   static IntStream getSeeds() {
-    return IntStream.range(0, Integer.getInteger("store.seeds", 8));
+    return IntStream.range(0, Integer.getInteger("store.seeds", 16));
   }
 
   @AfterEach
@@ -60,6 +64,7 @@ class GraphStoreModelTest {
   void readsMatchTheModelAndSnapshotsAreCanonical(int seed) {
     random = new Random(seed);
     generator = new GraphGenerator(random, seed % 4);
+    batch = seed % 16 < 8 ? null : new MutationBatch(store);
     int checkpointInterval = seed % 8 < 4 ? 60 : 700;
     for (int step = 0; step < STEP_COUNT; step++) {
       applyRandomMutation(step / 1000 == 2 ? 70 : 15);
@@ -94,12 +99,28 @@ class GraphStoreModelTest {
   private void mutateVertex(VertexId vertex, boolean deletes) {
     Row row = new Row(vertex, ++sequence, generator.nextProperties());
     model.vertices.compute(vertex, (_, _) -> deletes ? null : row);
-    for (GraphStore target : List.of(store, storeWithoutCheckpoints)) {
-      if (deletes) {
-        target.deleteVertex(encodeMessage(vertex));
-      } else {
-        target.putVertex(encodeMessage(vertex), row.version(), encodeMessage(row.properties()));
-      }
+    Consumer<GraphMutations> mutation =
+        target -> {
+          if (deletes) {
+            target.deleteVertex(encodeMessage(vertex));
+          } else {
+            target.putVertex(encodeMessage(vertex), row.version(), encodeMessage(row.properties()));
+          }
+        };
+    mutateStore(mutation);
+    mutation.accept(storeWithoutCheckpoints);
+  }
+
+  private void mutateStore(Consumer<GraphMutations> mutation) {
+    if (batch == null || random.nextInt(5) == 0) {
+      mutation.accept(store);
+      return;
+    }
+    int startOffset = batch.getSizeBytes();
+    mutation.accept(batch);
+    if (!store.addToBacklog(batch, startOffset, batch.getSizeBytes())) {
+      mutation.accept(store);
+      batch = new MutationBatch(store);
     }
   }
 
@@ -114,7 +135,7 @@ class GraphStoreModelTest {
       storeWithoutCheckpoints.deleteEdge(vertex, list.direction(), label, neighbor, key);
     }
     if (deletes) {
-      store.deleteEdge(vertex, list.direction(), label, neighbor, key);
+      mutateStore(target -> target.deleteEdge(vertex, list.direction(), label, neighbor, key));
       return;
     }
     long timestampMs =
@@ -124,8 +145,10 @@ class GraphStoreModelTest {
     Half half = new Half(list, identity, timestampMs, ++sequence, generator.nextProperties());
     model.getList(list).put(identity, half);
     Slice properties = encodeMessage(half.properties());
-    store.putEdge(
-        vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties);
+    mutateStore(
+        target ->
+            target.putEdge(
+                vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties));
     storeWithoutCheckpoints.insertEdge(
         vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties);
   }
@@ -146,8 +169,10 @@ class GraphStoreModelTest {
       store = new GraphStore(snapshot);
       snapshot.release();
     } else if (pendingCheckpoints.isEmpty() || choice < 4) {
-      pendingCheckpoints.add(new PendingCheckpoint(store.freeze(), model.getAllRows()));
+      pendingCheckpoints.add(
+          new PendingCheckpoint(store.freezeBehindBacklog(), model.getAllRows()));
     } else {
+      store.applyBacklog(Long.MAX_VALUE);
       PendingCheckpoint checkpoint =
           pendingCheckpoints.remove(random.nextInt(pendingCheckpoints.size()));
       if (choice == 4) {

@@ -269,6 +269,23 @@ public final class SegmentLog implements AutoCloseable {
     return files.findPosition(isAtOrBefore);
   }
 
+  /**
+   * Like {@link #findPosition}, but reads no file, so it may return an earlier position or the
+   * start.
+   */
+  public LogPosition findIndexedPosition(Predicate<LogPosition> isAtOrBefore) {
+    List<Segment> segments = files.getSegments();
+    LogPosition last = getEnd();
+    if (isAtOrBefore.test(last)) {
+      return last;
+    }
+    return segments.isEmpty()
+        ? getStart()
+        : segments
+            .get(Segment.findLastMatch(segments, segment -> isAtOrBefore.test(segment.getStart())))
+            .findIndexedPosition(isAtOrBefore);
+  }
+
   /** Reads the segment that starts at {@code start}; damage shows in {@link #getCorruptRanges}. */
   public void verifySegment(LogPosition start) {
     List<Segment> segments = files.getSegments();

@@ -1,0 +1,79 @@
+package io.raftgraph.engine.repair;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the backlogs of one loop's replicas into their deltas, in slices. It yields to loading and
+ * copying, which decide when the replicas are current.
+ */
+final class BacklogApplier implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(BacklogApplier.class);
+  private static final int SLICES_PER_CHUNK = 2;
+
+  /** Leaves the loop's CPU to the compiler and the background pools for a part of the time. */
+  private static final long SLICE_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(300);
+
+  private static final long YIELD_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final EngineLoop loop;
+  private final Replicas replicas;
+  private final long sliceBytes;
+  private boolean isRunning;
+  private long lastCopyNs;
+
+  BacklogApplier(EngineLoop loop) {
+    this.loop = loop;
+    replicas = loop.getServices().get(Replicas.class);
+    sliceBytes = Math.ceilDiv(RecordTransfer.getChunkSize(loop), SLICES_PER_CHUNK);
+    replicas.addListener(this);
+  }
+
+  @Override
+  public void onOpened(Replica replica) {
+    startIfIdle();
+  }
+
+  void onEntriesCopied() {
+    lastCopyNs = loop.getNowNs();
+    startIfIdle();
+  }
+
+  private void startIfIdle() {
+    if (!isRunning && chooseReplica() != null) {
+      isRunning = true;
+      loop.getMeterRegistry().counter("raftgraph.backlogs.started").increment();
+      loop.schedule(YIELD_NS, this::applySlice);
+    }
+  }
+
+  private void applySlice() {
+    Replica replica = chooseReplica();
+    if (replica == null) {
+      isRunning = false;
+      LOG.info("Applied the backlogs of this loop's replicas");
+      loop.getMeterRegistry().counter("raftgraph.backlogs.finished").increment();
+    } else if (replicas.isLoading() || loop.getNowNs() - lastCopyNs < YIELD_NS) {
+      loop.schedule(YIELD_NS, this::applySlice);
+    } else {
+      replica.runOrQuarantine(() -> replica.getState().getGraph().applyBacklog(sliceBytes));
+      loop.refreshClock();
+      loop.schedule(SLICE_PAUSE_NS, this::applySlice);
+    }
+  }
+
+  /** Prefers a leader, whose reads would otherwise apply the backlog. */
+  private @Nullable Replica chooseReplica() {
+    return replicas.getAll().stream()
+        .filter(Replica::hasBacklog)
+        .max(Comparator.comparing(Replica::isLeader))
+        .orElse(null);
+  }
+}

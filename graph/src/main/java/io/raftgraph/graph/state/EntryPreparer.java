@@ -1,0 +1,85 @@
+package io.raftgraph.graph.state;
+
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryCompression;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.memory.BlockPool;
+import io.raftgraph.graph.store.MutationBatch;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
+
+/**
+ * Does the part of applying a run of entries that depends on no earlier entry. The owner of the
+ * state creates it, and any one thread may then use it.
+ */
+public final class EntryPreparer {
+  /** Followed by the peer shard and the edge's version. */
+  static final int IN_HALF = 0;
+
+  /**
+   * Followed by the same and the delimited change. Other tags are hidden records, with their body.
+   */
+  static final int OUT_HALF = 1;
+
+  private final int shardCount;
+  private final int shard;
+  private final MutationBatch mutations;
+  private final WireWriter effects = new WireWriter(0);
+  private final EntryReader entry = new EntryReader();
+  private final ChangeView change = new ChangeView();
+  private final Slice plain = new Slice();
+
+  public EntryPreparer(ShardState state) {
+    this.shardCount = state.getShardCount();
+    this.shard = state.getShard();
+    this.mutations = new MutationBatch(state.getGraph());
+  }
+
+  /**
+   * Allocates memory for entries of {@code payloadBytes} in total, before the first is prepared.
+   */
+  public void reserveCapacity(int payloadBytes) {
+    mutations.reserveCapacity(payloadBytes - payloadBytes / 8);
+    effects.reserve(payloadBytes / 2 + payloadBytes / 8);
+    effects.clear();
+    // Takes the backlog's page faults off the thread that owns the state.
+    BlockPool.SHARED.extendReserve();
+  }
+
+  public PreparedEntry prepareEntry(byte[] payload) {
+    EntryCompression.expand(plain.wrap(payload));
+    int mutationsOffset = mutations.getSizeBytes();
+    int effectsOffset = effects.size();
+    entry.wrap(plain.array(), plain.offset(), plain.length());
+    while (entry.nextRecord()) {
+      if (entry.isChange()) {
+        prepareChange();
+      } else {
+        entry.body().writeDelimited(effects.writeByte(entry.operationNumber()));
+      }
+    }
+    return new PreparedEntry(
+        plain.length(),
+        mutations,
+        mutationsOffset,
+        mutations.getSizeBytes(),
+        effects,
+        effectsOffset,
+        effects.size());
+  }
+
+  private void prepareChange() {
+    change.decode(entry.body()).applyTo(mutations);
+    int peerShard =
+        change.isVertex() ? shard : ShardState.getShardOf(change.getNeighbor(), shardCount);
+    if (peerShard != shard) {
+      effects
+          .writeByte(change.isInEdge() ? IN_HALF : OUT_HALF)
+          .writeVarint(peerShard)
+          .writeLong(change.edgeVersion);
+      if (!change.isInEdge()) {
+        entry.body().writeDelimited(effects);
+      }
+    }
+  }
+}
