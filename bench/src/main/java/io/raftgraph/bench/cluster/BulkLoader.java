@@ -59,16 +59,17 @@ public final class BulkLoader {
     for (EdgeLabel label : EdgeLabel.values()) {
       // Falling edge numbers write each vertex's edges oldest first, as they would have arrived.
       int edgeCount = dataSet.getEdgeCount(label);
-      loadItems(
-          edgeCount,
-          (request, item) ->
-              encoder.writeNewEdge(request, dataSet.getEdge(label, edgeCount - 1 - item)));
-    }
+      sendItems( edgeCount, (request, item) -> encoder.writeNewEdge(request, dataSet.getEdge(label, edgeCount - 1 - item))); }
+awaitResponses();
   }
 
   /** Returns when the items 0 to {@code itemCount - 1} of this loader's share are saved. */
   public void loadItems(int itemCount, MutationSource source) {
-    long size = partition.getSize(itemCount);
+sendItems(itemCount, source);
+awaitResponses();
+}
+
+private void sendItems(int itemCount, MutationSource source) { long size = partition.getSize(itemCount);
     IntStream.range(0, threadCount)
         .parallel()
         .forEach(
@@ -77,7 +78,10 @@ public final class BulkLoader {
                     (int) (size * thread / threadCount),
                     (int) (size * (thread + 1) / threadCount),
                     source));
-    requestPermits.acquireUninterruptibly(maxRequests);
+    }
+
+private void awaitResponses() {
+requestPermits.acquireUninterruptibly(maxRequests);
     requestPermits.release(maxRequests);
     throwFirstError();
   }

@@ -27,11 +27,8 @@ final class EntryBlock {
   }
 
   static EntryBlock copyEntries(long firstIndex, List<LogEntry> entries) {
-    int payloadBytes = entries.stream().mapToInt(entry -> entry.payload().length).sum();
-    EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size());
-    for (LogEntry entry : entries) {
-      block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload());
-    }
+    List<byte[]> plainPayloads = entries.stream().map(entry -> entry.type() == Entry.COMMAND ? EntryCompression.toPlainPayload(entry.payload()) : entry.payload()).toList();
+int payloadBytes = plainPayloads.stream().mapToInt(payload -> payload.length).sum(); EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size()); for (int index = 0; index < entries.size(); index++) { LogEntry entry = entries.get(index); block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, plainPayloads.get(index)); }
     return block;
   }
 

@@ -71,8 +71,9 @@ final class ShardFeed {
 
   void onEntryApplied(Entry entry, long cacheBytes) {
     if (entry.index() == getTailCache().getEndIndex()) {
-      getTailCache()
-          .appendEntry(entry.term(), entry.type() == Entry.COMMAND, entry.payload(), cacheBytes);
+      boolean isData = entry.type() == Entry.COMMAND;
+byte[] payload = isData ? EntryCompression.toPlainPayload(entry.payload()) : entry.payload();
+getTailCache().appendEntry(entry.term(), isData, payload, cacheBytes);
     } else {
       replaceTail();
     }

@@ -118,7 +118,10 @@ public final class Evaluator {
     int mutationIndex = 0;
     results.begin();
     try {
-      for (; input.hasRemaining(); mutationIndex++) {
+      for (int prefetchedEnd = 0; input.hasRemaining(); mutationIndex++) {
+if (input.position() >= prefetchedEnd) {
+  prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+}
         mutations.evaluate(mutation.decode(input));
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();
         if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
@@ -157,8 +160,11 @@ public final class Evaluator {
   public void deleteEdgesAtVersions(WireReader input) {
     openEntry();
     callCount++;
-    while (input.hasRemaining()) {
-      mutations.deleteEdgeAtVersion(mutation.decode(input));
+    for (int prefetchedEnd = 0; input.hasRemaining(); ) {
+if (input.position() >= prefetchedEnd) {
+  prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+}
+mutations.deleteEdgeAtVersion(mutation.decode(input));
     }
   }
 

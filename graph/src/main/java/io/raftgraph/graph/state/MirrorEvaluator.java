@@ -12,7 +12,8 @@ import io.raftgraph.protocol.wire.WireReader;
 final class MirrorEvaluator {
   private final Evaluator evaluator;
   private final EntryWriter entry;
-  private final PendingGraph graph;
+  private final GraphStore applied;
+private final PendingGraph graph;
   private final Position[] positions;
   private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
@@ -20,7 +21,8 @@ final class MirrorEvaluator {
   MirrorEvaluator(ShardState state, Evaluator evaluator, EntryWriter entry, PendingGraph graph) {
     this.evaluator = evaluator;
     this.entry = entry;
-    this.graph = graph;
+    this.applied = state.getGraph();
+this.graph = graph;
     positions = new Position[state.getShardCount()];
     for (int shard = 0; shard < positions.length; shard++) {
       MirrorLink link = state.findLink(shard);
@@ -47,7 +49,10 @@ final class MirrorEvaluator {
       resetPosition(header, position);
     }
     boolean hasDelete = false;
-    while (input.hasRemaining()) {
+    for (int prefetchedEnd = 0; input.hasRemaining(); ) {
+if (input.position() >= prefetchedEnd) {
+  prefetchedEnd = LookupPrefetcher.prefetchMirrors(applied, input);
+}
       long version = input.readVarint();
       encodedMirror.readDelimited(input);
       if (version > position.receivedVersion) {

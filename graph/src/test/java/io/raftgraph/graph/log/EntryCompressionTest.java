@@ -20,8 +20,8 @@ class EntryCompressionTest {
     byte[] compressed = EntryCompression.compress(plain);
 
     assertThat(compressed.length).isLessThan(plain.length / 2);
-    assertThat(EntryCompression.getExpandedLength(compressed)).isEqualTo(plain.length);
-    assertThat(EntryCompression.expand(Slice.of(compressed)).toByteArray()).isEqualTo(plain);
+    assertThat(EntryCompression.toPlainPayload(compressed)).isEqualTo(plain);
+assertThat(EntryCompression.toPlainPayload(plain)).isSameAs(plain);
   }
 
   @Test
