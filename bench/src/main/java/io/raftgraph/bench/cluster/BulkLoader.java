@@ -59,17 +59,22 @@ public final class BulkLoader {
     for (EdgeLabel label : EdgeLabel.values()) {
       // Falling edge numbers write each vertex's edges oldest first, as they would have arrived.
       int edgeCount = dataSet.getEdgeCount(label);
-      sendItems( edgeCount, (request, item) -> encoder.writeNewEdge(request, dataSet.getEdge(label, edgeCount - 1 - item))); }
-awaitResponses();
+      sendItems(
+          edgeCount,
+          (request, item) ->
+              encoder.writeNewEdge(request, dataSet.getEdge(label, edgeCount - 1 - item)));
+    }
+    awaitResponses();
   }
 
   /** Returns when the items 0 to {@code itemCount - 1} of this loader's share are saved. */
   public void loadItems(int itemCount, MutationSource source) {
-sendItems(itemCount, source);
-awaitResponses();
-}
+    sendItems(itemCount, source);
+    awaitResponses();
+  }
 
-private void sendItems(int itemCount, MutationSource source) { long size = partition.getSize(itemCount);
+  private void sendItems(int itemCount, MutationSource source) {
+    long size = partition.getSize(itemCount);
     IntStream.range(0, threadCount)
         .parallel()
         .forEach(
@@ -78,10 +83,10 @@ private void sendItems(int itemCount, MutationSource source) { long size = parti
                     (int) (size * thread / threadCount),
                     (int) (size * (thread + 1) / threadCount),
                     source));
-    }
+  }
 
-private void awaitResponses() {
-requestPermits.acquireUninterruptibly(maxRequests);
+  private void awaitResponses() {
+    requestPermits.acquireUninterruptibly(maxRequests);
     requestPermits.release(maxRequests);
     throwFirstError();
   }

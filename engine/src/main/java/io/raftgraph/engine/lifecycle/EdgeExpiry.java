@@ -24,13 +24,13 @@ import java.util.function.Consumer;
 
 /** TTL policies by edge label, which the metadata group stores, and their endpoints. */
 public final class EdgeExpiry {
-  static final Setting<Integer> RATE =
+  static final Setting<Integer> LOOP_RATE =
       Setting.ofCount(
-          "expiry.rate",
-          200_000,
-          "The most edges per second that TTLs delete in the cluster; each shard has an equal share.");
+          "expiry.loop.rate",
+          5_000,
+          "The most edges per second that TTLs delete in the shards that one event loop leads.");
 
-  public static final List<Setting<?>> SETTINGS = List.of(RATE);
+  public static final List<Setting<?>> SETTINGS = List.of(LOOP_RATE);
 
   private static final String KEY_PREFIX = "edge-ttl/";
   private static final long MIN_TTL_MS = 1000;
@@ -40,7 +40,8 @@ public final class EdgeExpiry {
 
   /** Requires {@link Mirrors}. */
   public static void install(EngineLoop loop) {
-    var _ = new LeaderScope<>(loop, ExpirySweep::start, ExpirySweep::close);
+    ExpiryPacer pacer = new ExpiryPacer(loop);
+    var _ = new LeaderScope<>(loop, leader -> ExpirySweep.start(leader, pacer), ExpirySweep::close);
     loop.getEndpoints().register(EdgeTtl.class, (ttl, context) -> setTtl(loop, ttl, context));
     loop.getEndpoints()
         .register(ListEdgeTtlsRequest.class, (_, context) -> listTtls(loop, context));

@@ -14,6 +14,9 @@ import java.util.function.Predicate;
  * the cost is one seek per vertex and policy, plus the expired edges.
  */
 final class ExpiryScan {
+  /** Bounds the time for which a slice and its log entry occupy a loop. */
+  static final int MAX_SLICE_EDGES = 128;
+
   private static final int MAX_SLICE_STEPS = 512;
 
   private final GraphView graph;
@@ -51,7 +54,10 @@ final class ExpiryScan {
     int edgeCount = 0;
     int byteCount = 0;
     for (int step = 0;
-        step < MAX_SLICE_STEPS && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES && !isComplete;
+        step < MAX_SLICE_STEPS
+            && edgeCount < MAX_SLICE_EDGES
+            && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES
+            && !isComplete;
         step++) {
       if (policyIndex < 0 || !edges.next()) {
         openNextList(nowMs);

@@ -25,21 +25,20 @@ final class ExpirySweep {
   private final Replica leader;
   private final EngineLoop loop;
   private final ClusterClock clock;
-  private final double intervalPerEdgeNs;
+  private final ExpiryPacer pacer;
   private List<EdgeTtl> lastPassTtls = List.of();
   private long nextPassNs;
   private boolean isClosed;
 
-  private ExpirySweep(Replica leader) {
+  private ExpirySweep(Replica leader, ExpiryPacer pacer) {
     this.leader = leader;
     loop = leader.getLoop();
     clock = loop.getServices().get(ClusterClock.class);
-    intervalPerEdgeNs =
-        1e9 * loop.getTopology().getShardCount() / loop.getSettings().get(EdgeExpiry.RATE);
+    this.pacer = pacer;
   }
 
-  static ExpirySweep start(Replica leader) {
-    ExpirySweep sweep = new ExpirySweep(leader);
+  static ExpirySweep start(Replica leader, ExpiryPacer pacer) {
+    ExpirySweep sweep = new ExpirySweep(leader, pacer);
     sweep.schedulePoll();
     return sweep;
   }
@@ -74,7 +73,9 @@ final class ExpirySweep {
     long minTtlMs = ttls.stream().mapToLong(EdgeTtl::getTtlMs).min().orElseThrow();
     long intervalMs = Math.min(minTtlMs / PASSES_PER_TTL, MAX_PASS_INTERVAL_MS);
     nextPassNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
-    runSlice(new ExpiryScan(leader.getState().getGraph(), ttls));
+    ExpiryScan scan = new ExpiryScan(leader.getState().getGraph(), ttls);
+    loop.schedule(
+        pacer.reserveSlice(ExpiryScan.MAX_SLICE_EDGES) - loop.getNowNs(), () -> runSlice(scan));
   }
 
   private void runSlice(ExpiryScan scan) {
@@ -91,7 +92,7 @@ final class ExpirySweep {
       return;
     }
     long nextSliceNs =
-        loop.getNowNs() + Math.max(MIN_SLICE_INTERVAL_NS, (long) (edgeCount * intervalPerEdgeNs));
+        Math.max(loop.getNowNs() + MIN_SLICE_INTERVAL_NS, pacer.reserveSlice(edgeCount));
     Runnable scheduleSlice =
         () -> loop.schedule(nextSliceNs - loop.getNowNs(), () -> runSlice(scan));
     leader.awaitCommit(Waiter.of(scheduleSlice, scheduleSlice));

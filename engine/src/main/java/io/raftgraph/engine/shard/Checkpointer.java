@@ -3,6 +3,8 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -32,6 +34,7 @@ final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int SNAPSHOT_TO_LOG_RATIO = 4;
+  private static final int MIN_DELETE_COUNT = 2_000;
 
   private final Replica replica;
   private final EngineLoop loop;
@@ -102,19 +105,31 @@ final class Checkpointer {
 
   private boolean isDue() {
     SystemValue marker = replica.getEvaluator().getSystemValue(Checkpoint.MARKER_KEY);
+    SystemValue appliedMarker = replica.getState().getSystemValue(Checkpoint.MARKER_KEY);
+    if (marker != null && (appliedMarker == null || appliedMarker.version() != marker.version())) {
+      return false;
+    }
     // A replica whose segments were lost counts offsets from its snapshot, below the marker's.
     long logBytes =
         Math.abs(getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong()));
-    SystemValue appliedMarker = replica.getState().getSystemValue(Checkpoint.MARKER_KEY);
     // The size of the delta and the time of a replay follow the uncompressed size.
-    if (marker == null || (appliedMarker != null && appliedMarker.version() == marker.version())) {
-      logBytes += replica.getState().getCompressionSavingBytes();
-    }
-    return logBytes
-        > thresholdFactor
-            * Math.max(
-                minLogBytes,
-                replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
+    logBytes += replica.getState().getCompressionSavingBytes();
+    return isMostlyDeleted()
+        || logBytes
+            > thresholdFactor
+                * Math.max(
+                    minLogBytes,
+                    replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
+  }
+
+  /** Only a checkpoint frees deleted edges, and a shard that stops growing would take none. */
+  private boolean isMostlyDeleted() {
+    long deleteCount = replica.getState().getDeleteCount();
+    GraphStore graph = replica.getState().getGraph();
+    return deleteCount >= MIN_DELETE_COUNT
+        && deleteCount
+            > thresholdFactor
+                * (graph.getEdgeCount(EdgeDirection.OUT) + graph.getEdgeCount(EdgeDirection.IN));
   }
 
   private long getLogOffset() {

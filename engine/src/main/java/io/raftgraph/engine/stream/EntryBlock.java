@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
@@ -27,8 +28,20 @@ final class EntryBlock {
   }
 
   static EntryBlock copyEntries(long firstIndex, List<LogEntry> entries) {
-    List<byte[]> plainPayloads = entries.stream().map(entry -> entry.type() == Entry.COMMAND ? EntryCompression.toPlainPayload(entry.payload()) : entry.payload()).toList();
-int payloadBytes = plainPayloads.stream().mapToInt(payload -> payload.length).sum(); EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size()); for (int index = 0; index < entries.size(); index++) { LogEntry entry = entries.get(index); block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, plainPayloads.get(index)); }
+    List<byte[]> plainPayloads =
+        entries.stream()
+            .map(
+                entry ->
+                    entry.type() == Entry.COMMAND
+                        ? EntryCompression.toPlainPayload(entry.payload())
+                        : entry.payload())
+            .toList();
+    int payloadBytes = plainPayloads.stream().mapToInt(payload -> payload.length).sum();
+    EntryBlock block = new EntryBlock(firstIndex, payloadBytes, entries.size());
+    for (int index = 0; index < entries.size(); index++) {
+      LogEntry entry = entries.get(index);
+      block.appendEntry(entry.term(), entry.type() == Entry.COMMAND, plainPayloads.get(index));
+    }
     return block;
   }
 

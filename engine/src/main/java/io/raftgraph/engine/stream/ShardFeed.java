@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.raft.Entry;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -72,8 +73,8 @@ final class ShardFeed {
   void onEntryApplied(Entry entry, long cacheBytes) {
     if (entry.index() == getTailCache().getEndIndex()) {
       boolean isData = entry.type() == Entry.COMMAND;
-byte[] payload = isData ? EntryCompression.toPlainPayload(entry.payload()) : entry.payload();
-getTailCache().appendEntry(entry.term(), isData, payload, cacheBytes);
+      byte[] payload = isData ? EntryCompression.toPlainPayload(entry.payload()) : entry.payload();
+      getTailCache().appendEntry(entry.term(), isData, payload, cacheBytes);
     } else {
       replaceTail();
     }

@@ -68,10 +68,19 @@ public final class EntryCompression {
     return compressed;
   }
 
+  /** Returns the length of the plain form of a data entry's {@code payload}. */
+  public static int getExpandedLength(byte[] payload) {
+    return payload[0] == EntryFormat.COMPRESSED_VERSION
+        ? new WireReader(payload, EntryFormat.HEADER_BYTES, Integer.BYTES).readInt()
+        : payload.length;
+  }
+
   /** Returns a data entry's {@code payload}, or a plain copy if it is compressed. */
-public static byte[] toPlainPayload(byte[] payload) {
-  return payload[0] == EntryFormat.COMPRESSED_VERSION ? expand(Slice.of(payload)).toByteArray() : payload;
-}
+  public static byte[] toPlainPayload(byte[] payload) {
+    return payload[0] == EntryFormat.COMPRESSED_VERSION
+        ? expand(Slice.of(payload)).toByteArray()
+        : payload;
+  }
 
   /**
    * If the data entry's {@code payload} is compressed, points it at its plain form, which is valid

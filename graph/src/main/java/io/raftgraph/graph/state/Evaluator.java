@@ -119,9 +119,9 @@ public final class Evaluator {
     results.begin();
     try {
       for (int prefetchedEnd = 0; input.hasRemaining(); mutationIndex++) {
-if (input.position() >= prefetchedEnd) {
-  prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
-}
+        if (input.position() >= prefetchedEnd) {
+          prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+        }
         mutations.evaluate(mutation.decode(input));
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();
         if (byteCount > Limits.MAX_CHANGE_BYTES_PER_SHARD) {
@@ -161,10 +161,10 @@ if (input.position() >= prefetchedEnd) {
     openEntry();
     callCount++;
     for (int prefetchedEnd = 0; input.hasRemaining(); ) {
-if (input.position() >= prefetchedEnd) {
-  prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
-}
-mutations.deleteEdgeAtVersion(mutation.decode(input));
+      if (input.position() >= prefetchedEnd) {
+        prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+      }
+      mutations.deleteEdgeAtVersion(mutation.decode(input));
     }
   }
 

@@ -5,6 +5,7 @@ import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.state.MirrorLink.Position;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 
@@ -13,7 +14,7 @@ final class MirrorEvaluator {
   private final Evaluator evaluator;
   private final EntryWriter entry;
   private final GraphStore applied;
-private final PendingGraph graph;
+  private final PendingGraph graph;
   private final Position[] positions;
   private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
@@ -22,7 +23,7 @@ private final PendingGraph graph;
     this.evaluator = evaluator;
     this.entry = entry;
     this.applied = state.getGraph();
-this.graph = graph;
+    this.graph = graph;
     positions = new Position[state.getShardCount()];
     for (int shard = 0; shard < positions.length; shard++) {
       MirrorLink link = state.findLink(shard);
@@ -50,9 +51,9 @@ this.graph = graph;
     }
     boolean hasDelete = false;
     for (int prefetchedEnd = 0; input.hasRemaining(); ) {
-if (input.position() >= prefetchedEnd) {
-  prefetchedEnd = LookupPrefetcher.prefetchMirrors(applied, input);
-}
+      if (input.position() >= prefetchedEnd) {
+        prefetchedEnd = LookupPrefetcher.prefetchMirrors(applied, input);
+      }
       long version = input.readVarint();
       encodedMirror.readDelimited(input);
       if (version > position.receivedVersion) {

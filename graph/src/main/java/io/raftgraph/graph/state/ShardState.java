@@ -50,6 +50,7 @@ public final class ShardState implements AutoCloseable {
   private long nextSequence = 1;
   private long loggedTimeMs;
   private long compressionSavingBytes;
+  private long deleteCount;
   private long outcomesExpiredThroughMs;
 
   public ShardState(int shard, int shardCount) {
@@ -174,6 +175,14 @@ public final class ShardState implements AutoCloseable {
     return compressionSavingBytes;
   }
 
+  /**
+   * Returns the number of edge halves that were deleted since the last {@link #freeze}, without
+   * those of prepared entries.
+   */
+  public long getDeleteCount() {
+    return deleteCount;
+  }
+
   public long getLoggedTimeMs() {
     return loggedTimeMs;
   }
@@ -242,6 +251,7 @@ public final class ShardState implements AutoCloseable {
 
   private FrozenState captureState(FrozenGraph frozenGraph) {
     compressionSavingBytes = 0;
+    deleteCount = 0;
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
     systemValues.encode(output);
@@ -283,6 +293,7 @@ public final class ShardState implements AutoCloseable {
       }
       change.decode(entry.body()).applyTo(graph);
       if (!change.isVertex()) {
+        deleteCount += change.isPut() ? 0 : 1;
         updateLink(
             getShardOf(change.getNeighbor()), change.isInEdge(), change.edgeVersion, entry.body());
       }

@@ -21,7 +21,7 @@ class EntryCompressionTest {
 
     assertThat(compressed.length).isLessThan(plain.length / 2);
     assertThat(EntryCompression.toPlainPayload(compressed)).isEqualTo(plain);
-assertThat(EntryCompression.toPlainPayload(plain)).isSameAs(plain);
+    assertThat(EntryCompression.toPlainPayload(plain)).isSameAs(plain);
   }
 
   @Test

@@ -163,6 +163,7 @@ class ImportExportIT {
           new ArrayList<>(
               List.of(
                   ProcessHandle.current().info().command().orElseThrow(),
+                  "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                   "-cp",
                   System.getProperty("java.class.path"),
                   Main.class.getName()));

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs each request of docs/cookbook.md over HTTP, and with the command that sends it through the
- * Java client.
+ * Runs each request of docs/cookbook.md over HTTP, as a unary gRPC call, and with the command that
+ * sends it through the Java client.
  */
 final class CookbookIT {
   private static final Pattern RECIPE =
@@ -38,6 +38,13 @@ final class CookbookIT {
 
         JsonNode response = cluster.sendPost(1, "/v1/" + method, request).parseJson();
         assertContains(response, expected, request + response);
+
+        JsonNode grpcResponse =
+            cluster
+                .runCommand("call", method, "--json", request, "--format", "json")
+                .requireSuccess()
+                .parseJson();
+        assertContains(grpcResponse, expected, request + grpcResponse);
 
         boolean isScan = method.equals("scan_vertices");
         String command = isScan ? "scan" : method.replace('_', '-');
