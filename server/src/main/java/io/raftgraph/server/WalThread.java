@@ -21,7 +21,7 @@ final class WalThread {
     250, 500, 1000, 2500, 5000, 10_000, 25_000, 100_000, 1_000_000
   };
 
-  private static final int CYCLES_PER_SYNC = 3;
+  private static final int CYCLES_PER_SYNC = 2;
 
   /** Shorter than that of the loops, which every write would otherwise wait for twice. */
   private static final long TIME_SLICE_US = 200;
@@ -30,6 +30,12 @@ final class WalThread {
   private final Counter fsyncCounter;
   private final Timer fsyncTimer;
   private volatile @Nullable Thread thread;
+
+  /**
+   * Set before the writer's last look at the queue. While it syncs or is paced, a wake-up would be
+   * wasted.
+   */
+  private volatile boolean mayPark;
 
   WalThread(MeterRegistry registry, Pacer pacer) {
     this.pacer = pacer;
@@ -52,20 +58,25 @@ final class WalThread {
 
   /** Thread-safe. Makes a system call only if the writer is parked. */
   void wake() {
-    LockSupport.unpark(thread);
+    if (mayPark) {
+      LockSupport.unpark(thread);
+    }
   }
 
   private void commitBatches(WriteAheadLog wal) {
     ThreadScheduling.unbind();
     ThreadScheduling.setTimeSlice(TIME_SLICE_US);
     while (true) {
-      for (long startNs = System.nanoTime();
-          wal.writeBatch();
-          startNs = pacer.pause(startNs, CYCLES_PER_SYNC)) {
+      long startNs = System.nanoTime();
+      mayPark = true;
+      if (wal.writeBatch()) {
+        mayPark = false;
         fsyncTimer.record(wal::syncBatch);
         fsyncCounter.increment();
+        pacer.pause(startNs, CYCLES_PER_SYNC);
+      } else {
+        LockSupport.park();
       }
-      LockSupport.park();
     }
   }
 }

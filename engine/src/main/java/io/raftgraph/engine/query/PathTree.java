@@ -32,7 +32,7 @@ final class PathTree {
   static final Node ROOT = new Node(null, 0, 0, 0, 0);
 
   private static final long NODE_BYTES = 56;
-  private static final int INITIAL_VERTEX_COUNT = 16;
+  private static final int INITIAL_VERTEX_COUNT = 48;
   private static final int INITIAL_EDGE_BYTES = 2048;
 
   private final QueryBudget budget;

@@ -6,7 +6,6 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -29,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * RaftGraphException}.
  */
 final class QueryExecution {
+  interface SlicedWork {
+    /** Processes up to {@code maxCount} edges or vertices, and returns whether more may remain. */
+    boolean runSlice(int maxCount);
+  }
 
   /** A request is large once it has used this fraction of the node's edge budget. */
   private static final int LARGE_REQUEST_DIVISOR = 50;
@@ -137,11 +140,19 @@ final class QueryExecution {
     isTruncated = true;
   }
 
-  void callShard(int shard, MessageType type, ShardCall call) {
+  void countMessage() {
     messageCount++;
+  }
+
+  void probeFollowers(int shard) {
     if (termCollector != null) {
       termCollector.probeFollowers(shard, round);
     }
+  }
+
+  void callShard(int shard, MessageType type, ShardCall call) {
+    countMessage();
+    probeFollowers(shard);
     if (options.consistency() == Consistency.LEADER) {
       resources.loop.getCalls().callLeader(shard, type, deadlineNs, call);
     } else {
@@ -151,13 +162,27 @@ final class QueryExecution {
 
   /** Reads the position, the lag and the leadership claim with which a shard's reply begins. */
   void readReplyHeader(int shard, WireReader reply) {
-    shardReads.addRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
-    Slice claim = new Slice().readDelimited(reply);
-    if (!claim.isEmpty() && !requireNonNull(termCollector).isConfirmed(claim, round)) {
+    addShardRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
+    readClaim(reply);
+  }
+
+  void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
+    shardReads.addRead(shard, appliedIndex, lagEntries, lagMs);
+  }
+
+  /**
+   * Reads a delimited leadership claim, which is empty if the leader has confirmed its leadership
+   * itself.
+   */
+  void readClaim(WireReader reply) {
+    int length = reply.readVarint32();
+    int offset = reply.skip(length);
+    if (length > 0
+        && !requireNonNull(termCollector).isConfirmed(reply.array(), offset, length, round)) {
       if (openClaims == null) {
         openClaims = new WireWriter(Long.BYTES * 2);
       }
-      claim.writeDelimited(openClaims);
+      openClaims.writeVarint(length).writeRaw(reply.array(), offset, length);
     }
   }
 
@@ -188,20 +213,30 @@ final class QueryExecution {
     }
   }
 
-  /** Calls {@code iteration} until it returns false, in slices, and then runs {@code next}. */
-  void repeat(BooleanSupplier iteration, Runnable next) {
-    boolean hasMore = true;
-    for (int count = resources.sliceEdgeCount;
-        hasMore && count > 0 && budget.getResponseSize() <= resources.maxQueryBytes;
-        count--) {
-      hasMore = iteration.getAsBoolean();
-    }
+  /** Runs {@code work} to its end, and then {@code next}. Yields the loop between slices. */
+  void runSlices(SlicedWork work, Runnable next) {
+    boolean hasMore = work.runSlice(resources.sliceEdgeCount);
     budget.checkMemory();
     if (hasMore) {
-      resources.scheduler.scheduleSlice(() -> run(() -> repeat(iteration, next)));
+      resources.scheduler.scheduleSlice(() -> run(() -> runSlices(work, next)));
     } else {
       next.run();
     }
+  }
+
+  /** Calls {@code iteration} until it returns false, in slices, and then runs {@code next}. */
+  void repeat(BooleanSupplier iteration, Runnable next) {
+    runSlices(
+        maxCount -> {
+          boolean hasMore = true;
+          for (int count = maxCount;
+              hasMore && count > 0 && budget.getResponseSize() <= resources.maxQueryBytes;
+              count--) {
+            hasMore = iteration.getAsBoolean();
+          }
+          return hasMore;
+        },
+        next);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ final class QueryResources {
   /** Scratch space of {@link Scatter}. */
   final WireWriter parameterBuffer = new WireWriter();
 
+  /** Scratch space of {@link NodeScatter}. */
+  final WireReader replyReader = new WireReader();
+
+  final NodeReadHandler nodeReads;
+
   /** Null if leaders confirm their leadership by themselves. */
   final @Nullable TermCollector termCollector;
 
@@ -39,6 +45,7 @@ final class QueryResources {
     this.maxQueryBytes =
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
+    this.nodeReads = new NodeReadHandler(loop, sliceEdgeCount);
     this.scheduler = new SliceScheduler(loop);
     this.termCollector =
         settings.get(Queries.LEADER_CONFIRMATION) == Queries.LeaderConfirmation.COORDINATOR

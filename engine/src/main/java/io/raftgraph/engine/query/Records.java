@@ -11,6 +11,7 @@ final class Records {
 
   private final Slice view = new Slice();
   private long byteCount;
+  private int recordCount;
 
   Records(int itemCount) {
     this.arrays = new byte[itemCount][];
@@ -19,6 +20,7 @@ final class Records {
 
   /** Sets a record, and charges its size to {@code budget} until {@link #release}. */
   void set(int itemIndex, byte[] array, int offset, int length, QueryBudget budget) {
+    recordCount++;
     arrays[itemIndex] = array;
     ranges[2 * itemIndex] = offset;
     ranges[2 * itemIndex + 1] = length;
@@ -29,6 +31,14 @@ final class Records {
   /** Returns a view of a record that is valid until the next call of this method. */
   Slice get(int itemIndex) {
     return view.wrap(arrays[itemIndex], ranges[2 * itemIndex], ranges[2 * itemIndex + 1]);
+  }
+
+  boolean contains(int itemIndex) {
+    return arrays[itemIndex] != null;
+  }
+
+  boolean isComplete() {
+    return recordCount == arrays.length;
   }
 
   long getByteCount() {

@@ -38,6 +38,7 @@ final class Scatter {
 
   private static final int LIMIT_GROWTH_FACTOR = 4;
   private static final int NO_ITEM = -1;
+  private static final int[] NO_ITEMS = {};
 
   /** The unfinished items of one shard: a list that is linked through {@link #nextItems}. */
   final class Partition extends ShardCall {
@@ -62,8 +63,7 @@ final class Scatter {
       for (int item = firstItem;
           item != NO_ITEM && output.size() <= endOffset;
           item = nextItems[item]) {
-        LocalRead.writeItem(
-            items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
+        writeItem(item, output);
       }
     }
 
@@ -90,12 +90,12 @@ final class Scatter {
   private final boolean hasArguments;
   private final byte[] parameters;
   private final Consumer<Records> onComplete;
-  private final int[] nextItems;
+  private int[] nextItems = NO_ITEMS;
 
   /**
    * In the order of their calls. Those from {@link #readCount} to {@link #sentCount} are in flight.
    */
-  private final List<Partition> partitions;
+  private List<Partition> partitions = List.of();
 
   private @Nullable Records records;
   private int readCount;
@@ -123,27 +123,62 @@ final class Scatter {
     this.items = items;
     this.hasArguments = hasArguments;
     this.onComplete = onComplete;
-    this.nextItems = new int[items.size()];
-    this.partitions = new ArrayList<>(Math.min(items.size(), resources.partitionsByShard.length));
+
     this.parameters = resources.parameterBuffer.toByteArray();
   }
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {
+    if (fixedShard == SHARD_OF_ITEM
+        && execution.acceptsClaims()
+        && items.size() <= NodeScatter.MAX_ITEM_COUNT) {
+      new NodeScatter(this, execution, items).sendCalls();
+    } else {
+      callShards(fixedShard);
+    }
+  }
+
+  byte[] getParameters() {
+    return parameters;
+  }
+
+  void writeItem(int item, WireWriter output) {
+    LocalRead.writeItem(
+        items.get(item), hasArguments ? items.getValue(item) : Long.MIN_VALUE, output);
+  }
+
+  Records getRecords() {
+    if (records == null) {
+      records = new Records(items.size());
+    }
+    return records;
+  }
+
+  boolean hasRecord(int item) {
+    return records != null && records.contains(item);
+  }
+
+  /** Calls the shards of the items that have no record yet. */
+  void callShards(int fixedShard) {
+    if (getRecords().isComplete()) {
+      onComplete.accept(getRecords());
+      return;
+    }
+    nextItems = new int[items.size()];
+    partitions = new ArrayList<>();
     partitionItems(fixedShard);
     for (int index = 0; index < partitions.size(); index++) {
       partitions.get(index).maxBytes = getParallelBytes() / partitions.size();
     }
-    if (partitions.isEmpty()) {
-      onComplete.accept(new Records(0));
-    } else {
-      sendPartitions(ShardReadHandler.READ, partitions.size());
-    }
+    sendPartitions(ShardReadHandler.READ, partitions.size());
   }
 
   private void partitionItems(int fixedShard) {
     @Nullable Partition[] partitionsByShard = execution.getResources().partitionsByShard;
     for (int item = 0; item < items.size(); item++) {
+      if (hasRecord(item)) {
+        continue;
+      }
       int shard =
           fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
       nextItems[item] = NO_ITEM;
@@ -184,16 +219,13 @@ final class Scatter {
     QueryBudget budget = execution.getBudget();
     budget.addMemory(-chargedBytes);
     chargedBytes = 0;
-    if (records == null) {
-      records = new Records(items.size());
-    }
     boolean hadWholeEdgeBudget = sentCount - readCount == 1;
     while (readCount < sentCount) {
-      readReply(partitions.get(readCount++), records, hadWholeEdgeBudget);
+      readReply(partitions.get(readCount++), getRecords(), hadWholeEdgeBudget);
     }
     int remainingBytes = budget.checkMemory();
     if (sentCount == partitions.size()) {
-      onComplete.accept(records);
+      onComplete.accept(getRecords());
     } else {
       Partition remainder = partitions.get(sentCount);
       remainder.maxBytes = Math.min(remainder.maxBytes, remainingBytes);
@@ -227,7 +259,7 @@ final class Scatter {
     }
   }
 
-  private int getParallelBytes() {
+  int getParallelBytes() {
     return execution.getResources().maxQueryBytes / PARALLEL_BUDGET_DIVISOR;
   }
 

@@ -4,6 +4,7 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
+import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -56,11 +57,11 @@ final class ShardReadHandler {
     private final long maxLagMs;
     private final byte[] request;
     private boolean isLeaderRead;
-    private boolean claimsLeadership;
+    private @Nullable LeaderView claimedView;
     private long lagEntries;
     private long lagMs;
     private long appliedIndex;
-    private long term;
+
     private long reservedBytes;
 
     Task(Replica replica, Caller caller, long deadlineNs, long maxLagMs, WireReader request) {
@@ -99,7 +100,7 @@ final class ShardReadHandler {
     }
 
     void readWithClaim() {
-      claimsLeadership = true;
+      claimedView = replica.getLeaderView();
       queueRead();
     }
 
@@ -143,7 +144,7 @@ final class ShardReadHandler {
     }
 
     private void queueRead() {
-      term = replica.getTerm();
+
       if (readyTasks.isEmpty()) {
         loop.runAtCycleEnd(ShardReadHandler.this::runReadyTasks);
       }
@@ -156,8 +157,7 @@ final class ShardReadHandler {
     /** Returns whether the replica may still answer. Its applied state can only have advanced. */
     private boolean canAnswer() {
       return replica.isCurrent()
-          && (!claimsLeadership
-              || (replica.getTerm() == term && TermCollector.canKeepClaim(replica)));
+          && (claimedView == null || claimedView.equals(replica.getLeaderView()));
     }
 
     private void beginRead() {
@@ -212,8 +212,8 @@ final class ShardReadHandler {
       WireWriter reply =
           caller.reply().writeVarint(appliedIndex).writeVarint(lagEntries).writeVarint(lagMs);
       int claimStart = reply.beginDelimited();
-      if (claimsLeadership) {
-        TermCollector.writeClaim(replica, reply);
+      if (claimedView != null) {
+        reply.writeRaw(claimedView.getClaim());
       }
       reply.endDelimited(claimStart);
       reply
@@ -311,7 +311,7 @@ final class ShardReadHandler {
     int mode = request.readByte();
     if (mode != FOLLOWER_READ) {
       Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
-      if (mode == CLAIMED_LEADER_READ && TermCollector.canClaimLeadership(replica)) {
+      if (mode == CLAIMED_LEADER_READ && replica.getLeaderView() != null) {
         task.readWithClaim();
       } else {
         task.awaitLeaderRead();

@@ -14,7 +14,7 @@ final class SliceTable {
   static final long INITIAL_VALUE = Long.MIN_VALUE;
 
   /** A reused table begins with room for a typical result. */
-  private static final int REUSED_SLOT_COUNT = 256;
+  private static final int REUSED_SLOT_COUNT = 512;
 
   private static final int MAX_INITIAL_CAPACITY = 1024;
   static final int TYPICAL_KEY_BYTES = 28;
@@ -77,7 +77,29 @@ final class SliceTable {
 
   /** Returns the index of {@code key}, or -1. */
   int indexOf(Slice key) {
-    return slots[findSlot(key, hashKey(key))] - 1;
+    return indexOf(key, hashKey(key));
+  }
+
+  int indexOf(Slice key, int hash) {
+    return slots[findSlot(key, hash)] - 1;
+  }
+
+  /** Adds {@code key} if it is absent, and sets {@code bits} in its value, which starts at 0. */
+  void addBits(Slice key, int hash, long bits) {
+    int slot = findSlot(key, hash);
+    int entryNumber = slots[slot];
+    if (entryNumber == 0) {
+      appendEntry(slot, key, hash, bits);
+    } else {
+      entries[2 * entryNumber - 1] |= bits;
+    }
+  }
+
+  /** Appends the entries from {@code fromIndex} to before {@code toIndex} as a repeated field. */
+  void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      get(index).writeField(output, fieldNumber);
+    }
   }
 
   /** Adds {@code key}, and returns whether it was absent. */
@@ -93,20 +115,24 @@ final class SliceTable {
     if (slots[slot] != 0) {
       return slots[slot] - 1;
     }
+    appendEntry(slot, key, hash, INITIAL_VALUE);
+    return size - 1;
+  }
+
+  private void appendEntry(int slot, Slice key, int hash, long value) {
     if (2 * size == entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
     }
     key.writeTo(bytes);
     entries[2 * size] = ((long) hash << Integer.SIZE) | bytes.size();
-    setValue(size, INITIAL_VALUE);
+    setValue(size, value);
     slots[slot] = ++size;
     if (2 * size > slotCount) {
       growSlots();
     }
-    return size - 1;
   }
 
-  private static int hashKey(Slice key) {
+  static int hashKey(Slice key) {
     return (int)
         (ShardRouting.hashVertex(key.array(), key.offset(), key.length()) >>> Integer.SIZE);
   }

@@ -1,13 +1,9 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.Configuration;
-import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,13 +43,15 @@ final class TermCollector {
 
   /** A finished request, with the claims that are not confirmed yet. */
   private record Confirmation(
-      QueryExecution execution, long round, Slice claims, byte[] response, long startNs) {}
+      QueryExecution execution, long round, WireWriter claims, byte[] response, long startNs) {}
 
   private enum Verdict {
     CONFIRMED,
     PENDING,
     DEPOSED
   }
+
+  private static final Peer[] NO_PEERS = {};
 
   private final EngineLoop loop;
 
@@ -63,47 +61,29 @@ final class TermCollector {
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final List<Peer> queuedPeers = new ArrayList<>();
   private List<Confirmation> confirmations = new ArrayList<>();
+  private final WireReader claimReader = new WireReader();
+
+  /** By shard: the nodes of its placement, or none until they are needed. */
+  private final Peer[][] votersByShard;
+
   private long nextRound = 1;
   private boolean isCheckScheduled;
 
   TermCollector(EngineLoop loop) {
     this.loop = loop;
+    this.votersByShard = new Peer[loop.getTopology().getShardCount()][];
+    loop.getTopology()
+        .addListener(
+            new Topology.Listener() {
+              @Override
+              public void onMapChanged() {
+                Arrays.fill(votersByShard, NO_PEERS);
+              }
+            });
+    Arrays.fill(votersByShard, NO_PEERS);
     this.incarnation = loop.getRandom().nextLong();
     loop.getMessenger()
         .register(TermReporter.REPORT, (senderNode, _, _, report) -> onReport(senderNode, report));
-  }
-
-  /**
-   * Returns whether {@code replica} may answer with a claim. A new leader, and one whose voters are
-   * changing, use ReadIndex instead.
-   */
-  static boolean canClaimLeadership(Replica replica) {
-    return canKeepClaim(replica) && replica.getAppliedIndex() >= replica.getRaft().commitIndex();
-  }
-
-  /**
-   * Returns whether a read that passed {@link #canClaimLeadership} in this term may still answer.
-   * It need not see what has committed since.
-   */
-  static boolean canKeepClaim(Replica replica) {
-    RaftNode raft = replica.getRaft();
-    return raft.isLeaderReady()
-        && raft.isCurrent()
-        && replica.getAppliedIndex() >= raft.configuration().index();
-  }
-
-  /** Writes the shard, the term, the required number of confirmations, and the other voters. */
-  static void writeClaim(Replica replica, WireWriter output) {
-    Configuration configuration = replica.getRaft().configuration();
-    int leader = replica.getLoop().getNodeId();
-    output.writeVarint(replica.getShard()).writeVarint(replica.getTerm());
-    output.writeVarint(configuration.quorumSize() - (configuration.isVoter(leader) ? 1L : 0L));
-    for (int index = 0; index < configuration.voters().size(); index++) {
-      int voter = configuration.voters().get(index);
-      if (voter != leader) {
-        output.writeVarint(voter);
-      }
-    }
   }
 
   /** Returns the first round whose probes are sent after this call. */
@@ -115,11 +95,16 @@ final class TermCollector {
    * Probes the presumed followers of {@code shard}, unless that happened in or after {@code round}.
    */
   void probeFollowers(int shard, long round) {
-    ShardPlacement placement = loop.getTopology().getPlacement(shard);
+    if (votersByShard[shard].length == 0) {
+      votersByShard[shard] =
+          loop.getTopology().getPlacement(shard).getNodesList().stream()
+              .map(this::getPeer)
+              .toArray(Peer[]::new);
+    }
     int leader = loop.getTopology().getLeader(shard);
-    for (int index = 0; index < placement.getNodesCount(); index++) {
-      if (placement.getNodes(index) != leader) {
-        requestProbe(getPeer(placement.getNodes(index)), round);
+    for (Peer voter : votersByShard[shard]) {
+      if (voter.requiredRound < round && voter.nodeId != leader) {
+        requestProbe(voter, round);
       }
     }
   }
@@ -129,21 +114,18 @@ final class TermCollector {
    * restarts it with ReadIndex if one cannot be.
    */
   void confirmClaims(QueryExecution execution, long round, WireWriter claims, byte[] response) {
-    checkClaims(
-        new Confirmation(execution, round, new Slice().wrap(claims), response, loop.getNowNs()));
+    checkClaims(new Confirmation(execution, round, claims, response, loop.getNowNs()));
   }
 
   /**
    * Returns whether reports of {@code round} or later confirm a claim, and probes the voters
    * without one.
    */
-  boolean isConfirmed(Slice encodedClaim, long round) {
-    return checkClaim(encodedClaim, round) == Verdict.CONFIRMED;
+  boolean isConfirmed(byte[] array, int offset, int length, long round) {
+    return checkClaim(claimReader.wrap(array, offset, length), round) == Verdict.CONFIRMED;
   }
 
-  private Verdict checkClaim(Slice encodedClaim, long round) {
-    WireReader claim =
-        new WireReader(encodedClaim.array(), encodedClaim.offset(), encodedClaim.length());
+  private Verdict checkClaim(WireReader claim, long round) {
     int shard = claim.readVarint32();
     long term = claim.readVarint();
     int missingCount = claim.readVarint32();
@@ -166,11 +148,13 @@ final class TermCollector {
 
   private void checkClaims(Confirmation confirmation) {
     WireReader claims =
-        new WireReader(confirmation.claims().array(), 0, confirmation.claims().length());
-    Slice claim = new Slice();
+        new WireReader(confirmation.claims().array(), 0, confirmation.claims().size());
     Verdict verdict = Verdict.CONFIRMED;
     while (verdict == Verdict.CONFIRMED && claims.hasRemaining()) {
-      verdict = checkClaim(claim.readDelimited(claims), confirmation.round());
+      int length = claims.readVarint32();
+      verdict =
+          checkClaim(
+              claimReader.wrap(claims.array(), claims.skip(length), length), confirmation.round());
     }
     if (verdict == Verdict.CONFIRMED) {
       confirmation

@@ -112,15 +112,9 @@ final class Traversal {
     QueryBudget budget = execution.getBudget();
     SliceTable neighbors =
         isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
-    forEachEdge(
-        hop,
-        (vertexIndex, edge) -> {
-          int oldSize = neighbors.size();
-          int index = neighbors.intern(edge.getNeighbor());
-          long startBits = index == oldSize ? 0 : neighbors.getValue(index);
-          neighbors.setValue(index, startBits | hop.vertices().getValue(vertexIndex));
-        },
-        () -> next.accept(neighbors));
+    SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
+    execution.runSlices(
+        new NeighborCollector(hop, neighbors, excludedVertices), () -> next.accept(neighbors));
   }
 
   private void respondWithVertices(SliceTable vertices) {

@@ -9,7 +9,6 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The operators that read the vertices of a table. */
 final class VertexLookup {
@@ -37,7 +36,7 @@ final class VertexLookup {
       boolean includesProperties,
       List<String> propertyNames) {
     if (!includesProperties && propertyNames.isEmpty()) {
-      writeVertices(execution, vertices, null);
+      writeIds(execution, vertices);
       return;
     }
     Consumer<WireWriter> operator =
@@ -53,17 +52,32 @@ final class VertexLookup {
         .start(Scatter.SHARD_OF_ITEM);
   }
 
+  private static void writeIds(QueryExecution execution, SliceTable vertices) {
+    execution.runSlices(
+        new QueryExecution.SlicedWork() {
+          private int index;
+
+          @Override
+          public boolean runSlice(int maxCount) {
+            int endIndex = Math.min(vertices.size(), index + maxCount);
+            vertices.writeFields(
+                index, endIndex, TraverseResponse.VERTICES_FIELD_NUMBER, execution.getResponse());
+            index = endIndex;
+            return index < vertices.size();
+          }
+        },
+        execution::respond);
+  }
+
   private static void writeVertices(
-      QueryExecution execution, SliceTable vertices, @Nullable Records details) {
+      QueryExecution execution, SliceTable vertices, Records details) {
     WireWriter response = execution.getResponse();
     execution.forEachIndex(
         vertices.size(),
         index -> {
           int start = response.beginDelimitedField(TraverseResponse.VERTICES_FIELD_NUMBER);
           vertices.get(index).writeTo(response);
-          if (details != null) {
-            GetVertexOperator.writeVertexDetails(details.get(index), response);
-          }
+          GetVertexOperator.writeVertexDetails(details.get(index), response);
           response.endDelimited(start);
         },
         execution::respond);

@@ -23,6 +23,8 @@ public final class EngineLoop implements Executor {
   /** A longer cycle would hold back its output while the loops that wait for it are idle. */
   private static final long MAX_TASK_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  private static final long MAX_TIME_AFTER_OUTPUT_NS = TimeUnit.MICROSECONDS.toNanos(700);
+
   private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,6 +39,7 @@ public final class EngineLoop implements Executor {
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
   private final Messenger messenger;
   private final ShardCalls calls;
   private long nowNs;
@@ -135,6 +138,20 @@ public final class EngineLoop implements Executor {
     nextCycleTasks.add(task);
   }
 
+  /**
+   * Runs {@code task} once, after a cycle's output is sent. Reads use this, so that they run
+   * together and each of a write's many hops waits for less work. The task's own messages leave
+   * with the next cycle.
+   */
+  public void runAfterOutput(Runnable task) {
+    afterOutputTasks.addLast(task);
+  }
+
+  /** Like {@link #runAfterOutput}, but ahead of the other tasks. */
+  public void continueAfterOutput(Runnable task) {
+    afterOutputTasks.addFirst(task);
+  }
+
   public void schedule(long delayNs, Runnable task) {
     timers.add(nowNs + Math.max(1, delayNs), task);
   }
@@ -184,7 +201,8 @@ public final class EngineLoop implements Executor {
   /**
    * Runs pending tasks and timers, and sends all output.
    *
-   * @return the time in nanoseconds until the next cycle is due if no input arrives; 0 if at once
+   * @return the time in nanoseconds until the next cycle is due if no input arrives; 0 if work
+   *     remains, and 1 if only output does
    */
   public long runCycle() {
     try {
@@ -195,11 +213,15 @@ public final class EngineLoop implements Executor {
       runSubmittedTasks();
       timers.runExpired(nowNs);
       finishCycle();
+      runAfterOutputTasks();
     } catch (RuntimeException | Error e) {
       platform.halt(e);
     }
-    if (messenger.hasLocalMessages() || !nextCycleTasks.isEmpty()) {
+    if (!afterOutputTasks.isEmpty() || !nextCycleTasks.isEmpty()) {
       return 0;
+    }
+    if (messenger.hasUnsentMessages() || !cycleEndTasks.isEmpty()) {
+      return 1;
     }
     return Math.clamp(timers.getNextDeadlineNs() - nowNs, 0, MAX_IDLE_NS);
   }
@@ -217,6 +239,21 @@ public final class EngineLoop implements Executor {
     } while (++taskCount < MAX_TASKS_PER_CYCLE
         && platform.getMonotonicTimeNs() - nowNs < MAX_TASK_TIME_PER_CYCLE_NS);
     runNextCycle(() -> {});
+  }
+
+  private void runAfterOutputTasks() {
+    if (afterOutputTasks.isEmpty()) {
+      return;
+    }
+    refreshClock();
+    long endNs = nowNs + MAX_TIME_AFTER_OUTPUT_NS;
+    for (int count = 1; !afterOutputTasks.isEmpty() && count < MAX_TASKS_PER_CYCLE; count++) {
+      afterOutputTasks.remove().run();
+      if (count % 4 == 0 && platform.getMonotonicTimeNs() > endNs) {
+        break;
+      }
+    }
+    messenger.flushToLoops();
   }
 
   private void finishCycle() {

@@ -142,6 +142,10 @@ public final class Messenger {
     return localBatch.size() > 0;
   }
 
+  boolean hasUnsentMessages() {
+    return hasLocalMessages() || !pendingNodeBatches.isEmpty();
+  }
+
   void dispatchLocalMessages() {
     if (hasLocalMessages()) {
       byte[] bytes = localBatch.takeBytes();

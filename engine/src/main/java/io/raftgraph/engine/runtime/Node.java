@@ -3,8 +3,11 @@ package io.raftgraph.engine.runtime;
 import io.raftgraph.protocol.v1.ClusterMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The state that all loops of a node share. Thread-safe. */
@@ -28,24 +31,29 @@ public final class Node {
   }
 
   /**
-   * Spreads shards in order of leadership preference, so each loop leads equally many, also after a
-   * failover.
+   * Gives each shard the loop that is least loaded on the shard's nodes. Nodes that start from the
+   * same map with equally many loops agree, so a shard's Raft messages arrive on the loop that owns
+   * it.
    */
   private static int[] assignLoops(NodeConfig config, Topology topology) {
     int[] loopIndexes = new int[topology.getMetadataShard() + 1];
-    List<Integer> shards =
-        IntStream.range(0, loopIndexes.length)
-            .boxed()
-            .sorted(
-                Comparator.comparing(
-                    shard ->
-                        shard == topology.getMetadataShard()
-                            ? -1
-                            : topology.getPlacement(shard).getNodesList().indexOf(config.nodeId()),
-                    Integer::compareUnsigned))
-            .toList();
-    for (int rank = 0; rank < shards.size(); rank++) {
-      loopIndexes[shards.get(rank)] = rank % config.loopCount();
+    Map<Integer, int[]> loadsByNode = new HashMap<>();
+    for (int shard = 0; shard < loopIndexes.length; shard++) {
+      List<int[]> loads =
+          topology.getPlacement(shard).getNodesList().stream()
+              .map(node -> loadsByNode.computeIfAbsent(node, _ -> new int[config.loopCount()]))
+              .collect(Collectors.toCollection(ArrayList::new));
+      // The preferred leader counts twice.
+      loads.add(loads.getFirst());
+      int loopIndex =
+          IntStream.range(0, config.loopCount())
+              .boxed()
+              .min(
+                  Comparator.comparingInt(
+                      loop -> loads.stream().mapToInt(load -> load[loop]).sum()))
+              .orElseThrow();
+      loads.forEach(load -> load[loopIndex]++);
+      loopIndexes[shard] = loopIndex;
     }
     return loopIndexes;
   }

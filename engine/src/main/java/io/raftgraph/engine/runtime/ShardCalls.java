@@ -98,6 +98,14 @@ public final class ShardCalls {
     start(call, ShardCall.Target.NODE, shard, type, deadlineNs);
   }
 
+  /**
+   * Like {@link #callNode}, for a call that any loop can answer. It runs on the loop that receives
+   * it.
+   */
+  public void callAnyLoop(int nodeId, MessageType type, long deadlineNs, ShardCall call) {
+    callNode(nodeId, ~loop.getIndex(), type, deadlineNs, call);
+  }
+
   /** Forgets {@code call} if it is pending; neither of its callbacks runs. */
   public void cancel(ShardCall call) {
     if (pendingCalls.find(call.id) != null) {

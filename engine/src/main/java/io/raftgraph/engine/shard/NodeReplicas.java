@@ -31,6 +31,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             platform.createRandom(),
             this);
     node.getServices().add(NodeStorage.class, storage);
+    node.getServices().add(LeaderViews.class, new LeaderViews(node.getControlLoop().getTopology()));
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);

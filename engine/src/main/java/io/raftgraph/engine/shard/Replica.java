@@ -36,6 +36,7 @@ public final class Replica {
   private final WaiterQueue readWaiters = new WaiterQueue();
   private final WaiterQueue appliedWaiters = new WaiterQueue();
   private final Runnable flushTask = this::flush;
+  private final LeaderViews leaderViews;
   private AppliedState applied;
   private @Nullable RepairProgress repairProgress;
   private boolean isFlushRequested;
@@ -47,6 +48,7 @@ public final class Replica {
     this.shard = applied.getState().getShard();
     this.log = log;
     this.applied = applied;
+    this.leaderViews = loop.getNode().getServices().get(LeaderViews.class);
     this.host = new ReplicaRaftHost(this, replicas);
     this.proposer = new Proposer(this);
     this.checkpointer = new Checkpointer(this);
@@ -143,6 +145,11 @@ public final class Replica {
   /** Returns whether the replica leads and admits new work now. */
   public boolean isWritable() {
     return isLeader() && raft.canPropose();
+  }
+
+  /** Returns null unless the replica leads and may answer reads with a claim. */
+  public @Nullable LeaderView getLeaderView() {
+    return leaderViews.get(shard);
   }
 
   public long getLagEntries() {
@@ -323,24 +330,34 @@ public final class Replica {
     }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
-      applied.apply(logEntry, prepared);
+      LeaderView view = getLeaderView();
+      if (view == null) {
+        applied.apply(logEntry, prepared);
+      } else {
+        view.applyEntry(applied, logEntry);
+      }
       log.commitEntry(logEntry, getState().getLoggedTimeMs());
       replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
     } catch (CorruptFileException e) {
       quarantine(e);
       return;
     }
+    if (entry.type() == Entry.CONFIGURATION) {
+      leaderViews.publish(this);
+    }
     proposer.onEntryApplied(entry.index());
     appliedWaiters.releaseThrough(entry.index());
   }
 
   void onStateChanged() {
+    leaderViews.revoke(shard);
     boolean wasLeader = isLeader();
     proposer.onStateChanged();
     if ((wasLeader && !isLeader()) || !isCurrent()) {
       readWaiters.abortAll();
     }
     replicas.notifyListeners(listener -> listener.onRoleChanged(this));
+    leaderViews.publish(this);
   }
 
   void onReadConfirmed(long round, long readIndex) {

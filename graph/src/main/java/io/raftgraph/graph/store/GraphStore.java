@@ -24,6 +24,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
 
   private static final Slice NO_PROPERTIES = new Slice();
 
+  private final StoreLock lock = new StoreLock();
   private final MutationQueue queue = new MutationQueue();
   private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
@@ -33,6 +34,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
   private volatile @Nullable MutationBacklog backlog;
 
   private Snapshot snapshot;
+  private boolean isClosed;
   private long frozenGeneration;
   private long installedGeneration;
 
@@ -135,6 +137,37 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     finishMutation();
   }
 
+  /**
+   * Excludes the reads of other threads until {@link #endUpdate}. Reentrant. If other threads read,
+   * the owner must enclose its mutations, followed by {@link #applyQueue}, in an update.
+   */
+  public void beginUpdate() {
+    lock.lockWrite();
+  }
+
+  public void endUpdate() {
+    lock.unlockWrite();
+  }
+
+  /**
+   * Lets the calling thread read with cursors of its own until {@link #endSharedRead}. Returns
+   * false if the store is closed, has a backlog or is in a long update. Thread-safe.
+   */
+  public boolean tryBeginSharedRead() {
+    if (!lock.tryLockRead()) {
+      return false;
+    }
+    if (isClosed || backlog != null) {
+      lock.unlockRead();
+      return false;
+    }
+    return true;
+  }
+
+  public void endSharedRead() {
+    lock.unlockRead();
+  }
+
   public void addEdgeListener(EdgeListener listener) {
     edgeListeners.add(listener);
   }
@@ -193,6 +226,15 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
 
   /** Like {@link #freeze}, but the result must not be read until the backlog has been applied. */
   public FrozenGraph freezeBehindBacklog() {
+    beginUpdate();
+    try {
+      return freezeDelta();
+    } finally {
+      endUpdate();
+    }
+  }
+
+  private FrozenGraph freezeDelta() {
     beginChange();
     applyQueue();
     int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
@@ -217,6 +259,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
       return;
     }
     installedGeneration = frozen.generation;
+    beginUpdate();
     List<Delta> mergedDeltas = List.of(frozen.deltas);
     List<Delta> remainingDeltas = new ArrayList<>();
     for (Delta delta : deltas) {
@@ -230,6 +273,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     snapshot.release();
     snapshot = merged.retain();
     resetSnapshotCaches();
+    endUpdate();
   }
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
@@ -252,6 +296,9 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
 
   @Override
   public void close() {
+    beginUpdate();
+    isClosed = true;
+    endUpdate();
     releaseLayers();
     freeLocationCache();
     MutationBacklog current = backlog;

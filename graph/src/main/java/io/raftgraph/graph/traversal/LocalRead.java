@@ -59,7 +59,7 @@ public final class LocalRead {
     }
   }
 
-  static long readArgument(WireReader request) {
+  public static long readArgument(WireReader request) {
     return request.readBoolean() ? request.readLong() : Long.MIN_VALUE;
   }
 
@@ -68,8 +68,21 @@ public final class LocalRead {
     request.wrap(requestBytes, 0, requestBytes.length);
     maxEdgeCount = request.readVarint();
     maxOutputBytes = request.readVarint32();
-    int parametersLength = request.readVarint32();
-    parameters.wrap(requestBytes, request.skip(parametersLength), parametersLength);
+    configureOperator(request);
+    isRecordOpen = false;
+    edgeCount = 0;
+    completedEdgeCount = 0;
+    completedBytes = 0;
+    exceededEdgeLimit = false;
+  }
+
+  /**
+   * Reads the operator's delimited parameters from {@code input}, whose bytes must stay unchanged
+   * while it runs.
+   */
+  public void configureOperator(WireReader input) {
+    int parametersLength = input.readVarint32();
+    parameters.wrap(input.array(), input.skip(parametersLength), parametersLength);
     int operatorId = parameters.readByte();
     operator =
         switch (operatorId) {
@@ -85,12 +98,44 @@ public final class LocalRead {
                       + "; complete the upgrade");
         };
     operator.configure(parameters);
-    isRecordOpen = false;
-    edgeCount = 0;
+  }
 
-    completedEdgeCount = 0;
-    completedBytes = 0;
-    exceededEdgeLimit = false;
+  /**
+   * Runs the configured operator on one item without slicing. Appends the number of examined edges
+   * and the record's length, as 32-bit integers, and the record.
+   *
+   * @return the cost, or -1 if it exceeds {@code maxCost} or {@code target} exceeds {@code
+   *     maxTargetBytes}; the appended bytes are then incomplete
+   */
+  public int readItem(
+      GraphStore store,
+      Slice singleItem,
+      long argument,
+      int maxCost,
+      int maxTargetBytes,
+      WireWriter target) {
+    int recordOffset = target.reserve(2 * Integer.BYTES) + 2 * Integer.BYTES;
+    try {
+      operator.beginRecord(store, singleItem, argument, target);
+      int cost = 0;
+      for (int examinedCount = 0; cost <= maxCost; examinedCount++) {
+        int edgeCost = operator.examineEdge(target);
+        if (target.size() > maxTargetBytes) {
+          break;
+        }
+        if (edgeCost == 0) {
+          target.setInt(recordOffset - 2 * Integer.BYTES, examinedCount);
+          target.setInt(recordOffset - Integer.BYTES, target.size() - recordOffset);
+          return ITEM_COST + cost;
+        }
+        int runCount = operator.examineRun(maxCost - cost, target);
+        examinedCount += runCount;
+        cost += edgeCost + runCount;
+      }
+      return -1;
+    } finally {
+      expand.closeRecord();
+    }
   }
 
   /**

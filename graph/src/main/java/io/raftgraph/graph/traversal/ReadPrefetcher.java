@@ -14,7 +14,7 @@ public final class ReadPrefetcher {
   private final ExpandParameters selection = new ExpandParameters();
   private final WireReader request = new WireReader();
   private final WireReader parameters = new WireReader();
-  private final Slice vertex = new Slice();
+  private final Slice item = new Slice();
   private int vertexCount;
 
   /**
@@ -24,18 +24,26 @@ public final class ReadPrefetcher {
     // The two limits precede the parameters.
     request.wrap(requestBytes, 0, requestBytes.length).readVarint();
     request.readVarint();
-    int parametersLength = request.readVarint32();
-    parameters.wrap(requestBytes, request.skip(parametersLength), parametersLength);
-    if (parameters.readByte() != LocalOperator.EXPAND) {
-      return;
-    }
-    selection.readListSelection(parameters);
-    while (request.hasRemaining() && !lists.isFull() && !selection.labels.isEmpty()) {
-      vertex.readDelimited(request);
+    boolean namesLists = selectLists(request);
+    while (namesLists && request.hasRemaining() && !lists.isFull()) {
+      addListsOfVertex(store, item.readDelimited(request));
       LocalRead.readArgument(request);
-      addListsOfVertex(store);
       vertexCount++;
     }
+  }
+
+  /**
+   * Reads an operator's delimited parameters from {@code input}, and returns whether they name edge
+   * lists.
+   */
+  public boolean selectLists(WireReader input) {
+    int parametersLength = input.readVarint32();
+    parameters.wrap(input.array(), input.skip(parametersLength), parametersLength);
+    if (parameters.readByte() != LocalOperator.EXPAND) {
+      return false;
+    }
+    selection.readListSelection(parameters);
+    return !selection.labels.isEmpty();
   }
 
   /** Returns whether the lists of a further request might not fit the batch. */
@@ -48,7 +56,8 @@ public final class ReadPrefetcher {
     lists.loadLists();
   }
 
-  private void addListsOfVertex(GraphStore store) {
+  /** Adds the lists of {@code vertex} that the last {@link #selectLists} named. */
+  public void addListsOfVertex(GraphStore store, Slice vertex) {
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
         lists.addList(

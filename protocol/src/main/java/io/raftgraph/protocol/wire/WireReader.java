@@ -30,8 +30,12 @@ public final class WireReader {
     this.limit = offset + length;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public WireReader wrap(byte[] array, int offset, int length) {
-    this.array = array;
+    // Skipping the store avoids the collector's write barrier.
+    if (this.array != array) {
+      this.array = array;
+    }
     this.position = offset;
     this.limit = offset + length;
     return this;
@@ -109,22 +113,32 @@ public final class WireReader {
 
   private long readVarintBytewise() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    byte[] source = array;
+    int offset = position;
+    for (int shift = 0; shift < Long.SIZE && offset < limit; shift += 7) {
+      byte next = source[offset++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = offset;
         return value;
       }
     }
-    throw new MalformedDataException("varint is longer than 10 bytes");
+    throw new MalformedDataException("varint is truncated or longer than 10 bytes");
   }
 
   /** Reads a varint that must be a non-negative int. */
   public int readVarint32() {
     // Nearly every tag and length has one byte.
-    if (position < limit && array[position] >= 0) {
-      return array[position++];
+    int offset = position;
+    int value = offset < limit ? array[offset] : -1;
+    if (value < 0) {
+      return readLongVarint32();
     }
+    position = offset + 1;
+    return value;
+  }
+
+  private int readLongVarint32() {
     return readMultiByteVarint32();
   }
 

@@ -60,15 +60,17 @@ public final class WireWriter {
    * #array} afterwards.
    */
   public int reserve(int length) {
-    ensureCapacity(length);
     int offset = size;
-    size += length;
+    if (length > array.length - offset) {
+      growArray(length);
+    }
+    size = offset + length;
     return offset;
   }
 
   public WireWriter writeByte(int value) {
-    ensureCapacity(1);
-    array[size++] = (byte) value;
+    int offset = reserve(1);
+    array[offset] = (byte) value;
     return this;
   }
 
@@ -95,8 +97,8 @@ public final class WireWriter {
   }
 
   public WireWriter writeVarint(long value) {
-    ensureCapacity(MAX_VARINT_BYTES);
-    size = setVarint(size, value);
+    int offset = reserve(MAX_VARINT_BYTES);
+    size = setVarint(array, offset, value);
     return this;
   }
 
@@ -133,7 +135,10 @@ public final class WireWriter {
 
   /** Writes a protobuf varint field. */
   public WireWriter writeVarintField(int fieldNumber, long value) {
-    return writeVarint((long) fieldNumber << 3).writeVarint(value);
+    int offset = reserve(2 * MAX_VARINT_BYTES);
+    byte[] target = array;
+    size = setVarint(target, setVarint(target, offset, (long) fieldNumber << 3), value);
+    return this;
   }
 
   /** Writes the tag of a length-delimited protobuf field. */
@@ -163,22 +168,17 @@ public final class WireWriter {
       reserve(extraBytes);
       System.arraycopy(array, start, array, start + extraBytes, length);
     }
-    setVarint(start - 1, length);
+    setVarint(array, start - 1, length);
   }
 
-  private int setVarint(int offset, long value) {
+  /** Writes a varint at {@code offset} of {@code array}, and returns the offset after it. */
+  public static int setVarint(byte[] array, int offset, long value) {
     while ((value & ~0x7FL) != 0) {
       array[offset++] = (byte) (value | 0x80);
       value >>>= 7;
     }
     array[offset] = (byte) value;
     return offset + 1;
-  }
-
-  private void ensureCapacity(int length) {
-    if (length > array.length - size) {
-      growArray(length);
-    }
   }
 
   private void growArray(int length) {

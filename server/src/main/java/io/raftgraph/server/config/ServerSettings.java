@@ -86,7 +86,7 @@ public final class ServerSettings {
   public static final Setting<Duration> CYCLE_INTERVAL =
       Setting.ofDuration(
           "node.cycle_interval",
-          "400us",
+          "600us",
           "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every third interval.");
   public static final Setting<Boolean> ASYNC_TEARDOWN =
       Setting.ofBoolean(

@@ -66,6 +66,10 @@ final class BatchCallReader {
     return true;
   }
 
+  boolean isWrite() {
+    return requestField == BatchCall.WRITE_FIELD_NUMBER;
+  }
+
   /** Returns the first shard of the current call, or {@link BatchMethod#NO_SHARD}. */
   int findShard(int shardCount) {
     BatchMethod method = BatchMethod.find(requestField);

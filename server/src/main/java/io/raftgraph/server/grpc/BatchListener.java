@@ -20,8 +20,8 @@ import org.agrona.collections.IntArrayList;
 /**
  * Serves one {@code GraphService.Batch} stream. Confined to the loop of its connection.
  *
- * <p>Each call runs on the loop that owns its first shard. That spreads the decoding of one
- * connection over all cores, and costs no extra hand-off: the call has to reach that loop anyway.
+ * <p>A write runs on the loop that owns its first shard, which it has to reach anyway. Reads run
+ * where {@link LoopBalancer} finds spare time.
  *
  * <p>The stream stops reading while the client does not read its results, or while other loops have
  * not yet taken the calls that were passed to them.
@@ -30,6 +30,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_UNSENT_BYTES = 4 << 20;
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final long QUEUE_POLL_MS = 1;
+  private static final int READS_PER_GROUP = 32;
 
   /** An empty call takes two bytes, and its error result about eighty. */
   private static final int MAX_CALLS_PER_MESSAGE = 100_000;
@@ -40,7 +41,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final SendBudget budget;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
-  private final IntArrayList[] callOffsetsByLoop;
+  private final IntArrayList[] writeOffsetsByLoop;
+  private final IntArrayList[] readOffsetsByLoop;
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Runnable flushTask = this::flushResponse;
@@ -59,11 +61,16 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.stream = stream;
     this.budget = api.sendBudget().createConnectionBudget();
     this.workers = new BatchWorker[api.loops().size()];
-    this.callOffsetsByLoop = new IntArrayList[workers.length];
+    this.writeOffsetsByLoop = new IntArrayList[workers.length];
+    this.readOffsetsByLoop = new IntArrayList[workers.length];
     this.balancer =
-        new LoopBalancer(workers.length, loopIndex -> api.loops().get(loopIndex).getPausedNs());
+        new LoopBalancer(
+            workers.length,
+            thread.getIndex(),
+            loopIndex -> api.loops().get(loopIndex).getSpareNs());
     Arrays.setAll(workers, this::createWorker);
-    Arrays.setAll(callOffsetsByLoop, _ -> new IntArrayList());
+    Arrays.setAll(writeOffsetsByLoop, _ -> new IntArrayList());
+    Arrays.setAll(readOffsetsByLoop, _ -> new IntArrayList());
   }
 
   /**
@@ -96,7 +103,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     }
     // This loop is last, so that the others work in parallel with it.
     for (int step = 1; step <= workers.length; step++) {
-      startCalls((thread.getIndex() + step) % workers.length, batch);
+      int loopIndex = (thread.getIndex() + step) % workers.length;
+      startCalls(
+          loopIndex,
+          batch,
+          takeOffsets(writeOffsetsByLoop[loopIndex]),
+          takeOffsets(readOffsetsByLoop[loopIndex]));
     }
     requestMessage();
   }
@@ -137,37 +149,48 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     BatchCallReader reader = new BatchCallReader();
     balancer.update(System.nanoTime());
     reader.seek(batch, 0);
+    int readCount = 0;
+    int readLoop = 0;
     for (int callCount = 1; reader.readNext(); callCount++) {
       if (callCount > MAX_CALLS_PER_MESSAGE) {
         throw new MalformedDataException("it has more than " + MAX_CALLS_PER_MESSAGE + " calls");
       }
-      int shard = reader.findShard(shardCount);
-      EngineLoop target = shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
-      callOffsetsByLoop[balancer.selectLoop(target.getIndex())].addInt(reader.callOffset);
+      if (reader.isWrite()) {
+        int shard = reader.findShard(shardCount);
+        EngineLoop target =
+            shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
+        writeOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);
+      } else {
+        if (readCount++ % READS_PER_GROUP == 0) {
+          readLoop = balancer.selectLoop();
+        }
+        readOffsetsByLoop[readLoop].addInt(reader.callOffset);
+      }
     }
   }
 
-  private void startCalls(int loopIndex, byte[] batch) {
-    if (callOffsetsByLoop[loopIndex].isEmpty()) {
+  private static int[] takeOffsets(IntArrayList offsets) {
+    int[] taken = offsets.toIntArray();
+    offsets.clear();
+    return taken;
+  }
+
+  private void startCalls(int loopIndex, byte[] batch, int[] writeOffsets, int[] readOffsets) {
+    if (writeOffsets.length + readOffsets.length == 0) {
       return;
     }
-    int[] offsets = callOffsetsByLoop[loopIndex].toIntArray();
-    callOffsetsByLoop[loopIndex].clear();
-    unansweredCount += offsets.length;
-    BatchWorker worker = workers[loopIndex];
-    if (loopIndex == thread.getIndex()) {
-      worker.startCalls(batch, offsets);
-      return;
-    }
+    unansweredCount += writeOffsets.length + readOffsets.length;
     queuedBytes.addAndGet(batch.length);
-    api.loops()
-        .get(loopIndex)
-        .getIoLoop()
-        .execute(
-            () -> {
-              queuedBytes.addAndGet(-batch.length);
-              worker.startCalls(batch, offsets);
-            });
+    BatchWorker worker = workers[loopIndex];
+    Runnable task =
+        () ->
+            worker.startCalls(
+                batch, writeOffsets, readOffsets, () -> queuedBytes.addAndGet(-batch.length));
+    if (loopIndex == thread.getIndex()) {
+      task.run();
+    } else {
+      api.loops().get(loopIndex).getIoLoop().execute(task);
+    }
   }
 
   private void requestMessage() {
@@ -183,22 +206,23 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   /** Passes results from the calling loop to that of the connection. */
-  private void forwardResults(byte[] results, int resultCount) {
+  private void forwardResults(byte[] buffer, int length, int resultCount) {
+    byte[] results = Arrays.copyOf(buffer, length);
     int queuedResultBytes = budget.reserve(results.length);
     thread
         .getIoLoop()
         .execute(
             () -> {
-              addResults(results, resultCount);
+              addResults(results, length, resultCount);
               budget.release(queuedResultBytes);
             });
   }
 
-  private void addResults(byte[] results, int resultCount) {
+  private void addResults(byte[] results, int length, int resultCount) {
     if (response.size() == 0) {
       thread.runAfterCycle(flushTask);
     }
-    response.writeRaw(results);
+    response.writeRaw(results, 0, length);
     unansweredCount -= resultCount;
     if (response.size() >= BatchWorker.FLUSH_BYTES) {
       sendResponse();

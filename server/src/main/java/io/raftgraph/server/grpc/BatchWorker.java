@@ -22,7 +22,8 @@ import io.raftgraph.server.security.Principal;
 final class BatchWorker {
   /** Receives encoded {@code BatchResponse.results} fields on the worker's loop. */
   interface ResultSink {
-    void acceptResults(byte[] results, int resultCount);
+    /** The first {@code length} bytes of {@code results} are valid only during the call. */
+    void acceptResults(byte[] results, int length, int resultCount);
   }
 
   /** Results are passed on before the cycle ends once they reach this size. */
@@ -60,8 +61,26 @@ final class BatchWorker {
     this.sink = sink;
   }
 
-  /** Starts the calls at {@code callOffsets} of a well-formed {@code batch}. */
-  void startCalls(byte[] batch, int[] callOffsets) {
+  /**
+   * Starts the calls at the given offsets of a well-formed {@code batch}: the writes at once, and
+   * the reads after the cycle's output.
+   */
+  void startCalls(byte[] batch, int[] writeOffsets, int[] readOffsets, Runnable onStarted) {
+    if (writeOffsets.length > 0) {
+      startCalls(batch, writeOffsets);
+    }
+    if (readOffsets.length == 0) {
+      onStarted.run();
+      return;
+    }
+    thread.runAfterOutput(
+        () -> {
+          startCalls(batch, readOffsets);
+          onStarted.run();
+        });
+  }
+
+  private void startCalls(byte[] batch, int[] callOffsets) {
     BatchCallReader reader = new BatchCallReader();
     dispatcher.beginRequests();
     for (int offset : callOffsets) {
@@ -104,11 +123,9 @@ final class BatchWorker {
 
   private void flushResults() {
     if (resultCount > 0) {
-      byte[] encoded = results.toByteArray();
-      int count = resultCount;
-      results = encoded.length > 2 * FLUSH_BYTES ? new WireWriter() : results.clear();
+      sink.acceptResults(results.array(), results.size(), resultCount);
+      results = results.size() > 2 * FLUSH_BYTES ? new WireWriter() : results.clear();
       resultCount = 0;
-      sink.acceptResults(encoded, count);
     }
   }
 

@@ -1,60 +1,68 @@
 package io.raftgraph.server.grpc;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 
 /**
- * Diverts a share of one stream's calls from a loop with little spare time to the loop with the
- * most. A hot shard's reads and writes stay on its loop, but any loop can coordinate them. Not
- * thread-safe.
+ * Divides the reads of one stream among the loops. They stay on the loop of the connection, which
+ * needs no hand-off, unless another has more spare time. Not thread-safe.
  */
 final class LoopBalancer {
-  private static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final int SHARE_STEPS = 16;
+  static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  static final int SLOT_COUNT = 32;
+
+  /** Coprime to {@link #SLOT_COUNT}, so that adjacent slots are used at distant times. */
+  private static final int SLOT_STRIDE = 13;
 
   /** Spare times that differ by less than this fraction of the elapsed time count as equal. */
-  private static final int TOLERANCE_DIVISOR = 8;
+  private static final int TOLERANCE_DIVISOR = 10;
 
   private final IntToLongFunction spareTimeNs;
+  private final int homeLoop;
   private final long[] lastSpareNs;
   private final long[] recentSpareNs;
-  private final int[] divertedShares;
-  private int idlestLoop;
+  private final int[] loopsBySlot = new int[SLOT_COUNT];
   private long lastUpdateNs;
-  private int callCount;
+  private int slot;
 
-  LoopBalancer(int loopCount, IntToLongFunction spareTimeNs) {
+  LoopBalancer(int loopCount, int homeLoop, IntToLongFunction spareTimeNs) {
     this.spareTimeNs = spareTimeNs;
+    this.homeLoop = homeLoop;
     this.lastSpareNs = new long[loopCount];
     this.recentSpareNs = new long[loopCount];
-    this.divertedShares = new int[loopCount];
+    Arrays.fill(loopsBySlot, homeLoop);
   }
 
+  /** Once per interval, moves a slot from the busiest loop that has one to the idlest. */
   void update(long nowNs) {
     long elapsedNs = Math.abs(nowNs - lastUpdateNs);
     if (elapsedNs < UPDATE_INTERVAL_NS) {
       return;
     }
     lastUpdateNs = nowNs;
-    idlestLoop = 0;
+    int idlestLoop = 0;
     for (int loop = 0; loop < lastSpareNs.length; loop++) {
-      recentSpareNs[loop] = spareTimeNs.applyAsLong(loop) - lastSpareNs[loop];
-      lastSpareNs[loop] += recentSpareNs[loop];
+      long spareNs = spareTimeNs.applyAsLong(loop);
+      recentSpareNs[loop] =
+          spareNs - lastSpareNs[loop] + (loop == homeLoop ? elapsedNs / TOLERANCE_DIVISOR : 0);
+      lastSpareNs[loop] = spareNs;
       if (recentSpareNs[loop] > recentSpareNs[idlestLoop]) {
         idlestLoop = loop;
       }
     }
-    for (int loop = 0; loop < lastSpareNs.length; loop++) {
-      boolean isBusier =
-          recentSpareNs[idlestLoop] - recentSpareNs[loop] > elapsedNs / TOLERANCE_DIVISOR;
-      divertedShares[loop] =
-          Math.clamp(divertedShares[loop] + (isBusier ? 1L : -1L), 0, SHARE_STEPS);
+    int busiestSlot = 0;
+    for (int candidate = 1; candidate < SLOT_COUNT; candidate++) {
+      if (recentSpareNs[loopsBySlot[candidate]] < recentSpareNs[loopsBySlot[busiestSlot]]) {
+        busiestSlot = candidate;
+      }
     }
+    loopsBySlot[busiestSlot] = idlestLoop;
   }
 
-  int selectLoop(int shardLoop) {
-    return Math.floorMod(callCount++, SHARE_STEPS) < divertedShares[shardLoop]
-        ? idlestLoop
-        : shardLoop;
+  /** Returns the loop for the next group of reads. */
+  int selectLoop() {
+    slot = (slot + SLOT_STRIDE) % SLOT_COUNT;
+    return loopsBySlot[slot];
   }
 }

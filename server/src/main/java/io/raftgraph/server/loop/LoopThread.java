@@ -25,7 +25,7 @@ public final class LoopThread extends FastThreadLocalThread {
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
-  private final AtomicLong pausedNs = new AtomicLong();
+  private final AtomicLong spareNs = new AtomicLong();
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
@@ -50,12 +50,9 @@ public final class LoopThread extends FastThreadLocalThread {
     return (LoopThread) Thread.currentThread();
   }
 
-  /**
-   * Returns the total time that the {@link Pacer} has held this thread, which is its spare time on
-   * a busy node. Thread-safe.
-   */
-  public long getPausedNs() {
-    return pausedNs.getAcquire();
+  /** Returns the sum of {@link Pacer#getSpareNs} over all cycles. Thread-safe. */
+  public long getSpareNs() {
+    return spareNs.getAcquire();
   }
 
   public Pacer getPacer() {
@@ -90,6 +87,18 @@ public final class LoopThread extends FastThreadLocalThread {
     afterCycleTasks.add(task);
   }
 
+  /**
+   * Like {@link EngineLoop#runAfterOutput}, but runs {@code task} at once if the engine has not
+   * started.
+   */
+  public void runAfterOutput(Runnable task) {
+    if (engineLoop == null) {
+      task.run();
+    } else {
+      engineLoop.runAfterOutput(task);
+    }
+  }
+
   /** Causes another engine cycle. Thread-safe; makes a system call only if the loop is blocked. */
   public void wake() {
     if (!wakeRequested) {
@@ -111,9 +120,10 @@ public final class LoopThread extends FastThreadLocalThread {
     long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {
       long endNs = System.nanoTime();
+      spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs));
       startNs = pacer.pause(startNs, delayNs == 0 ? 0 : 1);
-      pausedNs.setRelease(pausedNs.getPlain() + startNs - endNs);
-      ioLoop.run(delayNs == 0 ? NON_BLOCKING : delayNs);
+      delayNs -= startNs - endNs;
+      ioLoop.run(delayNs <= 1 || pacer.isBusy(startNs) ? NON_BLOCKING : delayNs);
       delayNs = runCycle();
       // gRPC queues its writes as tasks, whose callbacks may give the engine more input.
       if (ioLoop.runNonBlockingTasks(0) > 0) {

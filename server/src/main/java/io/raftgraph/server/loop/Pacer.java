@@ -25,9 +25,23 @@ public final class Pacer {
   }
 
   public void reportConcurrency(long nowNs, int requestCount) {
-    if (requestCount >= MIN_CONCURRENCY && busyUntilNs - nowNs < BUSY_PERIOD_NS / 2) {
+    if (requestCount >= MIN_CONCURRENCY
+        && cycleIntervalNs > 0
+        && busyUntilNs - nowNs < BUSY_PERIOD_NS / 2) {
       busyUntilNs = nowNs + BUSY_PERIOD_NS;
     }
+  }
+
+  boolean isBusy(long nowNs) {
+    return busyUntilNs - nowNs > 0;
+  }
+
+  /**
+   * Returns by how much a cycle of a busy node was shorter than the interval; negative if it was
+   * longer.
+   */
+  long getSpareNs(long startNs, long endNs) {
+    return isBusy(endNs) ? Math.max(cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs) : 0;
   }
 
   /**
@@ -37,7 +51,7 @@ public final class Pacer {
   public long pause(long startNs, int cycleCount) {
     long endNs = startNs + cycleCount * cycleIntervalNs;
     long nowNs = System.nanoTime();
-    while (busyUntilNs - nowNs > 0 && endNs - nowNs > 0) {
+    while (isBusy(nowNs) && endNs - nowNs > 0) {
       LockSupport.parkNanos(endNs - nowNs);
       nowNs = System.nanoTime();
     }

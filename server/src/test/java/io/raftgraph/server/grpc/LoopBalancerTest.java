@@ -2,32 +2,51 @@ package io.raftgraph.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private final long[] spareNs = new long[2];
-  private final LoopBalancer balancer = new LoopBalancer(2, loop -> spareNs[loop]);
+  private final long[] spareNs = new long[3];
+  private final LoopBalancer balancer = new LoopBalancer(3, 1, loop -> spareNs[loop]);
   private long nowNs;
 
   @Test
-  void callsLeaveASaturatedLoopAndReturnWhenItHasSpareTime() {
-    runIntervals(8, 0);
-    assertThat(IntStream.range(0, 160).map(_ -> balancer.selectLoop(0)).sum()).isEqualTo(80);
+  void keepsReadsOnTheConnectionsLoopWhileSpareTimesAreSimilar() {
+    runIntervals(100, 55, 50, 55);
 
-    runIntervals(8, INTERVAL_NS / 2);
-    assertThat(IntStream.range(0, 160).map(_ -> balancer.selectLoop(0))).containsOnly(0);
+    assertThat(countSelections()).containsExactly(0, 32, 0);
   }
 
-  private void runIntervals(int count, long firstLoopSpareNs) {
+  @Test
+  void movesOneSlotPerIntervalToTheIdlestLoop() {
+    runIntervals(5, 30, 0, 60);
+    runIntervals(3, 60, 0, 30);
+
+    assertThat(countSelections()).containsExactly(3, 24, 5);
+  }
+
+  @Test
+  void returnsReadsWhenTheImbalanceEnds() {
+    runIntervals(10, 30, 0, 60);
+    runIntervals(10, 50, 50, 50);
+
+    assertThat(countSelections()).containsExactly(0, 32, 0);
+  }
+
+  private void runIntervals(int count, int... sparePercents) {
     for (int interval = 0; interval < count; interval++) {
-      spareNs[0] += firstLoopSpareNs;
-      spareNs[1] += INTERVAL_NS / 2;
-      nowNs += INTERVAL_NS;
+      nowNs += LoopBalancer.UPDATE_INTERVAL_NS;
+      for (int loop = 0; loop < spareNs.length; loop++) {
+        spareNs[loop] += LoopBalancer.UPDATE_INTERVAL_NS * sparePercents[loop] / 100;
+      }
       balancer.update(nowNs);
     }
+  }
+
+  private int[] countSelections() {
+    int[] counts = new int[spareNs.length];
+    for (int slot = 0; slot < LoopBalancer.SLOT_COUNT; slot++) {
+      counts[balancer.selectLoop()]++;
+    }
+    return counts;
   }
 }

@@ -1,0 +1,189 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first attempt of a small {@link Scatter}: one call per leading node instead of one per shard,
+ * and no message for the shards that this node leads. {@link NodeReadHandler} answers the calls.
+ *
+ * <p>It reports no failure. An item that a node declines, or whose shard has no leader for long, is
+ * left without a record.
+ */
+final class NodeScatter implements Runnable {
+  static final int MAX_ITEM_COUNT = 128;
+
+  /** Replies up to this total size are not charged to the budget while others are pending. */
+  private static final int MAX_REPLY_BYTES = 64 << 10;
+
+  private static final long CALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * Longer than the failover after a crash, which therefore does not run the cold code of the calls
+   * per shard.
+   */
+  private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final int NO_ITEM = -1;
+
+  /** The items of one node: a list that is linked through {@link #nextItems}. */
+  final class Part extends ShardCall {
+    private final int node;
+    private final @Nullable Part next;
+    private int firstItem = NO_ITEM;
+    private int itemCount;
+    private byte @Nullable [] reply;
+
+    Part(int node, @Nullable Part next) {
+      this.node = node;
+      this.next = next;
+    }
+
+    @Override
+    protected void writeRequest(WireWriter output) {
+      int maxBytes = Math.min(MAX_REPLY_BYTES, scatter.getParallelBytes());
+      output.writeVarint(maxBytes * itemCount / items.size()).writeBytes(scatter.getParameters());
+      for (int item = firstItem; item != NO_ITEM; item = nextItems[item]) {
+        scatter.writeItem(item, output.writeVarint(getShard(item)));
+      }
+    }
+
+    @Override
+    protected void onReply(WireReader input) {
+      reply = input.readRaw(input.remaining());
+      onCallEnded();
+    }
+
+    @Override
+    protected void onFailure(ErrorDetail error) {
+      lacksLeader = true;
+      onCallEnded();
+    }
+  }
+
+  private final Scatter scatter;
+  private final QueryExecution execution;
+  private final QueryResources resources;
+  private final SliceTable items;
+  private final byte[] nextItems;
+  private final long startNs;
+  private @Nullable Part parts;
+  private int pendingCallCount;
+  private boolean lacksLeader;
+
+  NodeScatter(Scatter scatter, QueryExecution execution, SliceTable items) {
+    this.scatter = scatter;
+    this.execution = execution;
+    this.resources = execution.getResources();
+    this.items = items;
+    this.nextItems = new byte[items.size()];
+    this.startNs = resources.loop.getNowNs();
+  }
+
+  /** Calls the leaders of the items that have no record yet. */
+  void sendCalls() {
+    EngineLoop loop = resources.loop;
+    partitionItems(loop.getTopology(), loop.getNodeId());
+    long deadlineNs =
+        loop.getNowNs() + Math.min(CALL_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 2);
+    pendingCallCount = 1;
+    for (Part part = parts; part != null; part = part.next) {
+      pendingCallCount++;
+      execution.countMessage();
+      if (part.node == loop.getNodeId()) {
+        resources.nodeReads.addLocalCall(part);
+      } else {
+        loop.getCalls().callAnyLoop(part.node, NodeReadHandler.READ, deadlineNs, part);
+      }
+    }
+    onCallEnded();
+  }
+
+  /** Continues the request after the last reply. */
+  @Override
+  public void run() {
+    execution.run(this::readReplies);
+  }
+
+  private void partitionItems(Topology topology, int localNode) {
+    parts = null;
+    lacksLeader = false;
+    for (int item = items.size() - 1; item >= 0; item--) {
+      if (scatter.hasRecord(item)) {
+        continue;
+      }
+      int shard = getShard(item);
+      int leader = topology.getLeader(shard);
+      if (leader == Topology.NO_NODE) {
+        lacksLeader = true;
+      } else if (leader == localNode || topology.getPreferredLeader(shard) != localNode) {
+        // Otherwise the local replica is about to lead, and warms up on the call to its shard.
+        execution.probeFollowers(shard);
+        Part part = getPart(leader);
+        nextItems[item] = (byte) part.firstItem;
+        part.firstItem = item;
+        part.itemCount++;
+      }
+    }
+  }
+
+  private Part getPart(int node) {
+    for (Part part = parts; part != null; part = part.next) {
+      if (part.node == node) {
+        return part;
+      }
+    }
+    parts = new Part(node, parts);
+    return parts;
+  }
+
+  private void onCallEnded() {
+    if (--pendingCallCount == 0) {
+      resources.loop.runAfterOutput(this);
+    }
+  }
+
+  private void readReplies() {
+    for (Part part = parts; part != null; part = part.next) {
+      if (part.reply != null) {
+        readReply(part, resources.replyReader.wrap(part.reply, 0, part.reply.length));
+      }
+    }
+    execution.getBudget().checkMemory();
+    long timeoutNs = Math.min(LEADER_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 4);
+    if (lacksLeader && resources.loop.getNowNs() - startNs < timeoutNs) {
+      resources.loop.schedule(RETRY_DELAY_NS, () -> execution.run(this::sendCalls));
+    } else {
+      scatter.callShards(Scatter.SHARD_OF_ITEM);
+    }
+  }
+
+  private void readReply(Part part, WireReader reply) {
+    QueryBudget budget = execution.getBudget();
+    Records records = scatter.getRecords();
+    for (int item = part.firstItem; reply.hasRemaining(); item = nextItems[item]) {
+      int status = reply.readByte();
+      if (status == NodeReadHandler.ANSWERED) {
+        execution.addShardRead(getShard(item), reply.readLong(), 0, 0);
+        execution.readClaim(reply);
+        budget.addExaminedEdges(reply.readInt());
+        int length = reply.readInt();
+        records.set(item, reply.array(), reply.skip(length), length, budget);
+      } else if (status == NodeReadHandler.NOT_LEADER) {
+        lacksLeader = true;
+        resources.loop.getTopology().readLeader(getShard(item), reply);
+      }
+    }
+  }
+
+  private int getShard(int item) {
+    return items.getShard(item, resources.partitionsByShard.length);
+  }
+}

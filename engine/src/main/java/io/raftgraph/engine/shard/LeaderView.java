@@ -1,0 +1,106 @@
+package io.raftgraph.engine.shard;
+
+import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.RaftNode;
+import io.raftgraph.storage.segment.LogEntry;
+
+/**
+ * What any loop of a node may read of a replica that leads, within one term and one configuration.
+ *
+ * <p>The owner applies a committed entry before it sends any message that reveals the commit. So
+ * the view has every write that anybody can have seen.
+ */
+public final class LeaderView {
+  private final GraphStore graph;
+  private final byte[] claim;
+
+  // Guarded by the lock of the graph.
+  private long appliedIndex;
+  private boolean isRevoked;
+
+  LeaderView(Replica replica) {
+    this.graph = replica.getState().getGraph();
+    this.claim = encodeClaim(replica);
+    this.appliedIndex = replica.getAppliedIndex();
+  }
+
+  /**
+   * Returns whether {@code replica} may have a view. A new leader, and one whose voters are
+   * changing, confirm reads by ReadIndex instead.
+   */
+  static boolean canClaimLeadership(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    return raft.isLeaderReady()
+        && !replica.isMetadataGroup()
+        && !replica.isClosed()
+        && raft.isCurrent()
+        && replica.getAppliedIndex() >= raft.configuration().index();
+  }
+
+  /** Starts a read, unless the view is revoked or its owner is applying a large entry. */
+  public boolean tryBeginRead() {
+    if (!graph.tryBeginSharedRead()) {
+      return false;
+    }
+    if (isRevoked) {
+      graph.endSharedRead();
+      return false;
+    }
+    return true;
+  }
+
+  public void endRead() {
+    graph.endSharedRead();
+  }
+
+  /** Returns the graph. Other loops may use it only during a read. */
+  public GraphStore getGraph() {
+    return graph;
+  }
+
+  /** Returns the index that the graph reflects. Other loops may call this only during a read. */
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /**
+   * Returns varints: the shard, the term, the required number of confirmations, and the other
+   * voters.
+   */
+  public byte[] getClaim() {
+    return claim;
+  }
+
+  /** Applies {@code entry} to {@code applied}, atomically for the readers. */
+  void applyEntry(AppliedState applied, LogEntry entry) {
+    graph.beginUpdate();
+    try {
+      // A failure leaves a part of the entry applied.
+      isRevoked = true;
+      applied.apply(entry);
+      graph.applyQueue();
+      appliedIndex = entry.index();
+      isRevoked = false;
+    } finally {
+      graph.endUpdate();
+    }
+  }
+
+  void revoke() {
+    graph.beginUpdate();
+    isRevoked = true;
+    graph.endUpdate();
+  }
+
+  private static byte[] encodeClaim(Replica replica) {
+    Configuration configuration = replica.getRaft().configuration();
+    int leader = replica.getLoop().getNodeId();
+    WireWriter output =
+        new WireWriter().writeVarint(replica.getShard()).writeVarint(replica.getTerm());
+    output.writeVarint(configuration.quorumSize() - (configuration.isVoter(leader) ? 1L : 0L));
+    configuration.voters().stream().filter(voter -> voter != leader).forEach(output::writeVarint);
+    return output.toByteArray();
+  }
+}
