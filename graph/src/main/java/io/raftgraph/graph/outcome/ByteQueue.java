@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** An off-heap byte sequence that grows at its tail and is discarded from its head. */
 final class ByteQueue implements AutoCloseable {
@@ -13,6 +14,9 @@ final class ByteQueue implements AutoCloseable {
   private long firstBlockPosition;
   private long head;
   private long tail;
+
+  /** Views the last block. Appending through it avoids four dependent cache misses. */
+  private final UnsafeBuffer tailBuffer = new UnsafeBuffer();
 
   /** Returns the position of the first byte that is not discarded. Positions are never reused. */
   long getHead() {
@@ -29,12 +33,13 @@ final class ByteQueue implements AutoCloseable {
 
   void append(byte[] source, int offset, int length) {
     while (length > 0) {
-      if (tail == firstBlockPosition + getMemoryBytes()) {
-        blocks.add(new NativeBlock(BLOCK_BYTES));
-      }
       int blockOffset = (int) (tail % BLOCK_BYTES);
+      if (blockOffset == 0) {
+        blocks.add(new NativeBlock(BLOCK_BYTES));
+        tailBuffer.wrap(blocks.getLast().buffer);
+      }
       int byteCount = Math.min(length, BLOCK_BYTES - blockOffset);
-      getBlock(tail).buffer.putBytes(blockOffset, source, offset, byteCount);
+      tailBuffer.putBytes(blockOffset, source, offset, byteCount);
       tail += byteCount;
       offset += byteCount;
       length -= byteCount;

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.outcome;
 
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.SnapshotSection;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -38,7 +39,6 @@ public final class OutcomeTable implements AutoCloseable {
   private final OutcomeIndex index = new OutcomeIndex(records);
   private final ArrayDeque<Group> groups = new ArrayDeque<>();
   private final WireWriter lengthWriter = new WireWriter(Integer.BYTES);
-  private final WireReader keyReader = new WireReader();
 
   /** Key high, key low and position of the latest outcomes, which are not yet in the index. */
   private final long[] unindexed = new long[3 * INDEX_BATCH_SIZE];
@@ -69,9 +69,9 @@ public final class OutcomeTable implements AutoCloseable {
     records.append(lengthWriter.clear().writeInt(outcome.length()).array(), 0, Integer.BYTES);
     long position = records.getTail();
     records.append(outcome.array(), outcome.offset(), outcome.length());
-    keyReader.wrap(outcome.array(), outcome.offset(), outcome.length());
-    unindexed[unindexedLength++] = keyReader.readLong();
-    unindexed[unindexedLength++] = keyReader.readLong();
+    unindexed[unindexedLength++] = ShortRanges.getLong(outcome.array(), outcome.offset());
+    unindexed[unindexedLength++] =
+        ShortRanges.getLong(outcome.array(), outcome.offset() + Long.BYTES);
     unindexed[unindexedLength++] = position;
     if (unindexedLength == unindexed.length) {
       indexBatch();

@@ -33,6 +33,9 @@ public final class EdgePrefetcher {
   /** The oldest timestamp of a scan, or the identity hash of an edge lookup. */
   private final long[] arguments = new long[MAX_LIST_COUNT];
 
+  /** The list's node in the newest delta. */
+  private final long[] firstNodes = new long[MAX_LIST_COUNT];
+
   /**
    * Pairs of a delta block whose descriptor is being loaded, and the bytes to load from it next.
    */
@@ -105,6 +108,9 @@ public final class EdgePrefetcher {
   /** Loads what was added, and starts a new batch. */
   public void loadLists() {
     int count = readCount;
+    if (count == 0) {
+      return;
+    }
     readCount = 0;
     pendingLength = 0;
     for (int index = 0; index < count; index++) {
@@ -172,8 +178,8 @@ public final class EdgePrefetcher {
       loader.addSnapshotHeader(view.getSnapshot(), list.vertexHash);
       return;
     }
-    for (Delta delta : view.deltas) {
-      delta.addListNode(list, loader);
+    for (int layer = view.deltas.length - 1; layer >= 0; layer--) {
+      firstNodes[index] = view.deltas[layer].addListNode(list, loader);
     }
     if (!readCachedLocation(view)) {
       loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
@@ -183,8 +189,9 @@ public final class EdgePrefetcher {
   /** Returns false if it added the snapshot's header instead of its records. */
   private boolean addRecords(int index) {
     GraphView view = selectRead(index);
-    for (Delta delta : view.deltas) {
-      long node = delta.findListByHash(list);
+    for (int layer = 0; layer < view.deltas.length; layer++) {
+      Delta delta = view.deltas[layer];
+      long node = layer == 0 ? firstNodes[index] : delta.findListByHash(list);
       if (node != NULL && recordCounts[index] != 0) {
         addDeltaRecords(index, delta, node);
       }
@@ -203,7 +210,8 @@ public final class EdgePrefetcher {
       delta.records.addIdentityTargets(node, arguments[index], loader);
       return;
     }
-    int byteCount = recordCount * TYPICAL_RECORD_BYTES;
+    int byteCount =
+        RecordSets.reachesTime(node, arguments[index]) ? recordCount * TYPICAL_RECORD_BYTES : 0;
     RecordBlocks.addContent(node, byteCount, loader);
     if (RecordBlocks.getSize(node) < byteCount) {
       addBlock(RecordBlocks.getNext(node), byteCount);

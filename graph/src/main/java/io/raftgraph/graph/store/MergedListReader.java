@@ -93,7 +93,7 @@ final class MergedListReader {
     int missingCount = getFirstBatchCount(edgeCount);
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
-      long node = listNodes[layer];
+      long node = RecordSets.reachesTime(listNodes[layer], fromMs) ? listNodes[layer] : NULL;
       seekSet(
           deltas[layer].records,
           node,

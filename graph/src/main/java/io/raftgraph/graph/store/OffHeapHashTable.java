@@ -55,7 +55,7 @@ final class OffHeapHashTable {
   void addHomeSlot(long key, CacheLineLoader loader) {
     if (addresses[getPartition(key)] != NULL) {
       long slot = getHomeSlot(key);
-      loader.addRange(slot, (int) Math.min(3L * SLOT_BYTES, getSentinel(getPartition(key)) - slot));
+      loader.addRange(slot, (int) Math.min(5L * SLOT_BYTES, getSentinel(getPartition(key)) - slot));
     }
   }
 

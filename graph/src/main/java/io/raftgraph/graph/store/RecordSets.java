@@ -46,6 +46,14 @@ final class RecordSets {
     return set == NULL ? 0 : UnsafeApi.getInt(set + RECORD_COUNT);
   }
 
+  /**
+   * Returns whether {@code set}, which may be NULL, can have a record that is not older than {@code
+   * fromMs}.
+   */
+  static boolean reachesTime(long set, long fromMs) {
+    return getRecordCount(set) > 0 && UnsafeApi.getLong(set + MAX_TIMESTAMP) >= fromMs;
+  }
+
   /** Returns the block whose range contains {@code position}, or the first one if it is null. */
   long findBlock(long set, @Nullable EdgeRecord position) {
     if (position == null || !hasTree(set)) {
@@ -151,8 +159,7 @@ final class RecordSets {
   }
 
   private static boolean precedesAll(long set, EdgeRecord position) {
-    return getRecordCount(set) == 0
-        || position.timestampMs > UnsafeApi.getLong(set + MAX_TIMESTAMP);
+    return !reachesTime(set, position.timestampMs);
   }
 
   private boolean findInBlock(long block, EdgeRecord position, DeltaRecordReader reader) {

@@ -29,6 +29,9 @@ final class ExpandOperator implements LocalOperator {
   private int statusOffset;
   private long matchCount;
 
+  /** The degree if every edge matches, which saves reading one edge beyond the result; else -1. */
+  private long knownMatchCount;
+
   /** The last examined edge; null unless a record is incomplete. */
   private @Nullable EdgeRow lastRow;
 
@@ -55,6 +58,12 @@ final class ExpandOperator implements LocalOperator {
       merge.clearLists();
       merge.open(store, vertex, fromMs, fromMs, null);
     }
+    boolean matchesAll =
+        supportsRuns
+            && fromMs == Long.MIN_VALUE
+            && parameters.toMs == Long.MAX_VALUE
+            && parameters.after == null;
+    knownMatchCount = matchesAll ? merge.getDegree() : -1;
     if (parameters.aggregatesEdges) {
       parameters.aggregator.clear();
     }
@@ -62,6 +71,12 @@ final class ExpandOperator implements LocalOperator {
 
   @Override
   public int examineEdge(WireWriter output) {
+    if (isolation == null && matchCount == Math.min(knownMatchCount, parameters.limit)) {
+      if (knownMatchCount > matchCount) {
+        output.array()[statusOffset] = EdgeListReader.LIMITED;
+      }
+      return finishRecord(output);
+    }
     EdgeRow row = isolation == null ? merge.next() : isolation.next();
     if (row == null) {
       return finishRecord(output);

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GraphStoreTest {
   private static final Slice SOURCE = encodeAccount("source");
@@ -117,6 +120,58 @@ class GraphStoreTest {
 
   private void putEdgeAt(long timestampMs) {
     store.putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
+  }
+
+  @ParameterizedTest(name = "keys of {0} bytes")
+  @ValueSource(ints = {8, 36, 200})
+  void concurrentReadersThatReplaceCachedLocationsSeeTheirOwnLists(int keyLength) {
+    List<Slice> vertices =
+        IntStream.range(0, 20)
+            .mapToObj(index -> encodeAccount(("%0" + keyLength + "d").formatted(index)))
+            .toList();
+    for (int index = 0; index < vertices.size(); index++) {
+      for (int timestampMs = 0; timestampMs <= index; timestampMs++) {
+        store.insertEdge(
+            vertices.get(index),
+            OUT,
+            LABEL,
+            encodeAccount(timestampMs),
+            EMPTY,
+            timestampMs,
+            1,
+            EMPTY);
+      }
+    }
+    takeCheckpoint(store);
+    // A mutation after a read lets the cache adapt to the length of the keys.
+    edges.open(store, vertices.getFirst(), OUT, LABEL);
+    putEdgeAt(0);
+    store.applyQueue();
+
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(
+            seed -> {
+              EdgeCursor cursor = new EdgeCursor();
+              long mismatchCount =
+                  new Random(seed)
+                      .ints(300_000, 0, vertices.size())
+                      .filter(
+                          index ->
+                              !cursor
+                                      .open(
+                                          store,
+                                          vertices.get(index),
+                                          OUT,
+                                          LABEL,
+                                          index,
+                                          Long.MAX_VALUE)
+                                      .next()
+                                  || cursor.timestampMs() != index
+                                  || cursor.degree() != index + 1)
+                      .count();
+              assertThat(mismatchCount).isZero();
+            });
   }
 
   @Test
