@@ -34,8 +34,8 @@ public final class StreamSettings {
   static final Setting<Long> CATCH_UP_RATE =
       Setting.ofSize(
           "stream.catch_up.rate",
-          "128MiB",
-          "The bytes per second that one event loop sends to subscriptions that are starting or behind.");
+          "256MiB",
+          "The most bytes per second that one event loop sends to subscriptions that are starting or behind. It starts at an eighth of this.");
 
   static final Setting<Integer> MAX_SUBSCRIPTIONS =
       Setting.ofCount(

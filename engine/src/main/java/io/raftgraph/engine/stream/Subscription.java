@@ -27,6 +27,9 @@ public final class Subscription {
    */
   private static final int START_COST_BYTES = 2 * CatchUpQueue.MIN_TURN_BYTES;
 
+  /** For this long after it was caught up, a subscription counts as live traffic. */
+  private static final long LIVE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+
   private static final Slice NO_ITEMS = new Slice();
 
   private final StreamService service;
@@ -47,6 +50,7 @@ public final class Subscription {
   private @Nullable PinLease lease;
   private long nextIndex;
   private long heartbeatDeadlineNs;
+  private long liveDeadlineNs;
   private boolean hasSentStart;
   private boolean isAwaitingTransport;
   private boolean isClosed;
@@ -278,7 +282,10 @@ public final class Subscription {
       sendBatch(StreamBatch.Type.END, NO_ITEMS, current);
       close(null);
     } else if (isCaughtUp) {
+      liveDeadlineNs = loop.getNowNs() + LIVE_PERIOD_NS;
       awaitChange(hasAdvanced);
+    } else if (loop.getNowNs() < liveDeadlineNs) {
+      loop.runNextCycle(this::fetchBatch);
     } else if (!isClosed) {
       service.getCatchUpQueue().addTurn(this, reply.items().length(), fetchTask);
     }

@@ -44,7 +44,7 @@ class SubscriptionSetTest {
           "stream.batch.size",
           "8KiB",
           "stream.catch_up.rate",
-          "256KiB",
+          "2MiB",
           "stream.linger",
           "100ms",
           "stream.linger.adaptive",
@@ -135,12 +135,15 @@ class SubscriptionSetTest {
 
     executeCommands(createOpen(2, 0));
     scheduler.runFor(SECOND_NS);
-    writeVertices(0, 1, 0);
-    scheduler.runFor(40 * DELAY_NS);
+    assertThat(getSequences(2)).hasSizeBetween(25, 35);
+    writeVertices(0, 50, 10_000);
+    scheduler.runFor(SECOND_NS / 8);
 
-    assertThat(getSequences(1)).hasSize(101);
-    assertThat(getSequences(2)).hasSizeBetween(15, 27);
-    runUntil(() -> getSequences(2).equals(getSequences(1)));
+    assertThat(getSequences(1)).hasSize(150);
+    assertThat(getSequences(2)).hasSizeLessThan(75);
+    // At the first rate of 256 KiB/s, the 1.5 MB would take almost 6 s in all.
+    scheduler.runFor(2 * SECOND_NS);
+    assertThat(getSequences(2)).isEqualTo(getSequences(1));
   }
 
   @Test
