@@ -130,11 +130,11 @@ final class NodeReadHandler {
       for (; request.hasRemaining(); itemCount++) {
         int shard = request.readVarint32();
         item.readDelimited(request);
-        LocalRead.readArgument(request);
+        long argument = LocalRead.readArgument(request);
         LeaderView view = views.get(shard);
         if (namesLists && view != null && tryBeginRead(shard, view)) {
           lockedViews.add(view);
-          prefetcher.addListsOfVertex(view.getGraph(), item);
+          prefetcher.addListsOfVertex(view.getGraph(), item, argument);
         }
       }
     }

@@ -26,8 +26,7 @@ public final class ReadPrefetcher {
     request.readVarint();
     boolean namesLists = selectLists(request);
     while (namesLists && request.hasRemaining() && !lists.isFull()) {
-      addListsOfVertex(store, item.readDelimited(request));
-      LocalRead.readArgument(request);
+      addListsOfVertex(store, item.readDelimited(request), LocalRead.readArgument(request));
       vertexCount++;
     }
   }
@@ -57,25 +56,16 @@ public final class ReadPrefetcher {
   }
 
   /** Adds the lists of {@code vertex} that the last {@link #selectLists} named. */
-  public void addListsOfVertex(GraphStore store, Slice vertex) {
+  public void addListsOfVertex(GraphStore store, Slice vertex, long argument) {
+    long fromMs = Math.max(selection.fromMs, argument);
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
         lists.addList(
-            store,
-            vertex,
-            EdgeDirection.OUT,
-            selection.labels.get(index),
-            selection.fromMs,
-            selection.limit);
+            store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
       }
       if (selection.followsIn) {
         lists.addList(
-            store,
-            vertex,
-            EdgeDirection.IN,
-            selection.labels.get(index),
-            selection.fromMs,
-            selection.limit);
+            store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
       }
     }
   }
