@@ -27,6 +27,7 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.LibraryPreloader;
 import io.raftgraph.server.config.ConfigurationException;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.json.ProtoJson;
@@ -82,6 +83,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("server")) {
+      LibraryPreloader.startThreads();
+    }
     System.exit(execute(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
   }
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * See journal/restart.md.
  */
 final class HeapWarmUp {
-  private static final long CATCH_UP_HEAP_BYTES = 512 << 20;
+  private static final long CATCH_UP_HEAP_BYTES = 1 << 30;
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_POLL_COUNT = 30;
 

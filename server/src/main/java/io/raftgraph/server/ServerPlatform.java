@@ -63,7 +63,7 @@ final class ServerPlatform implements Platform {
           Thread.ofPlatform()
               .name(pool.name().toLowerCase(Locale.ROOT) + "-", 0)
               .daemon()
-              .priority(pool == Pool.BULK ? Thread.MIN_PRIORITY : Thread.NORM_PRIORITY)
+              .priority(pool == Pool.IO ? Thread.NORM_PRIORITY : Thread.MIN_PRIORITY)
               .factory();
       // The engine bounds the number of tasks that it has in progress.
       pools.put(

@@ -63,6 +63,7 @@ public final class RepairBenchmark {
 
   public RepairReport run() throws IOException, InterruptedException {
     session.loadDataSet();
+
     List<RepairReport.Trial> trials = new ArrayList<>();
     Map<RepairMethod, RepairReport.Trial> largestTrials = new EnumMap<>(RepairMethod.class);
     for (RepairMethod method : plan.methods()) {
@@ -110,6 +111,8 @@ public final class RepairBenchmark {
 
   private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method)
       throws IOException, InterruptedException {
+    // Lets the checkpoints of the load or the previous trial run, so that all trials start alike.
+    Thread.sleep(plan.steadyTime());
     StatusResponse initialStatus = session.getAdminClient().getStatus();
     List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
     session.reportProgress(

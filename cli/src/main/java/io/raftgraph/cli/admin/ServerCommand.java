@@ -1,6 +1,7 @@
 package io.raftgraph.cli.admin;
 
 import io.raftgraph.server.ClassPreloader;
+import io.raftgraph.server.LibraryPreloader;
 import io.raftgraph.server.NodeServer;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
@@ -34,6 +35,7 @@ public final class ServerCommand implements Callable<Integer> {
     if (config.settings().get(ServerSettings.ASYNC_TEARDOWN)) {
       AsyncTeardown.startHelper();
     }
+    LibraryPreloader.awaitThreads();
     NodeServer server = new NodeServer(config);
     server.start();
     ClassPreloader.startPreloading();

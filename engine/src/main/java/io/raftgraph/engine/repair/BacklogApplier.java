@@ -1,11 +1,13 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class BacklogApplier implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(BacklogApplier.class);
   private static final int SLICES_PER_CHUNK = 2;
+  private static final int MAX_LIVE_LAG_ENTRIES = 200;
 
   /** Leaves the loop's CPU to the compiler and the background pools for a part of the time. */
   private static final long SLICE_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(300);
@@ -26,10 +29,14 @@ final class BacklogApplier implements ReplicaListener {
   private final EngineLoop loop;
   private final Replicas replicas;
   private final long sliceBytes;
-  private boolean isRunning;
-  private long lastCopyNs;
 
-  BacklogApplier(EngineLoop loop) {
+  /** When a loop of the node last loaded or copied entries. */
+  private final AtomicLong lastBusyNs;
+
+  private boolean isRunning;
+
+  BacklogApplier(EngineLoop loop, AtomicLong lastBusyNs) {
+    this.lastBusyNs = lastBusyNs;
     this.loop = loop;
     replicas = loop.getServices().get(Replicas.class);
     sliceBytes = Math.ceilDiv(RecordTransfer.getChunkSize(loop), SLICES_PER_CHUNK);
@@ -42,7 +49,7 @@ final class BacklogApplier implements ReplicaListener {
   }
 
   void onEntriesCopied() {
-    lastCopyNs = loop.getNowNs();
+    lastBusyNs.set(loop.getNowNs());
     startIfIdle();
   }
 
@@ -56,17 +63,26 @@ final class BacklogApplier implements ReplicaListener {
 
   private void applySlice() {
     Replica replica = chooseReplica();
+    if (replicas.isLoading() || replicas.getAll().stream().anyMatch(BacklogApplier::isReplaying)) {
+      lastBusyNs.set(loop.getNowNs());
+    }
     if (replica == null) {
       isRunning = false;
       LOG.info("Applied the backlogs of this loop's replicas");
       loop.getMeterRegistry().counter("raftgraph.backlogs.finished").increment();
-    } else if (replicas.isLoading() || loop.getNowNs() - lastCopyNs < YIELD_NS) {
+    } else if (loop.getNowNs() - lastBusyNs.get() < 2 * YIELD_NS) {
       loop.schedule(YIELD_NS, this::applySlice);
     } else {
       replica.runOrQuarantine(() -> replica.getState().getGraph().applyBacklog(sliceBytes));
       loop.refreshClock();
       loop.schedule(SLICE_PAUSE_NS, this::applySlice);
     }
+  }
+
+  private static boolean isReplaying(Replica replica) {
+    return replica.getLagEntries() > MAX_LIVE_LAG_ENTRIES
+        && !replica.getRaft().isRepairing()
+        && replica.getRaft().leaderId() != Topology.NO_NODE;
   }
 
   /** Prefers a leader, whose reads would otherwise apply the backlog. */

@@ -39,7 +39,7 @@ final class RecordApplier implements RecordTransfer.Sink {
   public void prepare(List<SegmentRecord> records, Runnable onPrepared) {
     EntryPreparer preparer = new EntryPreparer(replica.getState());
     loop.runInBackground(
-        Platform.Pool.BULK,
+        Platform.Pool.MAINTENANCE,
         () -> BulkEntry.prepareAll(preparer, records.stream().map(SegmentRecord::entry).toList()),
         entries -> {
           entriesByFirstIndex.put(records.getFirst().entry().index(), entries);

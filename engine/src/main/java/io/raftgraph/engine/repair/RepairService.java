@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.PinnedFiles;
 import io.raftgraph.engine.shard.Repairer;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.raft.Configuration;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
@@ -34,12 +36,14 @@ public final class RepairService implements Repairer {
   /** Installs repair, backfill and scrub on all loops of {@code node}. */
   public static void install(Node node) {
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings());
+    node.getServices().add(PinnedFiles.class, new PinnedFiles());
+    AtomicLong lastBusyNs = new AtomicLong();
     for (EngineLoop loop : node.getLoops()) {
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop);
       LeaderOverride.install(loop);
       loop.getServices().add(Repairer.class, service);
-      loop.getServices().add(BacklogApplier.class, new BacklogApplier(loop));
+      loop.getServices().add(BacklogApplier.class, new BacklogApplier(loop, lastBusyNs));
       loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
       loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
       new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();

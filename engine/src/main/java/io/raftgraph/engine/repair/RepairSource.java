@@ -4,6 +4,7 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.PinnedFiles;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
@@ -71,7 +72,9 @@ public final class RepairSource implements ReplicaListener {
   }
 
   private TransferPins getPins(Replica replica) {
-    return pinsByShard.computeIfAbsent(replica.getShard(), _ -> new TransferPins(fileSystem));
+    return pinsByShard.computeIfAbsent(
+        replica.getShard(),
+        _ -> new TransferPins(fileSystem, loop.getNode().getServices().get(PinnedFiles.class)));
   }
 
   private void releasePins(TransferPins pins, long nowNs) {

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.shard.PinnedFiles;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -20,10 +20,12 @@ final class TransferPins {
   private record SnapshotPin(StorageFile file, long expiryNs) {}
 
   private final FileSystem fileSystem;
+  private final PinnedFiles pinnedFiles;
   private final Map<Integer, LogPin> logPinsByNode = new ConcurrentHashMap<>();
   private final Map<String, SnapshotPin> snapshotPinsByPath = new ConcurrentHashMap<>();
 
-  TransferPins(FileSystem fileSystem) {
+  TransferPins(FileSystem fileSystem, PinnedFiles pinnedFiles) {
+    this.pinnedFiles = pinnedFiles;
     this.fileSystem = fileSystem;
   }
 
@@ -39,7 +41,9 @@ final class TransferPins {
   /** Returns the open file {@code path}, or null if it neither exists nor is pinned. Blocks. */
   synchronized @Nullable StorageFile pinSnapshot(String path, long nowNs) {
     SnapshotPin pin = snapshotPinsByPath.get(path);
+    pinnedFiles.pin(path);
     if (pin == null && !fileSystem.exists(path)) {
+      pinnedFiles.unpin(path);
       return null;
     }
     StorageFile file = pin != null ? pin.file() : fileSystem.open(path, FileSystem.OpenMode.READ);
@@ -54,12 +58,13 @@ final class TransferPins {
   /** Blocks, because closing a deleted file frees its blocks. */
   synchronized void releaseExpired(long nowNs) {
     logPinsByNode.values().removeIf(pin -> pin.expiryNs() <= nowNs);
-    for (Iterator<SnapshotPin> pins = snapshotPinsByPath.values().iterator(); pins.hasNext(); ) {
-      SnapshotPin pin = pins.next();
-      if (pin.expiryNs() <= nowNs) {
-        pins.remove();
-        pin.file().close();
-      }
-    }
+    snapshotPinsByPath.forEach(
+        (path, pin) -> {
+          if (pin.expiryNs() <= nowNs) {
+            snapshotPinsByPath.remove(path);
+            pin.file().close();
+            pinnedFiles.unpin(path);
+          }
+        });
   }
 }

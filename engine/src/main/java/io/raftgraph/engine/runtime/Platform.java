@@ -13,7 +13,9 @@ public interface Platform {
   enum Pool {
     /** Short file operations that a request or the log waits for. */
     IO,
-    /** Long work such as checkpoints, repair and scrubbing. */
+    /** Short steps of repair, scrubbing and retention, which must not queue behind long work. */
+    MAINTENANCE,
+    /** Long work such as checkpoints and loading replicas. */
     BULK
   }
 

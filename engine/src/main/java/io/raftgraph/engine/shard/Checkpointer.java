@@ -35,6 +35,10 @@ final class Checkpointer {
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int SNAPSHOT_TO_LOG_RATIO = 4;
   private static final int MIN_DELETE_COUNT = 2_000;
+  private static final long BULK_IDLE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Bulk writes that have ended get a checkpoint at this fraction of the usual threshold. */
+  private static final int BULK_THRESHOLD_DIVISOR = 4;
 
   private final Replica replica;
   private final EngineLoop loop;
@@ -45,6 +49,8 @@ final class Checkpointer {
   /** Spreads the checkpoints of equally loaded shards over time. */
   private double thresholdFactor;
 
+  private long sampledSavingBytes;
+  private long lastBulkWriteNs;
   private boolean isQueued;
   private @Nullable Checkpoint failedCheckpoint;
   private long retryAtNs;
@@ -114,12 +120,23 @@ final class Checkpointer {
         Math.abs(getLogOffset() - (marker == null ? 0 : new WireReader(marker.bytes()).readLong()));
     // The size of the delta and the time of a replay follow the uncompressed size.
     logBytes += replica.getState().getCompressionSavingBytes();
+    long thresholdBytes =
+        Math.max(
+            minLogBytes, replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
     return isMostlyDeleted()
-        || logBytes
-            > thresholdFactor
-                * Math.max(
-                    minLogBytes,
-                    replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
+        || haveBulkWritesEnded(thresholdBytes / BULK_THRESHOLD_DIVISOR)
+        || logBytes > thresholdFactor * thresholdBytes;
+  }
+
+  /** The rest of an import would otherwise stay in the delta, and be replayed by every restart. */
+  private boolean haveBulkWritesEnded(long minBytes) {
+    // Only bulk writes are compressed.
+    long savingBytes = replica.getState().getCompressionSavingBytes();
+    if (savingBytes != sampledSavingBytes) {
+      sampledSavingBytes = savingBytes;
+      lastBulkWriteNs = loop.getNowNs();
+    }
+    return savingBytes > minBytes && loop.getNowNs() - lastBulkWriteNs > BULK_IDLE_NS;
   }
 
   /** Only a checkpoint frees deleted edges, and a shard that stops growing would take none. */
@@ -127,6 +144,7 @@ final class Checkpointer {
     long deleteCount = replica.getState().getDeleteCount();
     GraphStore graph = replica.getState().getGraph();
     return deleteCount >= MIN_DELETE_COUNT
+        && !replica.hasBacklog()
         && deleteCount
             > thresholdFactor
                 * (graph.getEdgeCount(EdgeDirection.OUT) + graph.getEdgeCount(EdgeDirection.IN));

@@ -35,7 +35,7 @@ public final class FileTasks {
     }
     runningCount++;
     loop.runInBackground(
-        Platform.Pool.BULK,
+        Platform.Pool.MAINTENANCE,
         task,
         result -> {
           finishTask();

@@ -5,7 +5,6 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.storage.file.FileSystem;
-import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.file.Truncation;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -44,8 +43,8 @@ final class SnapshotRecycler {
   }
 
   /**
-   * Takes over {@code path}, unless it is small, and reuses it once its mapping {@code snapshot} is
-   * released. Blocks.
+   * Takes over {@code path}, unless it is small or pinned, and reuses it once its mapping {@code
+   * snapshot} is released. Blocks.
    */
   void retireFile(String path, Snapshot snapshot) {
     if (snapshot.getSizeBytes() <= Truncation.STEP_BYTES || !fileSystem.exists(path)) {
@@ -56,7 +55,11 @@ final class SnapshotRecycler {
             DIRECTORY + "/" + Long.toHexString(platform.createRandom().nextLong()) + ".spare",
             snapshot.getSizeBytes());
     fileSystem.createDirectories(DIRECTORY);
-    fileSystem.rename(path, spare.path());
+    if (!node.getServices()
+        .get(PinnedFiles.class)
+        .renameUnlessPinned(fileSystem, path, spare.path())) {
+      return;
+    }
     fileSystem.syncDirectory(FileSystem.getParent(path));
     snapshot.setReleaseListener(() -> addSpareFile(spare));
   }
@@ -89,9 +92,8 @@ final class SnapshotRecycler {
   }
 
   private void deleteFile(String path) {
-    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
-      Truncation.truncateInSteps(file, 0);
-      fileSystem.delete(path);
+    try {
+      Truncation.deleteInSteps(fileSystem, path);
     } catch (UncheckedIOException e) {
       LOG.warn("Cannot delete {} before the next start: {}", path, e.getMessage());
     }

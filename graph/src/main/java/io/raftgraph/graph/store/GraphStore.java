@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GraphStore extends GraphView implements GraphMutations, AutoCloseable {
   /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
-  private static final long MAX_BACKLOG_BYTES = 768 << 20;
+  private static final long MAX_BACKLOG_BYTES = 1 << 30;
 
   private static final Slice NO_PROPERTIES = new Slice();
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class MutationBacklog {
   private static final int PARTITION_BITS = 10;
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-  private static final int BLOCK_BYTES = 16 << 10;
+  static final int BLOCK_BYTES = 16 << 10;
 
   /** Consecutive mutations of one partition for the layer {@code target}. */
   private static final class Block {

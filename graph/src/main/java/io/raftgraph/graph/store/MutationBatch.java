@@ -12,15 +12,18 @@ public final class MutationBatch implements GraphMutations {
   private final SymbolTable labels;
   private final SymbolTable propertyPrefixes;
   private final int initialLabelCount;
-  private final int initialPrefixCount;
   private final MutationEncoder encoder;
+  private boolean hasEdgeDeletion;
+
+  /** The size of the batch when its symbols were last found to equal those of the store. */
+  private int validatedBytes;
 
   /** Called by the owner of {@code store}. */
   public MutationBatch(GraphStore store) {
     labels = store.labels.copy();
     propertyPrefixes = store.propertyPrefixes.copy();
     initialLabelCount = labels.getEntryCount();
-    initialPrefixCount = propertyPrefixes.getEntryCount();
+
     encoder = new MutationEncoder(labels, propertyPrefixes);
   }
 
@@ -39,9 +42,13 @@ public final class MutationBatch implements GraphMutations {
    * symbol, and a deletion names a label inline until that label has a number.
    */
   boolean isValidFor(GraphStore store) {
-    return labels.getEntryCount() == initialLabelCount
-        && propertyPrefixes.getEntryCount() == initialPrefixCount
-        && store.labels.getEntryCount() == initialLabelCount;
+    if (validatedBytes != output.size()
+        && store.labels.startsWith(labels)
+        && store.propertyPrefixes.startsWith(propertyPrefixes)) {
+      validatedBytes = output.size();
+    }
+    return validatedBytes == output.size()
+        && (!hasEdgeDeletion || store.labels.getEntryCount() == initialLabelCount);
   }
 
   @Override
@@ -103,6 +110,7 @@ public final class MutationBatch implements GraphMutations {
   @Override
   public void deleteEdge(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    hasEdgeDeletion = true;
     encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, output);
   }
 }

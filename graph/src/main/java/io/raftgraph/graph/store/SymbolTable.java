@@ -100,6 +100,15 @@ final class SymbolTable {
         : id;
   }
 
+  /** Returns whether each entry of {@code other} has the same id here. */
+  boolean startsWith(SymbolTable other) {
+    int byteCount = other.entryOffsets[other.entryCount];
+    return other.entryCount <= entryCount
+        && Arrays.equals(
+            entryOffsets, 0, other.entryCount + 1, other.entryOffsets, 0, other.entryCount + 1)
+        && Arrays.equals(entryBytes, 0, byteCount, other.entryBytes, 0, byteCount);
+  }
+
   SymbolTable copy() {
     SymbolTable copy = new SymbolTable();
     copy.entryBytes = entryBytes.clone();

@@ -6,6 +6,16 @@ public final class Truncation {
 
   private Truncation() {}
 
+  /** Deletes {@code path}, which nothing may map. A crash can leave a shortened file. */
+  public static void deleteInSteps(FileSystem fileSystem, String path) {
+    if (fileSystem.exists(path)) {
+      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
+        truncateInSteps(file, STEP_BYTES);
+      }
+      fileSystem.delete(path);
+    }
+  }
+
   /**
    * Shrinks {@code file} to at most {@code size} bytes. Other files' writes run between the steps.
    */

@@ -4,6 +4,7 @@ import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.file.Truncation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -109,7 +110,7 @@ public final class SegmentRecovery {
     for (String name : names) {
       String path = directory + "/" + name;
       if (name.endsWith(ChecksummedFileWriter.TEMPORARY_SUFFIX)) {
-        fileSystem.delete(path);
+        Truncation.deleteInSteps(fileSystem, path);
       } else if (name.endsWith(Segment.SUFFIX) && !verifiedPaths.contains(path)) {
         fileSystem.rename(path, path + QUARANTINE_SUFFIX);
       }

@@ -4,6 +4,7 @@ import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.file.Truncation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +137,9 @@ final class SegmentWriter {
 
     if (count > 0) {
       files.setSegments(segments.subList(count, segments.size()));
-      segments.subList(0, count).forEach(segment -> fileSystem.delete(segment.getPath()));
+      segments
+          .subList(0, count)
+          .forEach(segment -> Truncation.deleteInSteps(fileSystem, segment.getPath()));
       fileSystem.syncDirectory(directory);
     }
   }
