@@ -35,6 +35,7 @@ final class Delta {
 
   final RecordSets records;
   final RecordSets tombstones;
+final DeletedRanges deletedRanges;
   final ReferenceCount references = new ReferenceCount(this::free);
 
   /** The net change of the number of edge halves, by direction. */
@@ -49,7 +50,8 @@ final class Delta {
 
   Delta(SymbolTable labels) {
     records = new RecordSets(arena, labels, identities);
-    tombstones = new RecordSets(arena, labels, null);
+    deletedRanges = new DeletedRanges(labels);
+tombstones = new RecordSets(arena, labels, null);
   }
 
   /** Returns the version in a vertex node: positive, 0 if deleted, or {@link #UNCHANGED}. */

@@ -19,6 +19,9 @@ final class MergedListReader {
   private static final int MAX_FIRST_BATCH_COUNT = 32;
   private static final int MAX_WINDOW_BATCH_COUNT = 12;
 
+/** A scan consults {@link DeletedRanges} after each run of this many deleted records. */
+private static final int DELETED_RUN_RECORDS = 64;
+
   private final ListLocation location = new ListLocation();
   private final SnapshotRecordReader snapshotReader = new SnapshotRecordReader(location);
   private GraphView view = Snapshot.EMPTY;
@@ -40,7 +43,8 @@ final class MergedListReader {
   private boolean isSnapshotPending;
   private boolean areTombstonesPending;
   private @Nullable EdgeRecord startPosition;
-  private int snapshotBatchCount;
+  private long fromMs;
+private int snapshotBatchCount;
 
   /**
    * Returns how many records a scan of {@code edgeCount} edges copies first; one more shows its
@@ -85,7 +89,8 @@ final class MergedListReader {
    * @param edgeCount the number of records that the caller expects to read
    */
   void seek(@Nullable EdgeRecord position, long fromMs, long edgeCount) {
-    startPosition = position;
+    this.fromMs = fromMs;
+startPosition = position;
     hasCurrent = false;
     areTombstonesPending = true;
     isSnapshotPending = location.recordCount > 0 && location.newestMs >= fromMs;
@@ -150,6 +155,8 @@ final class MergedListReader {
   }
 
   private @Nullable EdgeRecord selectRecord() {
+int deletedCount = 0;
+EdgeRecord runPosition = null;
     while (true) {
       RecordReader first = findFirstReader();
       if (isSnapshotPending && (first == null || first.record.timestampMs <= location.newestMs)) {
@@ -158,7 +165,15 @@ final class MergedListReader {
         hasCurrent = false;
         return null;
       } else if (first.layer > 0 && advanceTombstones(first)) {
-        skipDeletedRecords(first);
+        if (++deletedCount % DELETED_RUN_RECORDS != 0) {
+  skipDeletedRecords(first);
+} else if (first.record.timestampMs >= fromMs) {
+  runPosition = skipDeletedRange(runPosition, first);
+} else {
+  // Layers may be left out from here on, so a range could hide their live records.
+  hasCurrent = false;
+  return null;
+}
       } else {
         current = first;
         hasCurrent = true;
@@ -203,7 +218,29 @@ final class MergedListReader {
     }
   }
 
-  /** Moves past the deleted record of {@code reader}, and past deleted pages that follow it. */
+  /**
+ * Notes that all is deleted from {@code runPosition} through the record of {@code reader}, and moves
+ * past the known range of that record. Returns the last position of the range.
+ */
+private EdgeRecord skipDeletedRange(@Nullable EdgeRecord runPosition, RecordReader reader) {
+  Delta[] deltas = view.deltas;
+  EdgeRecord position = reader.record.copySortKey();
+  EdgeRecord last = runPosition == null ? position : deltas[0].deletedRanges.addRange(list, runPosition, position);
+  if (last == position) {
+    skipDeletedRecords(reader);
+    return last;
+  }
+  startPosition = last;
+  areTombstonesPending = true;
+  isSnapshotPending |= snapshotReader.hasRecord;
+  snapshotReader.hasRecord = false;
+  for (int layer = 1; layer < deltas.length; layer++) {
+    seekSet(deltas[layer].records, listNodes[layer], last, MAX_FIRST_BATCH_COUNT * TYPICAL_RECORD_BYTES, deltaReaders[2 * layer]);
+  }
+  return last;
+}
+
+/** Moves past the deleted record of {@code reader}, and past deleted pages that follow it. */
   private void skipDeletedRecords(RecordReader reader) {
     boolean canSkipTombstones = reader == snapshotReader;
     for (int layer = 1; layer < snapshotReader.layer; layer++) {
