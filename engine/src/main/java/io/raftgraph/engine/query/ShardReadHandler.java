@@ -45,6 +45,7 @@ final class ShardReadHandler {
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MAX_SERVING_FOLLOWER_LAG_MS = 100;
+  private static final int SHORT_SLICE_DIVISOR = 8;
 
   /** Admission control bounds the number of smaller replies, and so their memory. */
   private static final int MIN_RESERVED_REPLY_BYTES = 16 << 10;
@@ -174,13 +175,14 @@ final class ShardReadHandler {
         return;
       }
       idleRead = null;
-      runSlice(read, replica.getState().getGraph());
+      runSlice(read, replica.getState().getGraph(), getFirstSliceCost());
     }
 
-    private void runSlice(LocalRead read, GraphStore store) {
+    private void runSlice(LocalRead read, GraphStore store, int maxCost) {
       try {
         QueryExecution.checkDeadline(loop, deadlineNs);
-        if (!read.runSlice(store, resources.sliceEdgeCount)) {
+        if (!read.runSlice(store, maxCost)) {
+          batchCost += maxCost;
           reservedBytes =
               resources.memory.resizeReservation(
                   reservedBytes, request.length + read.getMemoryBytes());
@@ -190,6 +192,7 @@ final class ShardReadHandler {
         // Capped, so that a read that runs alone gets LIMIT_EXCEEDED, which is not retried.
         reserveReplyMemory(Math.min(read.getOutput().size(), resources.maxQueryBytes));
         sendReply(read);
+        batchCost += read.getExaminedEdgeCount();
       } catch (RaftGraphException e) {
         caller.fail(e.getDetail());
       } catch (CorruptFileException e) {
@@ -201,7 +204,7 @@ final class ShardReadHandler {
 
     private void resumeRead(LocalRead read, GraphStore store) {
       if (canAnswer() && replica.getState().getGraph() == store) {
-        runSlice(read, store);
+        runSlice(read, store, resources.sliceEdgeCount);
       } else {
         caller.redirect();
         closeRead(read);
@@ -243,6 +246,9 @@ final class ShardReadHandler {
 
   /** Reused by all reads that finish in one slice. */
   private @Nullable LocalRead idleRead;
+
+  /** The approximate work since the current batch of reads began. */
+  private long batchCost;
 
   ShardReadHandler(QueryResources resources) {
     this.resources = resources;
@@ -288,7 +294,15 @@ final class ShardReadHandler {
     }
   }
 
+  /** A wide hop calls every shard of the loop at once, so full first slices would add up. */
+  private int getFirstSliceCost() {
+    return batchCost < resources.sliceEdgeCount
+        ? resources.sliceEdgeCount
+        : Math.ceilDiv(resources.sliceEdgeCount, SHORT_SLICE_DIVISOR);
+  }
+
   private void runReadyTasks() {
+    batchCost = 0;
     int begunCount = 0;
     for (int addedCount = 1; addedCount <= readyTasks.size(); addedCount++) {
       Task task = readyTasks.get(addedCount - 1);

@@ -2,8 +2,8 @@ package io.raftgraph.graph.store;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * By list, ranges of positions in which every record beneath one delta is deleted. Scans find them,

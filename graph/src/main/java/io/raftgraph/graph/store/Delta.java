@@ -35,7 +35,7 @@ final class Delta {
 
   final RecordSets records;
   final RecordSets tombstones;
-final DeletedRanges deletedRanges;
+  final DeletedRanges deletedRanges;
   final ReferenceCount references = new ReferenceCount(this::free);
 
   /** The net change of the number of edge halves, by direction. */
@@ -51,7 +51,7 @@ final DeletedRanges deletedRanges;
   Delta(SymbolTable labels) {
     records = new RecordSets(arena, labels, identities);
     deletedRanges = new DeletedRanges(labels);
-tombstones = new RecordSets(arena, labels, null);
+    tombstones = new RecordSets(arena, labels, null);
   }
 
   /** Returns the version in a vertex node: positive, 0 if deleted, or {@link #UNCHANGED}. */

@@ -19,8 +19,8 @@ final class MergedListReader {
   private static final int MAX_FIRST_BATCH_COUNT = 32;
   private static final int MAX_WINDOW_BATCH_COUNT = 12;
 
-/** A scan consults {@link DeletedRanges} after each run of this many deleted records. */
-private static final int DELETED_RUN_RECORDS = 64;
+  /** A scan consults {@link DeletedRanges} after each run of this many deleted records. */
+  private static final int DELETED_RUN_RECORDS = 64;
 
   private final ListLocation location = new ListLocation();
   private final SnapshotRecordReader snapshotReader = new SnapshotRecordReader(location);
@@ -44,7 +44,7 @@ private static final int DELETED_RUN_RECORDS = 64;
   private boolean areTombstonesPending;
   private @Nullable EdgeRecord startPosition;
   private long fromMs;
-private int snapshotBatchCount;
+  private int snapshotBatchCount;
 
   /**
    * Returns how many records a scan of {@code edgeCount} edges copies first; one more shows its
@@ -90,7 +90,7 @@ private int snapshotBatchCount;
    */
   void seek(@Nullable EdgeRecord position, long fromMs, long edgeCount) {
     this.fromMs = fromMs;
-startPosition = position;
+    startPosition = position;
     hasCurrent = false;
     areTombstonesPending = true;
     isSnapshotPending = location.recordCount > 0 && location.newestMs >= fromMs;
@@ -155,8 +155,8 @@ startPosition = position;
   }
 
   private @Nullable EdgeRecord selectRecord() {
-int deletedCount = 0;
-EdgeRecord runPosition = null;
+    int deletedCount = 0;
+    EdgeRecord runPosition = null;
     while (true) {
       RecordReader first = findFirstReader();
       if (isSnapshotPending && (first == null || first.record.timestampMs <= location.newestMs)) {
@@ -166,14 +166,14 @@ EdgeRecord runPosition = null;
         return null;
       } else if (first.layer > 0 && advanceTombstones(first)) {
         if (++deletedCount % DELETED_RUN_RECORDS != 0) {
-  skipDeletedRecords(first);
-} else if (first.record.timestampMs >= fromMs) {
-  runPosition = skipDeletedRange(runPosition, first);
-} else {
-  // Layers may be left out from here on, so a range could hide their live records.
-  hasCurrent = false;
-  return null;
-}
+          skipDeletedRecords(first);
+        } else if (first.record.timestampMs >= fromMs) {
+          runPosition = skipDeletedRange(runPosition, first);
+        } else {
+          // Layers may be left out from here on, so a range could hide their live records.
+          hasCurrent = false;
+          return null;
+        }
       } else {
         current = first;
         hasCurrent = true;
@@ -219,28 +219,36 @@ EdgeRecord runPosition = null;
   }
 
   /**
- * Notes that all is deleted from {@code runPosition} through the record of {@code reader}, and moves
- * past the known range of that record. Returns the last position of the range.
- */
-private EdgeRecord skipDeletedRange(@Nullable EdgeRecord runPosition, RecordReader reader) {
-  Delta[] deltas = view.deltas;
-  EdgeRecord position = reader.record.copySortKey();
-  EdgeRecord last = runPosition == null ? position : deltas[0].deletedRanges.addRange(list, runPosition, position);
-  if (last == position) {
-    skipDeletedRecords(reader);
+   * Notes that all is deleted from {@code runPosition} through the record of {@code reader}, and
+   * moves past the known range of that record. Returns the last position of the range.
+   */
+  private EdgeRecord skipDeletedRange(@Nullable EdgeRecord runPosition, RecordReader reader) {
+    Delta[] deltas = view.deltas;
+    EdgeRecord position = reader.record.copySortKey();
+    EdgeRecord last =
+        runPosition == null
+            ? position
+            : deltas[0].deletedRanges.addRange(list, runPosition, position);
+    if (last == position) {
+      skipDeletedRecords(reader);
+      return last;
+    }
+    startPosition = last;
+    areTombstonesPending = true;
+    isSnapshotPending |= snapshotReader.hasRecord;
+    snapshotReader.hasRecord = false;
+    for (int layer = 1; layer < deltas.length; layer++) {
+      seekSet(
+          deltas[layer].records,
+          listNodes[layer],
+          last,
+          MAX_FIRST_BATCH_COUNT * TYPICAL_RECORD_BYTES,
+          deltaReaders[2 * layer]);
+    }
     return last;
   }
-  startPosition = last;
-  areTombstonesPending = true;
-  isSnapshotPending |= snapshotReader.hasRecord;
-  snapshotReader.hasRecord = false;
-  for (int layer = 1; layer < deltas.length; layer++) {
-    seekSet(deltas[layer].records, listNodes[layer], last, MAX_FIRST_BATCH_COUNT * TYPICAL_RECORD_BYTES, deltaReaders[2 * layer]);
-  }
-  return last;
-}
 
-/** Moves past the deleted record of {@code reader}, and past deleted pages that follow it. */
+  /** Moves past the deleted record of {@code reader}, and past deleted pages that follow it. */
   private void skipDeletedRecords(RecordReader reader) {
     boolean canSkipTombstones = reader == snapshotReader;
     for (int layer = 1; layer < snapshotReader.layer; layer++) {
