@@ -1,5 +1,6 @@
 package io.raftgraph.server;
 
+import java.util.function.Predicate;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
@@ -47,16 +48,17 @@ final class ReadinessMonitor {
     }
   }
 
-  private static boolean isCaughtUp(EngineLoop loop) {
+  private static boolean isCaughtUp(EngineLoop loop) { return matchesAllReplicas(loop, replica -> replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS)); }
+
+/** Returns whether each voting replica that belongs to {@code loop} is open and meets {@code condition}. */
+static boolean matchesAllReplicas(EngineLoop loop, Predicate<Replica> condition) {
     Topology topology = loop.getTopology();
     Replicas replicas = loop.getServices().get(Replicas.class);
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       if (loop.getNode().getShardLoop(shard).equals(loop)
           && topology.getPlacement(shard).getNodesList().contains(loop.getNodeId())) {
         Replica replica = replicas.get(shard);
-        if (replica == null
-            || !replica.isCurrent()
-            || !(replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS)) {
+        if (replica == null || !condition.test(replica)) {
           return false;
         }
       }

@@ -1,11 +1,14 @@
 package io.raftgraph.server.grpc;
 
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.Errors;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
@@ -47,7 +50,7 @@ public final class GrpcServer {
 
   private final ApiContext api;
   private final HealthStatusManager health = new HealthStatusManager();
-  private final Server server;
+  private final Server server; private volatile boolean acceptsBatches;
 
   /**
    * Creates the server for every service of the schema.
@@ -59,7 +62,7 @@ public final class GrpcServer {
     Map<String, ServerCallHandler<byte[], byte[]>> handlers = new HashMap<>(streamHandlers);
     handlers.put(
         GraphServiceGrpc.getBatchMethod().getFullMethodName(),
-        (call, _) -> new BatchListener(api, call).open());
+        (call, _) -> openBatchStream(call));
     for (ApiMethod method : ApiMethods.ALL) {
       if (method.isUnary()) {
         handlers.put(
@@ -91,7 +94,16 @@ public final class GrpcServer {
     }
   }
 
-  /** Sets the answer of the health service. */
+  /** Starts to accept batch streams. Until then, clients use other nodes or hold their requests, which would otherwise take the CPU from the opening of the replicas that they wait for. */
+public void startAcceptingBatches() { acceptsBatches = true; }
+
+private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], byte[]> call) {
+  if (acceptsBatches) { return new BatchListener(api, call).open(); }
+  GuardedCall.closeWithError(call, Errors.createDetail(ErrorCode.UNAVAILABLE, "this node is starting or is not yet in a cluster; retry, or use another node"));
+  return new ServerCall.Listener<>() {};
+}
+
+/** Sets the answer of the health service. */
   public void setReady(boolean isReady) {
     health.setStatus(
         HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
