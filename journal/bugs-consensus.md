@@ -22,6 +22,8 @@
 | Simulator, 1 of 100,000 | **Divergence** with one replica: a shard moved back to an earlier node, whose repair stopped at an old configuration with itself as the only voter. It elected itself | A replica that started empty trusts no such configuration until it has been current |
 | A scripted test of the documented gap | **Two leaders in one term.** Only the learner received its promotion, and campaigned. A voter voted for it, lost its disk, could not find that term, and voted again | The learner receives its promotion only once a majority of the earlier voters holds it |
 | Reading the code for the override simulation | An override was announced before it was durable. Peers discarded their data, and a power loss then undid the override, so its replica would discard the last copy | Send nothing until it is durable |
+| Override runs, 1 of 300 | **Data loss.** A move had finished in the old history while its source was overridden. The other replicas discarded their data, and the new map then deleted the only copy | Keep a replica that an override made an indispensable voter |
+| Override runs, 2 or more of 6,000 | **Divergence.** Two replicas had copied the log only up to the configuration before the override, and elected one another under it | Campaign only with an entry of the present epoch |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 

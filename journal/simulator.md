@@ -56,6 +56,7 @@ small at this size. The 300-node rack failure took 1,020 ms instead of 20, which
 | Run | Commit | Result |
 |---|---|---|
 | Seeds 1 to 100,000: 2.2M faults, 107M requests, 1.5M elections, 215,000 repairs, 22,000 moves | aad5300 | 1 failed |
+| Seeds 1 to 100,000 | 1b9de79 | 0 failed |
 | `FaultSoak`, 2 x 60 minutes: 2.07M operations, 867 faults | d49c1c6 with the relay connected | No violation |
 | `FaultSoak`, 2 x 32 minutes: 707,000 operations, 323 faults | ba186f3 | No violation |
 | `FaultSoak`, 2 x 12 minutes: 589,000 operations | aad5300 | No violation |

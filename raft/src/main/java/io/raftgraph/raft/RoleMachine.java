@@ -293,8 +293,12 @@ final class RoleMachine {
             && state.uptimeNs() - leaderContactTimeNs < state.options.electionTimeoutNs());
   }
 
+  /**
+   * A log that ends before the last override holds a configuration that the override has replaced.
+   */
   private boolean canCampaign() {
     return state.configuration().isVoter(state.nodeId)
+        && HistoryEpochs.getEpoch(state.log.lastTerm()) == HistoryEpochs.getEpoch(state.term())
         && (state.log.lastIndex() > 0 || state.isFounding())
         && (state.configuration().voters().size() > 1 || !state.isJoining())
         && recovery.canVote()

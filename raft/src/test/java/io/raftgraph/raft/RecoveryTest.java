@@ -112,6 +112,25 @@ class RecoveryTest {
   }
 
   @Test
+  void replicasThatCopiedOnlyTheOverriddenConfigurationElectNobody() {
+    List<Entry> oldEntries = List.copyOf(cluster.committedEntries);
+    cluster.isolateReplica(3);
+    cluster.getNode(3).forceLeadership();
+    cluster.runUntilIdle();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      TestDisk partlyRepaired =
+          new TestDisk(
+              new HardState(cluster.getNode(3).term(), nodeId, false, HardState.Stage.ESTABLISHED),
+              Configuration.EMPTY);
+      partlyRepaired.appliedEntries.addAll(oldEntries);
+      cluster.startReplica(nodeId, partlyRepaired);
+    }
+    cluster.runFor(3000);
+
+    assertThat(cluster.getLeaderIds()).containsExactly(3);
+  }
+
+  @Test
   void groupThatLostEveryDiskDoesNotRestartEmpty() {
     List.of(1, 2, 3).forEach(cluster::startWithEmptyDisk);
     cluster.runFor(10_000);

@@ -119,7 +119,8 @@ public final class NodeServer {
     PeerSockets sockets = new PeerSockets(config, api.tls());
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
     CredentialStore.install(engine.getNode(), api.authenticator());
-    engine.getNode().getLoops().forEach(readiness::watchLoop); ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
+    engine.getNode().getLoops().forEach(readiness::watchLoop);
+    ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
     ReplicaMetrics.install(engine.getNode());
     ConsumerGroupMetrics.install(engine.getNode());
     platform.startEngine(engine, sockets);

@@ -1,6 +1,5 @@
 package io.raftgraph.server;
 
-import java.util.function.Predicate;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
@@ -8,6 +7,7 @@ import io.raftgraph.engine.shard.Replicas;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Tracks whether every replica of the node has caught up with a leader. Thread-safe. */
 final class ReadinessMonitor {
@@ -48,10 +48,17 @@ final class ReadinessMonitor {
     }
   }
 
-  private static boolean isCaughtUp(EngineLoop loop) { return matchesAllReplicas(loop, replica -> replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS)); }
+  private static boolean isCaughtUp(EngineLoop loop) {
+    return matchesAllReplicas(
+        loop,
+        replica -> replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS));
+  }
 
-/** Returns whether each voting replica that belongs to {@code loop} is open and meets {@code condition}. */
-static boolean matchesAllReplicas(EngineLoop loop, Predicate<Replica> condition) {
+  /**
+   * Returns whether each voting replica that belongs to {@code loop} is open and meets {@code
+   * condition}.
+   */
+  static boolean matchesAllReplicas(EngineLoop loop, Predicate<Replica> condition) {
     Topology topology = loop.getTopology();
     Replicas replicas = loop.getServices().get(Replicas.class);
     for (int shard = 0; shard < topology.getShardCount(); shard++) {

@@ -45,6 +45,13 @@ final class RecordTransfer {
 
   private long nextIndex;
   private long recordSizeEstimate;
+
+  /**
+   * What a request reserves. A reply ends with its segment, and a refund does not advance the
+   * requests that already wait.
+   */
+  private int replySizeEstimate;
+
   private int inFlightCount;
   private boolean isConsuming;
   private boolean hasFailed;
@@ -74,6 +81,7 @@ final class RecordTransfer {
   void start(long expectedBytes) {
     if (nextIndex <= lastIndex) {
       missingRanges.put(nextIndex, lastIndex);
+      replySizeEstimate = (int) Math.min(chunkSize, expectedBytes);
       recordSizeEstimate = Math.max(1, expectedBytes / (lastIndex - nextIndex + 1));
     }
     advance();
@@ -126,7 +134,7 @@ final class RecordTransfer {
     sources.fetch(
         new SourceSet.Request<>(
             RepairSource.READ_RECORDS,
-            chunkSize,
+            replySizeEstimate,
             request ->
                 request
                     .writeVarint(epoch)
@@ -143,8 +151,9 @@ final class RecordTransfer {
   }
 
   private void onRecords(long fromIndex, long toIndex, List<SegmentRecord> records) {
-    recordSizeEstimate =
-        (recordSizeEstimate + SegmentRecord.sumEncodedSizes(records) / records.size()) / 2;
+    long replySize = SegmentRecord.sumEncodedSizes(records);
+    replySizeEstimate = (int) ((replySizeEstimate + replySize) / 2);
+    recordSizeEstimate = (recordSizeEstimate + replySize / records.size()) / 2;
     if (fromIndex + records.size() <= toIndex) {
       missingRanges.put(fromIndex + records.size(), toIndex);
     }

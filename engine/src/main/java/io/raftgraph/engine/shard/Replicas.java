@@ -6,6 +6,9 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.HardState;
+import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.raft.RaftNode;
 import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +50,7 @@ public final class Replicas implements Topology.Listener {
   private final WaiterQueue durabilityWaiters = new WaiterQueue();
   private final CommitLatency commitLatency = new CommitLatency();
   private boolean isWalFlushRequested;
+  private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
 
   Replicas(EngineLoop loop, LoopStorage storage) {
@@ -92,6 +97,10 @@ public final class Replicas implements Topology.Listener {
   }
 
   private void tick() {
+    if (hasPostponedDeletion) {
+      hasPostponedDeletion = false;
+      onMapChanged();
+    }
     openReplicas.forEach(Replica::tick);
     isLoopCatchingUp =
         isLoading()
@@ -163,7 +172,13 @@ public final class Replicas implements Topology.Listener {
     }
     onMapChanged();
     for (int shard : storage.getShardIds()) {
-      if (!isAssigned(shard)) {
+      if (isAssigned(shard)) {
+        continue;
+      }
+      byte[] hardState = storage.getShard(shard).getHardState();
+      if (hardState != null && HistoryEpochs.getEpoch(HardState.decode(hardState).term()) > 0) {
+        load(shard);
+      } else {
         deleteFiles(shard);
       }
     }
@@ -193,10 +208,28 @@ public final class Replicas implements Topology.Listener {
         && topology.getReplicaNodes(shard).contains(loop.getNodeId());
   }
 
+  /**
+   * A move that finished in the overridden history says nothing about the new one, whose only copy
+   * may be here.
+   */
+  private static boolean isNeededAfterOverride(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    return HistoryEpochs.getEpoch(raft.lastTerm()) > 0
+        && Stream.of(raft.configuration(), raft.committedConfiguration())
+            .anyMatch(
+                members ->
+                    members.isVoter(replica.getLoop().getNodeId())
+                        && members.voters().size() == members.quorumSize());
+  }
+
   private void reconcile(int shard) {
     Replica replica = get(shard);
     if (replica != null && !isAssigned(shard)) {
-      delete(replica);
+      if (isNeededAfterOverride(replica)) {
+        hasPostponedDeletion = true;
+      } else {
+        delete(replica);
+      }
     } else if (replica == null && !busyShards.get(shard) && isAssigned(shard)) {
       load(shard);
     }

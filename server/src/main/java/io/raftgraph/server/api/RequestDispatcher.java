@@ -55,6 +55,8 @@ public final class RequestDispatcher {
   /** Linking a lambda at the first backlog would discard the compiled request path. */
   private final Runnable drainTask = this::drainQueue;
 
+  private final Runnable drainTimerTask = this::onDrainTimer;
+
   private boolean isDrainRequested;
   private boolean isDrainTimerScheduled;
   private volatile boolean isStopping;
@@ -125,10 +127,17 @@ public final class RequestDispatcher {
       } else if (queue.isEmpty() && admission.tryActivate(nowNs)) {
         activateRequest(call, bytes, offset, length);
       } else {
-        queue.add(nowNs, new QueuedCall(call, Arrays.copyOfRange(bytes, offset, offset + length)));
-        requestDrain();
+        queueRequest(call, Arrays.copyOfRange(bytes, offset, offset + length));
       }
     }
+  }
+
+  /**
+   * Separate from {@link #dispatch}, whose compiled code the first allocation here would discard.
+   */
+  private void queueRequest(ApiCall call, byte[] request) {
+    queue.add(nowNs, new QueuedCall(call, request));
+    requestDrain();
   }
 
   /** Admits a request, at the cost of the oldest queued ones if a limit is reached. */
@@ -155,6 +164,11 @@ public final class RequestDispatcher {
     }
   }
 
+  private void onDrainTimer() {
+    isDrainTimerScheduled = false;
+    requestDrain();
+  }
+
   private void drainQueue() {
     beginRequests();
     while (queue.hasExpiredRequest(nowNs)) {
@@ -170,13 +184,7 @@ public final class RequestDispatcher {
       isDrainTimerScheduled = true;
       thread
           .getIoLoop()
-          .schedule(
-              () -> {
-                isDrainTimerScheduled = false;
-                requestDrain();
-              },
-              AdmissionControl.EPOCH_NS / 4,
-              TimeUnit.NANOSECONDS);
+          .schedule(drainTimerTask, AdmissionControl.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
     }
   }
 

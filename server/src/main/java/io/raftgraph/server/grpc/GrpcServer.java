@@ -1,7 +1,5 @@
 package io.raftgraph.server.grpc;
 
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.Errors;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Attributes;
@@ -19,6 +17,8 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.raftgraph.protocol.BytesMarshaller;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
@@ -50,7 +50,8 @@ public final class GrpcServer {
 
   private final ApiContext api;
   private final HealthStatusManager health = new HealthStatusManager();
-  private final Server server; private volatile boolean acceptsBatches;
+  private final Server server;
+  private volatile boolean acceptsBatches;
 
   /**
    * Creates the server for every service of the schema.
@@ -61,8 +62,7 @@ public final class GrpcServer {
     this.api = api;
     Map<String, ServerCallHandler<byte[], byte[]>> handlers = new HashMap<>(streamHandlers);
     handlers.put(
-        GraphServiceGrpc.getBatchMethod().getFullMethodName(),
-        (call, _) -> openBatchStream(call));
+        GraphServiceGrpc.getBatchMethod().getFullMethodName(), (call, _) -> openBatchStream(call));
     for (ApiMethod method : ApiMethods.ALL) {
       if (method.isUnary()) {
         handlers.put(
@@ -94,16 +94,27 @@ public final class GrpcServer {
     }
   }
 
-  /** Starts to accept batch streams. Until then, clients use other nodes or hold their requests, which would otherwise take the CPU from the opening of the replicas that they wait for. */
-public void startAcceptingBatches() { acceptsBatches = true; }
+  /**
+   * Starts to accept batch streams. Until then, clients use other nodes or hold their requests,
+   * which would otherwise take the CPU from the opening of the replicas that they wait for.
+   */
+  public void startAcceptingBatches() {
+    acceptsBatches = true;
+  }
 
-private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], byte[]> call) {
-  if (acceptsBatches) { return new BatchListener(api, call).open(); }
-  GuardedCall.closeWithError(call, Errors.createDetail(ErrorCode.UNAVAILABLE, "this node is starting or is not yet in a cluster; retry, or use another node"));
-  return new ServerCall.Listener<>() {};
-}
+  private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], byte[]> call) {
+    if (acceptsBatches) {
+      return new BatchListener(api, call).open();
+    }
+    GuardedCall.closeWithError(
+        call,
+        Errors.createDetail(
+            ErrorCode.UNAVAILABLE,
+            "this node is starting or is not yet in a cluster; retry, or use another node"));
+    return new ServerCall.Listener<>() {};
+  }
 
-/** Sets the answer of the health service. */
+  /** Sets the answer of the health service. */
   public void setReady(boolean isReady) {
     health.setStatus(
         HealthStatusManager.SERVICE_NAME_ALL_SERVICES,

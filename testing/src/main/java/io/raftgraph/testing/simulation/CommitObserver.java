@@ -31,6 +31,9 @@ final class CommitObserver implements ReplicaListener {
     final List<Change> changes = new ArrayList<>();
 
     final Map<Long, Integer> leadersByTerm = new HashMap<>();
+
+    /** A crash can undo an override before its epoch has applied an entry. */
+    int appliedEpoch;
   }
 
   /** The last group is the metadata group. */
@@ -50,7 +53,8 @@ final class CommitObserver implements ReplicaListener {
   }
 
   long getLastIndex(int shard) {
-    return groups.get(shard).logs.getLast().size();
+    Group group = groups.get(shard);
+    return group.logs.get(group.appliedEpoch).size();
   }
 
   long getLastSequence(int shard) {
@@ -66,6 +70,10 @@ final class CommitObserver implements ReplicaListener {
   public void onRoleChanged(Replica replica) {
     if (LOG.isInfoEnabled()) {
       LOG.info("{}", Convergence.describeReplica(replica));
+    }
+    List<List<Entry>> logs = groups.get(replica.getShard()).logs;
+    if (HistoryEpochs.getEpoch(replica.getTerm()) == logs.size()) {
+      logs.add(new ArrayList<>(logs.getLast().subList(0, (int) replica.getAppliedIndex())));
     }
     if (replica.getRaft().isLeader()) {
       int nodeId = replica.getLoop().getNodeId();
@@ -88,9 +96,7 @@ final class CommitObserver implements ReplicaListener {
   public void onEntryApplied(Replica replica, Entry entry) {
     Group group = groups.get(replica.getShard());
     int epoch = HistoryEpochs.getEpoch(replica.getTerm());
-    while (epoch >= group.logs.size()) {
-      group.logs.add(new ArrayList<>(group.logs.getLast().subList(0, (int) entry.index() - 1)));
-    }
+    group.appliedEpoch = Math.max(group.appliedEpoch, epoch);
     List<Entry> entries = group.logs.get(epoch);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
