@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClassPreloader {
   private static final Pattern NODE_CLASS_NAME =
-      Pattern.compile("io\\.raftgraph\\.(engine|graph|raft|server|storage)\\.[\\w.$]+");
+      Pattern.compile("io\\.raftgraph\\.(engine|graph|protocol|raft|server|storage)\\.[\\w.$]+");
 
   private ClassPreloader() {}
 

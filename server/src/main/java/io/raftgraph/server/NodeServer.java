@@ -128,6 +128,9 @@ public final class NodeServer {
     registry.getPrometheusRegistry().register(requestMetrics);
     ProcessMetrics.register(registry, directories.getDataDirectory());
     starter.onServing();
+    if (api.tls() == null) {
+      ConnectionWarmUp.start(config.settings().get(ServerSettings.GRPC.listenAddress()).resolve());
+    }
     NodeInfo node = config.createNodeInfo();
     LOG.info(
         "node {} of cluster {} serves gRPC at {} and HTTP at {} with {} event loops",

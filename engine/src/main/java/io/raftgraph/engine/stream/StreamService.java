@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class StreamService {
     this.maxSubscriptionCount = loop.getSettings().get(StreamSettings.MAX_SUBSCRIPTIONS);
     this.sentBatches = loop.getMeterRegistry().counter("raftgraph.stream.batches");
     this.sentBytes = loop.getMeterRegistry().counter("raftgraph.stream.bytes");
+    // Registered now, so that monitoring sees the first error as an increase.
+    List.of(ErrorCode.TOKEN_EXPIRED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE)
+        .forEach(this::getErrorCounter);
   }
 
   /** Installs streams and consumer groups on {@code loop}. Loops are installed in index order. */
@@ -149,10 +153,12 @@ public final class StreamService {
 
   void countError(@Nullable ErrorDetail error) {
     if (error != null) {
-      loop.getMeterRegistry()
-          .counter("raftgraph.stream.errors", "code", error.getCode().name())
-          .increment();
+      getErrorCounter(error.getCode()).increment();
     }
+  }
+
+  private Counter getErrorCounter(ErrorCode code) {
+    return loop.getMeterRegistry().counter("raftgraph.stream.errors", "code", code.name());
   }
 
   /** Returns an encoded {@code StreamBatch}, which is valid until the next call. */
