@@ -98,7 +98,7 @@ final class CallDispatcher {
   }
 
   /** Ends an attempt. A retry is always dispatched by a later task of the loop. */
-  void handleFailure(PendingCall call, ErrorDetail error) {
+  void handleFailure(PendingCall call, ErrorDetail error) { if (call.isWarmUpCopy()) { failCall(call, error); return; }
     topologySuspect |=
         error.getCode() == ErrorCode.UNAVAILABLE
             || error.getCode() == ErrorCode.NO_QUORUM
@@ -195,8 +195,9 @@ final class CallDispatcher {
         call.attemptNode == 0 && inFlightBytes.get() >= MIN_WARM_UP_IN_FLIGHT_BYTES
             ? router.selectWarmUpConnection(topology, shard, nowMs)
             : null;
-    if (nextLeader != null) {
-      connection = nextLeader;
+    if (nextLeader != null && call.type != CallType.WRITE) {
+PendingCall copy = call.createWarmUpCopy(); inFlightBytes.addAndGet(copy.getMemoryBytes()); copy.attemptLeader = call.attemptLeader; copy.attemptNode = nextLeader.nodeId; nextLeader.enqueueCall(copy);
+} else if (nextLeader != null) { connection = nextLeader;
       // If this attempt stalls, the actual leader counts as new and gets the next one.
       call.attemptLeader = 0;
     }

@@ -16,7 +16,12 @@ final class PendingCall {
   /** Retries end before the server's default deduplication window of 5 minutes does. */
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
 
-  final CallType type;
+  private static final long WARM_UP_TIMEOUT_MS = 1000;
+private static final ResponseHandler DISCARDING_HANDLER = new ResponseHandler() { @Override public void onResponse(byte[] bytes, int offset, int length) {}
+
+@Override public void onError(ErrorDetail error) {} };
+
+final CallType type;
   final long vertexHash;
   final Consistency consistency;
   final byte[] request;
@@ -56,7 +61,12 @@ final class PendingCall {
     retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
   }
 
-  int getMemoryBytes() {
+  /** Returns a copy of this read that is attempted once, and whose result is discarded. */
+PendingCall createWarmUpCopy() { return new PendingCall(type, vertexHash, consistency, request, WARM_UP_TIMEOUT_MS, DISCARDING_HANDLER); }
+
+boolean isWarmUpCopy() { return handler.equals(DISCARDING_HANDLER); }
+
+int getMemoryBytes() {
     return request.length + OVERHEAD_BYTES;
   }
 

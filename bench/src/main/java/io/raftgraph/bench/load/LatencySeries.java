@@ -74,6 +74,6 @@ public final class LatencySeries {
         total.add(histograms.get(second));
       }
     }
-    return LatencySummary.fromMicroseconds(total);
+    return LatencySummary.fromMicroseconds(total, limitNs / 1000);
   }
 }

@@ -76,7 +76,7 @@ final class NodeScatter implements Runnable {
   private final long startNs;
   private @Nullable Part parts;
   private int pendingCallCount;
-  private boolean lacksLeader;
+  private boolean lacksLeader; private boolean isRetryDue;
 
   NodeScatter(Scatter scatter, QueryExecution execution, SliceTable items) {
     this.scatter = scatter;
@@ -106,10 +106,12 @@ final class NodeScatter implements Runnable {
     onCallEnded();
   }
 
-  /** Continues the request after the last reply. */
+  /** Continues the request after the last reply, or after the delay of a retry. */
   @Override
   public void run() {
-    execution.run(this::readReplies);
+    execution.run(NodeScatter::resume, this); }
+
+private void resume() { if (isRetryDue) { isRetryDue = false; sendCalls(); } else { readReplies(); }
   }
 
   private void partitionItems(Topology topology, int localNode) {
@@ -159,7 +161,7 @@ final class NodeScatter implements Runnable {
     execution.getBudget().checkMemory();
     long timeoutNs = Math.min(LEADER_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 4);
     if (lacksLeader && resources.loop.getNowNs() - startNs < timeoutNs) {
-      resources.loop.schedule(RETRY_DELAY_NS, () -> execution.run(this::sendCalls));
+      isRetryDue = true; resources.loop.schedule(RETRY_DELAY_NS, this);
     } else {
       scatter.callShards(Scatter.SHARD_OF_ITEM);
     }

@@ -58,7 +58,7 @@ final class QueryExecution {
 
   private long messageCount;
   private boolean isTruncated;
-  private boolean isFinished;
+  private boolean isFinished; private boolean isRestarted;
 
   private QueryExecution(
       QueryResources resources,
@@ -193,13 +193,15 @@ final class QueryExecution {
   }
 
   /** Runs the next part of the request, or fails the request if it is cancelled or timed out. */
-  void run(Runnable part) {
-    try {
+  void run(Runnable part) { run(Runnable::run, part); }
+
+/** Like {@link #run(Runnable)}, without a lambda that captures {@code argument}. */
+<T> void run(Consumer<T> part, T argument) { try {
       if (context.isCancelled()) {
         throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the client cancelled the request");
       }
       checkDeadline(resources.loop, deadlineNs);
-      part.run();
+      part.accept(argument);
     } catch (RaftGraphException e) {
       fail(e.getDetail());
     }
@@ -276,30 +278,19 @@ final class QueryExecution {
           .writeMessage(profiler.createProfile());
     }
     if (openClaims == null) {
-      sendResponse(response.array(), response.size());
-    } else {
-      byte[] encodedResponse = response.toByteArray();
-      budget.releaseScratchBuffers();
-      requireNonNull(termCollector).confirmClaims(this, round, openClaims, encodedResponse);
-    }
-  }
+      sendResponse(response.array(), 0, response.size()); } else { requireNonNull(termCollector).confirmClaims(this, round, openClaims, response); budget.releaseScratchBuffers(); } }
 
-  void sendResponse(byte[] encodedResponse, int length) {
-    isFinished = true;
-    context.respond(encodedResponse, 0, length);
+void sendResponse(byte[] encodedResponse, int offset, int length) { isFinished = true; context.respond(encodedResponse, offset, length);
     budget.releaseAll();
   }
 
-  void restartWithReadIndex() {
-    isFinished = true;
-    budget.releaseAll();
-    new QueryExecution(resources, options, context, plan, deadlineNs, null).runPlan();
-  }
+  /** Runs the request again: with claims after its first deposed leader, and otherwise with ReadIndex. */
+void restart(boolean hadDeposedLeader) { isFinished = true; budget.releaseAll(); QueryExecution next = new QueryExecution(resources, options, context, plan, deadlineNs, hadDeposedLeader && !isRestarted ? termCollector : null); next.isRestarted = true; next.runPlan(); }
 
   void fail(ErrorDetail error) {
     if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
       // The value that an aggregate refused may come from a deposed leader.
-      restartWithReadIndex();
+      restart(false);
       return;
     }
     isFinished = true;
@@ -325,6 +316,6 @@ final class QueryExecution {
   }
 
   private void runPlan() {
-    run(() -> plan.accept(this));
+    run(plan, this);
   }
 }

@@ -1,46 +1,62 @@
 package io.raftgraph.engine.query;
 
+import java.util.Arrays;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.Arrays;
-
 /** Collects the {@code shards} field of a response. */
 final class ShardReadReport {
-  /** Shard, applied index, lag in entries, and lag in milliseconds. */
-  private static final int VALUES_PER_SHARD = 4;
+  private static final long[] NO_VALUES = {};
 
-  private long[] values = new long[VALUES_PER_SHARD];
+  /** Two per shard: its number and its applied index. */
+  private long[] positions = new long[2];
+
+  /** Two per shard: the lag in entries and in milliseconds. Missing values are 0. */
+  private long[] lags = NO_VALUES;
+
   private int valueCount;
 
+  /** A Bloom filter of the shards. */
+  private long shardBits;
+
   void addRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
-    int offset = 0;
-    while (offset < valueCount && values[offset] != shard) {
-      offset += VALUES_PER_SHARD;
+    int offset = (shardBits & (1L << shard)) == 0 ? valueCount : 0;
+    while (offset < valueCount && positions[offset] != shard) {
+      offset += 2;
     }
     if (offset == valueCount) {
-      if (valueCount == values.length) {
-        values = Arrays.copyOf(values, 4 * valueCount);
+      if (valueCount == positions.length) {
+        positions = Arrays.copyOf(positions, 2 * valueCount + 20);
       }
-      valueCount += VALUES_PER_SHARD;
-      values[offset] = shard;
-      values[offset + 1] = appliedIndex;
+      shardBits |= 1L << shard;
+      valueCount += 2;
+      positions[offset] = shard;
+      positions[offset + 1] = appliedIndex;
     }
-    values[offset + 1] = Math.min(values[offset + 1], appliedIndex);
-    values[offset + 2] = Math.max(values[offset + 2], lagEntries);
-    values[offset + 3] = Math.max(values[offset + 3], lagMs);
+    positions[offset + 1] = Math.min(positions[offset + 1], appliedIndex);
+    if (lagEntries != 0 || lagMs != 0) {
+      addLag(offset, lagEntries, lagMs);
+    }
   }
 
   void writeFields(WireWriter response) {
-    for (int offset = 0; offset < valueCount; offset += VALUES_PER_SHARD) {
+    for (int offset = 0; offset < valueCount; offset += 2) {
       int start = response.beginDelimitedField(TraverseResponse.SHARDS_FIELD_NUMBER);
-      response.writeVarintField(ShardRead.SHARD_FIELD_NUMBER, values[offset]);
-      response.writeVarintField(ShardRead.APPLIED_INDEX_FIELD_NUMBER, values[offset + 1]);
-      if (values[offset + 2] != 0 || values[offset + 3] != 0) {
-        response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, values[offset + 2]);
-        response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, values[offset + 3]);
+      response.writeVarintField(ShardRead.SHARD_FIELD_NUMBER, positions[offset]);
+      response.writeVarintField(ShardRead.APPLIED_INDEX_FIELD_NUMBER, positions[offset + 1]);
+      if (offset < lags.length && (lags[offset] != 0 || lags[offset + 1] != 0)) {
+        response.writeVarintField(ShardRead.LAG_ENTRIES_FIELD_NUMBER, lags[offset]);
+        response.writeVarintField(ShardRead.LAG_MS_FIELD_NUMBER, lags[offset + 1]);
       }
       response.endDelimited(start);
     }
+  }
+
+  private void addLag(int offset, long lagEntries, long lagMs) {
+    if (offset >= lags.length) {
+      lags = Arrays.copyOf(lags, positions.length);
+    }
+    lags[offset] = Math.max(lags[offset], lagEntries);
+    lags[offset + 1] = Math.max(lags[offset + 1], lagMs);
   }
 }

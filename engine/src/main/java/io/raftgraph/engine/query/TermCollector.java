@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import java.util.ArrayDeque;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
@@ -42,10 +43,16 @@ final class TermCollector {
   }
 
   /** A finished request, with the claims that are not confirmed yet. */
-  private record Confirmation(
-      QueryExecution execution, long round, WireWriter claims, byte[] response, long startNs) {}
+  private static final class Confirmation {
+final QueryExecution execution; final long round; final long startNs; final WireWriter claims; final ResponsePool.Buffer buffer; final int responseOffset; final int responseLength;
 
-  private enum Verdict {
+/** The claims before this offset are confirmed. */
+int claimOffset;
+
+Confirmation(QueryExecution execution, long round, long startNs, WireWriter claims, ResponsePool.Buffer buffer, WireWriter response) {
+this.execution = execution; this.round = round; this.startNs = startNs; this.claims = claims; this.buffer = buffer; this.responseOffset = buffer.bytes.size(); this.responseLength = response.size(); buffer.bytes.writeRaw(response.array(), 0, responseLength); } }
+
+private enum Verdict {
     CONFIRMED,
     PENDING,
     DEPOSED
@@ -60,7 +67,10 @@ final class TermCollector {
 
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final List<Peer> queuedPeers = new ArrayList<>();
-  private List<Confirmation> confirmations = new ArrayList<>();
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(); private final ResponsePool responses = new ResponsePool(); private final Runnable probeTask = this::sendProbes; private final Runnable reportTask = this::checkReportedRound;
+
+/** The latest round of the reports since confirmations were last checked, or 0. */
+private long uncheckedRound;
   private final WireReader claimReader = new WireReader();
 
   /** By shard: the nodes of its placement, or none until they are needed. */
@@ -113,11 +123,11 @@ final class TermCollector {
    * Sends the response of {@code execution} once its delimited {@code claims} are confirmed, or
    * restarts it with ReadIndex if one cannot be.
    */
-  void confirmClaims(QueryExecution execution, long round, WireWriter claims, byte[] response) {
-    checkClaims(new Confirmation(execution, round, claims, response, loop.getNowNs()));
-  }
+  void confirmClaims(QueryExecution execution, long round, WireWriter claims, WireWriter response) {
+Confirmation confirmation = new Confirmation(execution, round, loop.getNowNs(), claims, responses.acquireBuffer(), response);
+if (!tryComplete(confirmation)) { confirmations.add(confirmation); scheduleCheck(); } }
 
-  /**
+/**
    * Returns whether reports of {@code round} or later confirm a claim, and probes the voters
    * without one.
    */
@@ -146,43 +156,38 @@ final class TermCollector {
     return missingCount == 0 ? Verdict.CONFIRMED : verdict;
   }
 
-  private void checkClaims(Confirmation confirmation) {
-    WireReader claims =
-        new WireReader(confirmation.claims().array(), 0, confirmation.claims().size());
-    Verdict verdict = Verdict.CONFIRMED;
-    while (verdict == Verdict.CONFIRMED && claims.hasRemaining()) {
-      int length = claims.readVarint32();
-      verdict =
-          checkClaim(
-              claimReader.wrap(claims.array(), claims.skip(length), length), confirmation.round());
-    }
-    if (verdict == Verdict.CONFIRMED) {
-      confirmation
-          .execution()
-          .sendResponse(confirmation.response(), confirmation.response().length);
-    } else if (verdict == Verdict.DEPOSED
-        || loop.getNowNs() - confirmation.startNs() >= 2 * CHECK_INTERVAL_NS) {
-      confirmation.execution().restartWithReadIndex();
-    } else {
-      confirmations.add(confirmation);
-      scheduleCheck();
-    }
+  /** Responds or restarts the request, unless a claim is still pending. */
+private boolean tryComplete(Confirmation confirmation) {
+  Verdict verdict = Verdict.CONFIRMED;
+  byte[] claims = confirmation.claims.array();
+  while (verdict == Verdict.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
+    int length = claimReader.wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset).readVarint32();
+    int offset = claimReader.position();
+    verdict = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
+    if (verdict == Verdict.CONFIRMED) { confirmation.claimOffset = offset + length; }
   }
-
-  /** Checks the confirmations for which reports of {@code round} count. */
-  private void checkConfirmations(long round) {
-    List<Confirmation> candidates = confirmations;
-    confirmations = new ArrayList<>();
-    for (Confirmation confirmation : candidates) {
-      if (confirmation.round() <= round) {
-        checkClaims(confirmation);
-      } else {
-        confirmations.add(confirmation);
-      }
-    }
+  if (verdict == Verdict.CONFIRMED) {
+    confirmation.execution.sendResponse(confirmation.buffer.bytes.array(), confirmation.responseOffset, confirmation.responseLength);
+  } else if (verdict == Verdict.DEPOSED || loop.getNowNs() - confirmation.startNs >= 2 * CHECK_INTERVAL_NS) {
+    confirmation.execution.restart(verdict == Verdict.DEPOSED);
+  } else {
+    return false;
   }
+  responses.releaseBuffer(confirmation.buffer);
+  return true;
+}
 
-  private Peer getPeer(int nodeId) {
+/** Checks the confirmations for which reports of {@code round} count. */
+private void checkConfirmations(long round) {
+  for (int count = confirmations.size(); count > 0; count--) {
+    Confirmation confirmation = confirmations.remove();
+    if (confirmation.round > round || !tryComplete(confirmation)) { confirmations.add(confirmation); }
+  }
+}
+
+private void checkReportedRound() { long round = uncheckedRound; uncheckedRound = 0; checkConfirmations(round); }
+
+private Peer getPeer(int nodeId) {
     Peer peer = peers.get(nodeId);
     if (peer == null) {
       peer = new Peer(nodeId, loop.getTopology().getShardCount());
@@ -195,7 +200,7 @@ final class TermCollector {
     peer.requiredRound = Math.max(peer.requiredRound, round);
     if (peer.requiredRound > peer.reportedRound && !peer.isAwaitingReport && !peer.isQueued) {
       if (queuedPeers.isEmpty()) {
-        loop.runAtCycleEnd(this::sendProbes);
+        loop.runAtCycleEnd(probeTask);
       }
       peer.isQueued = true;
       queuedPeers.add(peer);
@@ -230,9 +235,7 @@ final class TermCollector {
     while (report.hasRemaining()) {
       peer.terms[report.readVarint32()] = report.readVarint();
     }
-    requestProbe(peer, peer.requiredRound);
-    checkConfirmations(round);
-  }
+    requestProbe(peer, peer.requiredRound); if (uncheckedRound == 0) { loop.continueAfterOutput(reportTask); } uncheckedRound = Math.max(uncheckedRound, round); }
 
   private void scheduleCheck() {
     if (!isCheckScheduled) {
@@ -247,6 +250,6 @@ final class TermCollector {
       peer.isAwaitingReport &= loop.getNowNs() - peer.sentTimeNs < CHECK_INTERVAL_NS;
       requestProbe(peer, peer.requiredRound);
     }
-    checkConfirmations(Long.MAX_VALUE);
+    checkConfirmations(Long.MAX_VALUE); if (!confirmations.isEmpty()) { scheduleCheck(); }
   }
 }
