@@ -98,7 +98,11 @@ final class CallDispatcher {
   }
 
   /** Ends an attempt. A retry is always dispatched by a later task of the loop. */
-  void handleFailure(PendingCall call, ErrorDetail error) { if (call.isWarmUpCopy()) { failCall(call, error); return; }
+  void handleFailure(PendingCall call, ErrorDetail error) {
+    if (call.isWarmUpCopy()) {
+      failCall(call, error);
+      return;
+    }
     topologySuspect |=
         error.getCode() == ErrorCode.UNAVAILABLE
             || error.getCode() == ErrorCode.NO_QUORUM
@@ -196,8 +200,13 @@ final class CallDispatcher {
             ? router.selectWarmUpConnection(topology, shard, nowMs)
             : null;
     if (nextLeader != null && call.type != CallType.WRITE) {
-PendingCall copy = call.createWarmUpCopy(); inFlightBytes.addAndGet(copy.getMemoryBytes()); copy.attemptLeader = call.attemptLeader; copy.attemptNode = nextLeader.nodeId; nextLeader.enqueueCall(copy);
-} else if (nextLeader != null) { connection = nextLeader;
+      PendingCall copy = call.createWarmUpCopy();
+      inFlightBytes.addAndGet(copy.getMemoryBytes());
+      copy.attemptLeader = call.attemptLeader;
+      copy.attemptNode = nextLeader.nodeId;
+      nextLeader.enqueueCall(copy);
+    } else if (nextLeader != null) {
+      connection = nextLeader;
       // If this attempt stalls, the actual leader counts as new and gets the next one.
       call.attemptLeader = 0;
     }

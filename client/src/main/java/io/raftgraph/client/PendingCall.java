@@ -17,11 +17,16 @@ final class PendingCall {
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
 
   private static final long WARM_UP_TIMEOUT_MS = 1000;
-private static final ResponseHandler DISCARDING_HANDLER = new ResponseHandler() { @Override public void onResponse(byte[] bytes, int offset, int length) {}
+  private static final ResponseHandler DISCARDING_HANDLER =
+      new ResponseHandler() {
+        @Override
+        public void onResponse(byte[] bytes, int offset, int length) {}
 
-@Override public void onError(ErrorDetail error) {} };
+        @Override
+        public void onError(ErrorDetail error) {}
+      };
 
-final CallType type;
+  final CallType type;
   final long vertexHash;
   final Consistency consistency;
   final byte[] request;
@@ -62,11 +67,16 @@ final CallType type;
   }
 
   /** Returns a copy of this read that is attempted once, and whose result is discarded. */
-PendingCall createWarmUpCopy() { return new PendingCall(type, vertexHash, consistency, request, WARM_UP_TIMEOUT_MS, DISCARDING_HANDLER); }
+  PendingCall createWarmUpCopy() {
+    return new PendingCall(
+        type, vertexHash, consistency, request, WARM_UP_TIMEOUT_MS, DISCARDING_HANDLER);
+  }
 
-boolean isWarmUpCopy() { return handler.equals(DISCARDING_HANDLER); }
+  boolean isWarmUpCopy() {
+    return handler.equals(DISCARDING_HANDLER);
+  }
 
-int getMemoryBytes() {
+  int getMemoryBytes() {
     return request.length + OVERHEAD_BYTES;
   }
 

@@ -11,9 +11,12 @@ final class Followers {
   private final ReplicaState state;
   private FollowerProgress[] members = {};
   private long[] voterValues = {};
-  private int lastGeneration; private final long startTimeNs;
+  private int lastGeneration;
+  private final long startTimeNs;
 
-Followers(ReplicaState state) { this.state = state; this.startTimeNs = state.uptimeNs();
+  Followers(ReplicaState state) {
+    this.state = state;
+    this.startTimeNs = state.uptimeNs();
     applyConfiguration();
   }
 
@@ -81,11 +84,17 @@ Followers(ReplicaState state) { this.state = state; this.startTimeNs = state.upt
     return voterValues[(count - 1) / 2];
   }
 
-  /** Returns the last entry that every responsive member holds. Keeping entries in memory for a dead one would only burden the collector. */
+  /**
+   * Returns the last entry that every responsive member holds. Keeping entries in memory for a dead
+   * one would only burden the collector.
+   */
   long getReplicatedIndex() {
     long index = state.log.lastIndex();
     for (FollowerProgress member : members) {
-      if (state.uptimeNs() - Math.max(member.replyTimeNs, startTimeNs) < 2 * state.options.electionTimeoutNs()) { index = Math.min(index, member.matchIndex); }
+      if (state.uptimeNs() - Math.max(member.replyTimeNs, startTimeNs)
+          < 2 * state.options.electionTimeoutNs()) {
+        index = Math.min(index, member.matchIndex);
+      }
     }
     return index;
   }

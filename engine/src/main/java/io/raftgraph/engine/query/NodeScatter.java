@@ -76,7 +76,8 @@ final class NodeScatter implements Runnable {
   private final long startNs;
   private @Nullable Part parts;
   private int pendingCallCount;
-  private boolean lacksLeader; private boolean isRetryDue;
+  private boolean lacksLeader;
+  private boolean isRetryDue;
 
   NodeScatter(Scatter scatter, QueryExecution execution, SliceTable items) {
     this.scatter = scatter;
@@ -109,9 +110,16 @@ final class NodeScatter implements Runnable {
   /** Continues the request after the last reply, or after the delay of a retry. */
   @Override
   public void run() {
-    execution.run(NodeScatter::resume, this); }
+    execution.run(NodeScatter::resume, this);
+  }
 
-private void resume() { if (isRetryDue) { isRetryDue = false; sendCalls(); } else { readReplies(); }
+  private void resume() {
+    if (isRetryDue) {
+      isRetryDue = false;
+      sendCalls();
+    } else {
+      readReplies();
+    }
   }
 
   private void partitionItems(Topology topology, int localNode) {
@@ -161,7 +169,8 @@ private void resume() { if (isRetryDue) { isRetryDue = false; sendCalls(); } els
     execution.getBudget().checkMemory();
     long timeoutNs = Math.min(LEADER_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 4);
     if (lacksLeader && resources.loop.getNowNs() - startNs < timeoutNs) {
-      isRetryDue = true; resources.loop.schedule(RETRY_DELAY_NS, this);
+      isRetryDue = true;
+      resources.loop.schedule(RETRY_DELAY_NS, this);
     } else {
       scatter.callShards(Scatter.SHARD_OF_ITEM);
     }

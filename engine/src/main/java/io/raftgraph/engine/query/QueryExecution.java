@@ -58,7 +58,8 @@ final class QueryExecution {
 
   private long messageCount;
   private boolean isTruncated;
-  private boolean isFinished; private boolean isRestarted;
+  private boolean isFinished;
+  private boolean isRestarted;
 
   private QueryExecution(
       QueryResources resources,
@@ -193,10 +194,13 @@ final class QueryExecution {
   }
 
   /** Runs the next part of the request, or fails the request if it is cancelled or timed out. */
-  void run(Runnable part) { run(Runnable::run, part); }
+  void run(Runnable part) {
+    run(Runnable::run, part);
+  }
 
-/** Like {@link #run(Runnable)}, without a lambda that captures {@code argument}. */
-<T> void run(Consumer<T> part, T argument) { try {
+  /** Like {@link #run(Runnable)}, without a lambda that captures {@code argument}. */
+  <T> void run(Consumer<T> part, T argument) {
+    try {
       if (context.isCancelled()) {
         throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the client cancelled the request");
       }
@@ -278,14 +282,37 @@ final class QueryExecution {
           .writeMessage(profiler.createProfile());
     }
     if (openClaims == null) {
-      sendResponse(response.array(), 0, response.size()); } else { requireNonNull(termCollector).confirmClaims(this, round, openClaims, response); budget.releaseScratchBuffers(); } }
+      sendResponse(response.array(), 0, response.size());
+    } else {
+      requireNonNull(termCollector).confirmClaims(this, round, openClaims, response);
+      budget.releaseScratchBuffers();
+    }
+  }
 
-void sendResponse(byte[] encodedResponse, int offset, int length) { isFinished = true; context.respond(encodedResponse, offset, length);
+  void sendResponse(byte[] encodedResponse, int offset, int length) {
+    isFinished = true;
+    context.respond(encodedResponse, offset, length);
     budget.releaseAll();
   }
 
-  /** Runs the request again: with claims after its first deposed leader, and otherwise with ReadIndex. */
-void restart(boolean hadDeposedLeader) { isFinished = true; budget.releaseAll(); QueryExecution next = new QueryExecution(resources, options, context, plan, deadlineNs, hadDeposedLeader && !isRestarted ? termCollector : null); next.isRestarted = true; next.runPlan(); }
+  /**
+   * Runs the request again: with claims after its first deposed leader, and otherwise with
+   * ReadIndex.
+   */
+  void restart(boolean hadDeposedLeader) {
+    isFinished = true;
+    budget.releaseAll();
+    QueryExecution next =
+        new QueryExecution(
+            resources,
+            options,
+            context,
+            plan,
+            deadlineNs,
+            hadDeposedLeader && !isRestarted ? termCollector : null);
+    next.isRestarted = true;
+    next.runPlan();
+  }
 
   void fail(ErrorDetail error) {
     if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {

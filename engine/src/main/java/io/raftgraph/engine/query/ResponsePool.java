@@ -1,8 +1,12 @@
 package io.raftgraph.engine.query;
 
-import java.util.ArrayDeque;
 import io.raftgraph.protocol.wire.WireWriter;
-/** Holds one loop's responses while their claims are confirmed. They leave in about their order of arrival, so a few buffers are reused while they are still in the cache. */
+import java.util.ArrayDeque;
+
+/**
+ * Holds one loop's responses while their claims are confirmed. They leave in about their order of
+ * arrival, so a few buffers are reused while they are still in the cache.
+ */
 final class ResponsePool {
   private static final int BUFFER_BYTES = 32 << 10;
   private static final int MAX_IDLE_BUFFER_COUNT = 16;

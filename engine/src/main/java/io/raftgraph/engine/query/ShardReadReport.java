@@ -1,9 +1,10 @@
 package io.raftgraph.engine.query;
 
-import java.util.Arrays;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
+
 /** Collects the {@code shards} field of a response. */
 final class ShardReadReport {
   private static final long[] NO_VALUES = {};

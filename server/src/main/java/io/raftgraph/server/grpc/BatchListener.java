@@ -51,7 +51,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   /** The part of the budget held by responses sent since the stream was last ready. */
   private long reservedBytes;
 
-  private long lastFlushCycle; private int unansweredCount;
+  private long lastFlushCycle;
+  private int unansweredCount;
   private boolean isMessageRequested;
   private boolean isHalfClosed;
   private boolean isEnded;
@@ -229,10 +230,16 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     }
   }
 
-  private void flushResponse() { if (response.size() > 0) {
-// A message costs about 30 µs, so a busy node sends one only in every other cycle.
-if (thread.isBusy() && thread.getCycleCount() - lastFlushCycle < 2) { thread.runAfterNextCycle(flushTask); return; }
-lastFlushCycle = thread.getCycleCount(); sendResponse(); }
+  private void flushResponse() {
+    if (response.size() > 0) {
+      // A message costs about 30 µs, so a busy node sends one only in every other cycle.
+      if (thread.isBusy() && thread.getCycleCount() - lastFlushCycle < 2) {
+        thread.runAfterNextCycle(flushTask);
+        return;
+      }
+      lastFlushCycle = thread.getCycleCount();
+      sendResponse();
+    }
     if (isHalfClosed && unansweredCount == 0) {
       stream.close(Status.OK, new Metadata());
     }

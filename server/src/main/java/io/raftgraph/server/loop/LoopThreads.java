@@ -15,12 +15,14 @@ public final class LoopThreads implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final List<LoopThread> threads;
+  private final Thread policyMonitor;
 
   /** Starts {@code count} threads. */
   public LoopThreads(int count, Pacer pacer) {
     threads =
         IntStream.range(0, count).mapToObj(index -> new LoopThread(index, count, pacer)).toList();
     threads.forEach(Thread::start);
+    policyMonitor = IdlePolicyMonitor.start(pacer);
   }
 
   public int size() {
@@ -46,6 +48,7 @@ public final class LoopThreads implements AutoCloseable {
   /** Closes all sockets and waits for the threads to end. */
   @Override
   public void close() {
+    policyMonitor.interrupt();
     for (LoopThread thread : threads) {
       thread.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }

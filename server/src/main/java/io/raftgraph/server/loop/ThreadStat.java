@@ -1,0 +1,29 @@
+package io.raftgraph.server.loop;
+
+/** Fields of a thread's {@code stat} file in Linux's proc file system. */
+record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
+  static final int SCHED_OTHER = 0;
+  static final int SCHED_IDLE = 5;
+
+  // In clock ticks of 10 ms.
+  private static final int STARVATION_TICKS = 2;
+  private static final int RECOVERY_TICKS = 5;
+
+  static ThreadStat parse(String line) {
+    // The thread's name may contain spaces and parentheses.
+    String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
+    return new ThreadStat(
+        fields[0].equals("R"),
+        Long.parseLong(fields[11]) + Long.parseLong(fields[12]),
+        Integer.parseInt(fields[16]),
+        Integer.parseInt(fields[38]));
+  }
+
+  /** Returns whether the thread was runnable in both samples and hardly ran between them. */
+  boolean isStarvingSince(ThreadStat previous) {
+    return isRunnable
+        && previous.isRunnable
+        && cpuTicks - previous.cpuTicks
+            < (policy == SCHED_IDLE ? STARVATION_TICKS : RECOVERY_TICKS);
+  }
+}
