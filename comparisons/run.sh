@@ -16,7 +16,9 @@ run_comparison() {
     tail -n 30 "$target/build.log" >&2
     exit 1
   fi
-  # shellcheck disable=SC2046 # No option contains a space.
+  # The generator's JVM options are those of `raftgraph bench`.
   CLASSPATH="$target/classes:$(cat "$target/classpath")" "$JAVA_HOME/bin/java" \
-    $(grep '^--' "$home/conf/jvm.options") -XX:+UseZGC io.raftgraph.comparisons.Comparisons "$@"
+    "@$home/conf/jvm.options" -XX:ErgoHeapSizeLimit=0 -XX:MaxRAMPercentage=25 \
+    -XX:InitialRAMPercentage=2 -XX:ZCollectionIntervalMinor=2 -XX:-PrintWarnings \
+    -Draftgraph.log.level=WARN io.raftgraph.comparisons.Comparisons "$@"
 }

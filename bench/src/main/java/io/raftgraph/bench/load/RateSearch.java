@@ -20,6 +20,19 @@ public final class RateSearch {
    */
   public static int findMaxRate(int initialRate, Trial trial)
       throws InterruptedException, IOException {
+    return findMaxRate(initialRate, 2, trial);
+  }
+
+  /**
+   * Like {@link #findMaxRate(int, Trial)}, but multiplies or divides the rate by {@code stepFactor}
+   * until one rate has passed and one has failed.
+   */
+  public static int findMaxRate(int initialRate, double stepFactor, Trial trial)
+      throws InterruptedException, IOException {
+    if (stepFactor < TOLERANCE) {
+      throw new IllegalArgumentException(
+          "stepFactor must be at least " + TOLERANCE + ", but is " + stepFactor);
+    }
     int passingRate = 0;
     int failingRate = Integer.MAX_VALUE;
     int rate = initialRate;
@@ -32,11 +45,11 @@ public final class RateSearch {
         failingRate = rate;
       }
       if (passingRate == 0) {
-        rate /= 2;
+        rate = (int) (rate / stepFactor);
       } else {
         rate =
             failingRate == Integer.MAX_VALUE
-                ? 2 * rate
+                ? (int) (rate * stepFactor)
                 : (int) Math.sqrt((double) passingRate * failingRate);
       }
     }

@@ -48,7 +48,10 @@ public final class ComparisonOptions {
   public Duration duration = Duration.ofSeconds(6);
 
   @Option(names = "--warm-up", description = "The warm-up of each cluster.")
-  public Duration warmUp = Duration.ofSeconds(15);
+  public Duration warmUp = Duration.ofSeconds(30);
+
+  @Option(names = "--step", description = "The factor between a search's rates before it bisects.")
+  private double stepFactor = 2;
 
   @Mixin public LauncherOptions launcher = new LauncherOptions();
 
@@ -86,17 +89,8 @@ public final class ComparisonOptions {
   /** Warms a cluster up, and returns the highest rate at which {@code trial} passes. */
   public int findMaxRate(int initialRate, Trial trial) throws IOException, InterruptedException {
     trial.runSchedule(createWarmUpSchedule(initialRate));
-    // One stall can fail a short trial far below capacity, so a rate must fail twice.
     return RateSearch.findMaxRate(
-        initialRate,
-        rate -> {
-          for (int attempt = 0; attempt < 2; attempt++) {
-            if (trial.runSchedule(createSchedule(rate))) {
-              return true;
-            }
-          }
-          return false;
-        });
+        initialRate, stepFactor, rate -> trial.runSchedule(createSchedule(rate)));
   }
 
   /** Describes the conditions, for the first line of a result. */
