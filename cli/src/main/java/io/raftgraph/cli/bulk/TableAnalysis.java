@@ -77,17 +77,20 @@ final class TableAnalysis {
     }
 
     TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
-    long rowCount =
+    KeyWarnings keyWarnings = new KeyWarnings(layout);
+long rowCount =
         ParallelPass.mapFile(
             layout.table(),
             (rows, _) -> analyzeChunk(rows),
             chunk -> {
               statistics.addLaterRows(chunk.statistics);
+keyWarnings.addRows(chunk.wellFormedRows);
               if (layout.element() instanceof TableLayout.VertexMapping vertices) {
                 chunk.wellFormedRows.forEach(vertices.observer());
               }
             });
-    return new TableSource(
+    keyWarnings.reportWarnings(warnings);
+return new TableSource(
         new TableLayout(
             layout.table(), layout.element(), statistics.chooseTypes(properties, warnings)),
         timestamp,
