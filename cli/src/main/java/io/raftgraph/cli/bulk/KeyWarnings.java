@@ -1,12 +1,13 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Warns of valid keys that a spreadsheet or a data frame probably produced by accident. */
 final class KeyWarnings {
@@ -30,11 +31,17 @@ final class KeyWarnings {
   }
 
   void reportWarnings(Consumer<String> warnings) {
-    checkKeys(firstRow, INTEGER_WITH_POINT, "has a decimal point, and so differs from the same integer without one", warnings);
-    checkKeys(lastRow, TOTAL, "looks like a totals row, which is imported like any other", warnings);
+    checkKeys(
+        firstRow,
+        INTEGER_WITH_POINT,
+        "has a decimal point, and so differs from the same integer without one",
+        warnings);
+    checkKeys(
+        lastRow, TOTAL, "looks like a totals row, which is imported like any other", warnings);
   }
 
-  private void checkKeys(@Nullable Row row, Pattern pattern, String problem, Consumer<String> warnings) {
+  private void checkKeys(
+      @Nullable Row row, Pattern pattern, String problem, Consumer<String> warnings) {
     if (row == null) {
       return;
     }
@@ -43,6 +50,11 @@ final class KeyWarnings {
         .mapToObj(row.values()::get)
         .filter(pattern.asMatchPredicate())
         .findFirst()
-        .ifPresent(key -> warnings.accept("%s:%d: the key %s %s".formatted(layout.table().file().path(), row.line(), quoteText(key), problem)));
+        .ifPresent(
+            key ->
+                warnings.accept(
+                    "%s:%d: the key %s %s"
+                        .formatted(
+                            layout.table().file().path(), row.line(), quoteText(key), problem)));
   }
 }

@@ -78,19 +78,19 @@ final class TableAnalysis {
 
     TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
     KeyWarnings keyWarnings = new KeyWarnings(layout);
-long rowCount =
+    long rowCount =
         ParallelPass.mapFile(
             layout.table(),
             (rows, _) -> analyzeChunk(rows),
             chunk -> {
               statistics.addLaterRows(chunk.statistics);
-keyWarnings.addRows(chunk.wellFormedRows);
+              keyWarnings.addRows(chunk.wellFormedRows);
               if (layout.element() instanceof TableLayout.VertexMapping vertices) {
                 chunk.wellFormedRows.forEach(vertices.observer());
               }
             });
     keyWarnings.reportWarnings(warnings);
-return new TableSource(
+    return new TableSource(
         new TableLayout(
             layout.table(), layout.element(), statistics.chooseTypes(properties, warnings)),
         timestamp,

@@ -66,18 +66,30 @@ class GraphFileImportTest {
 
   @Test
   void keyWithADecimalPointAndTotalsRowCauseWarnings() throws IOException {
-  assertThat(DryRun.runImport("--vertex-label account", writeFile("v.csv", "~id,amount:int\n1.0,5\n2.0,6\nTotal,11\n")).errorOutput())
-      .contains("v.csv:2: the key \"1.0\" has a decimal point", "v.csv:4: the key \"Total\" looks like");
-  assertThat(DryRun.runImport("--vertex-label account", writeFile("v.csv", "~id,fee:double,note\n1,5.0,Total\n")).errorOutput()).isEmpty();
-}
+    assertThat(
+            DryRun.runImport(
+                    "--vertex-label account",
+                    writeFile("v.csv", "~id,amount:int\n1.0,5\n2.0,6\nTotal,11\n"))
+                .errorOutput())
+        .contains(
+            "v.csv:2: the key \"1.0\" has a decimal point",
+            "v.csv:4: the key \"Total\" looks like");
+    assertThat(
+            DryRun.runImport(
+                    "--vertex-label account",
+                    writeFile("v.csv", "~id,fee:double,note\n1,5.0,Total\n"))
+                .errorOutput())
+        .isEmpty();
+  }
 
-@Test
-void dryRunOfAnEdgeFileAloneNamesWhatIsMissing() throws IOException {
-  DryRun.runImport("--label route", writeFile("e.csv", "~from,~to\n1,2\n")).assertRefusal("add the vertex files, or --vertex-label");
-}
+  @Test
+  void dryRunOfAnEdgeFileAloneNamesWhatIsMissing() throws IOException {
+    DryRun.runImport("--label route", writeFile("e.csv", "~from,~to\n1,2\n"))
+        .assertRefusal("add the vertex files, or --vertex-label");
+  }
 
-@Test
-void vertexLabelOptionReplacesTheVertexFile() throws IOException {
+  @Test
+  void vertexLabelOptionReplacesTheVertexFile() throws IOException {
     assertThat(
             DryRun.runImport("--vertex-label account", writeFile("e.csv", "~from,~to\n1,2\n"))
                 .getEdges())

@@ -36,6 +36,14 @@ final class Scatter {
    */
   private static final int MAX_UNCHARGED_BYTES = 4 << 10;
 
+  /**
+   * The calls in flight carry at most about this many items, which bounds the time to encode them.
+   */
+  private static final int MAX_ITEMS_IN_FLIGHT = 2048;
+
+  /** Assigning this many items to their shards costs about as much as reading one edge. */
+  private static final int ITEMS_PER_COST_UNIT = 8;
+
   private static final int LIMIT_GROWTH_FACTOR = 4;
   private static final int NO_ITEM = -1;
   private static final int[] NO_ITEMS = {};
@@ -46,6 +54,12 @@ final class Scatter {
     private int firstItem;
     private int lastItem;
     private int maxBytes;
+
+    /**
+     * Whether the previous call stopped only at its item limit, so this one may run in parallel.
+     */
+    private boolean isParallel;
+
     private byte @Nullable [] reply;
 
     Partition(int shard, int firstItem) {
@@ -60,9 +74,9 @@ final class Scatter {
       LocalRead.writeLimits(maxEdgesPerCall, maxBytes, output);
       output.writeBytes(parameters);
       int endOffset = output.size() + maxBytes;
-      for (int item = firstItem;
-          item != NO_ITEM && output.size() <= endOffset;
-          item = nextItems[item]) {
+      for (int item = firstItem, count = 0;
+          item != NO_ITEM && count < maxItemsPerCall && output.size() <= endOffset;
+          item = nextItems[item], count++) {
         writeItem(item, output);
       }
     }
@@ -102,6 +116,8 @@ final class Scatter {
   private int sentCount;
   private int pendingCallCount;
   private long maxEdgesPerCall;
+  private int maxItemsPerCall;
+  private int partitionedCount;
   private int unchargedBytes;
   private int chargedBytes;
 
@@ -166,16 +182,27 @@ final class Scatter {
     }
     nextItems = new int[items.size()];
     partitions = new ArrayList<>();
-    partitionItems(fixedShard);
-    for (int index = 0; index < partitions.size(); index++) {
-      partitions.get(index).maxBytes = getParallelBytes() / partitions.size();
-    }
-    sendPartitions(ShardReadHandler.READ, partitions.size());
+    execution.runSlices(
+        maxCost -> partitionItems(fixedShard, maxCost),
+        () -> sendInParallel(ShardReadHandler.READ, partitions.size()));
   }
 
-  private void partitionItems(int fixedShard) {
+  private void sendInParallel(MessageType type, int count) {
+    for (int index = sentCount; index < sentCount + count; index++) {
+      partitions.get(index).maxBytes = getParallelBytes() / count;
+    }
+    sendPartitions(type, count);
+  }
+
+  /** Assigns the next items to partitions, and returns whether more remain. */
+  private boolean partitionItems(int fixedShard, int maxCost) {
     @Nullable Partition[] partitionsByShard = execution.getResources().partitionsByShard;
-    for (int item = 0; item < items.size(); item++) {
+    for (Partition partition : partitions) {
+      partitionsByShard[partition.shard] = partition;
+    }
+    int endItem =
+        (int) Math.min(items.size(), partitionedCount + (long) maxCost * ITEMS_PER_COST_UNIT);
+    for (int item = partitionedCount; item < endItem; item++) {
       if (hasRecord(item)) {
         continue;
       }
@@ -195,9 +222,12 @@ final class Scatter {
     for (int index = 0; index < partitions.size(); index++) {
       partitionsByShard[partitions.get(index).shard] = null;
     }
+    partitionedCount = endItem;
+    return endItem < items.size();
   }
 
   private void sendPartitions(MessageType type, int count) {
+    maxItemsPerCall = Math.ceilDiv(MAX_ITEMS_IN_FLIGHT, count);
     maxEdgesPerCall = execution.getBudget().getRemainingEdgeCount() / count;
     for (pendingCallCount = count; sentCount < readCount + count; sentCount++) {
       Partition partition = partitions.get(sentCount);
@@ -226,6 +256,13 @@ final class Scatter {
     int remainingBytes = budget.checkMemory();
     if (sentCount == partitions.size()) {
       onComplete.accept(getRecords());
+    } else if (partitions.get(sentCount).isParallel) {
+      sendInParallel(
+          ShardReadHandler.BULK_READ,
+          (int)
+              partitions.subList(sentCount, partitions.size()).stream()
+                  .takeWhile(partition -> partition.isParallel)
+                  .count());
     } else {
       Partition remainder = partitions.get(sentCount);
       remainder.maxBytes = Math.min(remainder.maxBytes, remainingBytes);
@@ -247,7 +284,8 @@ final class Scatter {
       throw budget.createMemoryLimitError();
     }
     int item = partition.firstItem;
-    for (; reply.hasRemaining(); item = nextItems[item]) {
+    int recordCount = 0;
+    for (; reply.hasRemaining(); item = nextItems[item], recordCount++) {
       int length = reply.readInt();
       target.set(item, reply.array(), reply.skip(length), length, budget);
     }
@@ -255,7 +293,8 @@ final class Scatter {
       Partition remainder = new Partition(partition.shard, item);
       long maxBytes = (partition.maxBytes + 1L) * (isRecordTooLarge ? LIMIT_GROWTH_FACTOR : 1);
       remainder.maxBytes = Math.clamp(maxBytes, getParallelBytes(), Integer.MAX_VALUE);
-      partitions.add(remainder);
+      remainder.isParallel = recordCount == maxItemsPerCall;
+      partitions.add(remainder.isParallel ? sentCount : partitions.size(), remainder);
     }
   }
 

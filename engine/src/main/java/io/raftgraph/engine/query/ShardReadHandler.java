@@ -45,7 +45,7 @@ final class ShardReadHandler {
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MAX_SERVING_FOLLOWER_LAG_MS = 100;
-  private static final int SHORT_SLICE_DIVISOR = 8;
+  private static final int SHORT_SLICE_DIVISOR = 16;
 
   /** Admission control bounds the number of smaller replies, and so their memory. */
   private static final int MIN_RESERVED_REPLY_BYTES = 16 << 10;
@@ -204,7 +204,8 @@ final class ShardReadHandler {
 
     private void resumeRead(LocalRead read, GraphStore store) {
       if (canAnswer() && replica.getState().getGraph() == store) {
-        runSlice(read, store, resources.sliceEdgeCount);
+        // A long read misses the cache more often, so its later slices are shorter than its first.
+        runSlice(read, store, Math.ceilDiv(resources.sliceEdgeCount, 2));
       } else {
         caller.redirect();
         closeRead(read);
