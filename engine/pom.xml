@@ -23,5 +23,9 @@
       <artifactId>micrometer-core</artifactId>
       <version>1.18.0</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

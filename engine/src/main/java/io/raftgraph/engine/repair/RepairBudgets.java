@@ -103,7 +103,7 @@ final class RepairBudgets {
     long sentRate = TimeUnit.SECONDS.toNanos(sentBytes) / PERIOD_NS;
     long minRate = Math.clamp(4 * writeRate, configuredRate / MIN_RATE_DIVISOR, configuredRate);
     long latencyNs = latencySumNs / Math.max(1, latencyCount);
-    long rate = Math.clamp(chooseRate(sentRate, latencyNs), minRate, configuredRate);
+    long rate = Math.clamp(chooseRate(sentRate, latencyNs, nowNs), minRate, configuredRate);
     sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
     // Latency at the lowest rate is not caused by repair, or cannot be avoided.
@@ -117,7 +117,7 @@ final class RepairBudgets {
     hasLateLoop = false;
   }
 
-  private long chooseRate(long sentRate, long latencyNs) {
+  private long chooseRate(long sentRate, long latencyNs, long nowNs) {
     long rate = sending.getRate();
     boolean isCongested =
         hasLateLoop || latencyNs > MAX_LATENCY_RATIO * baselineLatencyNs + LATENCY_TOLERANCE_NS;
@@ -125,9 +125,8 @@ final class RepairBudgets {
       return rate / 2;
     }
     // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
-    return Math.min(
-        (long) (RATE_GROWTH_FACTOR * rate),
-        Math.max(2 * sentRate, configuredRate / INITIAL_RATE_DIVISOR));
+    long usedRate = sending.getDelayNs(nowNs) > 0 ? rate : sentRate;
+return Math.min( (long) (RATE_GROWTH_FACTOR * rate), Math.max(2 * usedRate, configuredRate / INITIAL_RATE_DIVISOR));
   }
 
   /** A sample is capped, so that one stall does not raise the baseline for seconds. */

@@ -16,7 +16,11 @@ public final class RepairSettings {
     LEADER
   }
 
-  public static final Setting<Long> RATE =
+  /** The sources that a repair asks to compress what they send. */
+public enum Compression { NONE, OTHER_HOSTS, ALL }
+
+public static final Setting<Compression> COMPRESSION = Setting.ofEnum("repair.compression", Compression.OTHER_HOSTS, "The sources that compress the repair data for this node: none, other_hosts or all.");
+public static final Setting<Long> RATE =
       Setting.ofSize(
           "repair.rate",
           "1GiB",
@@ -44,7 +48,7 @@ public final class RepairSettings {
       Setting.ofDuration("scrub.interval", "30s", "The pause between two passes of the scrub.");
 
   public static final List<Setting<?>> SETTINGS =
-      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, SCRUB_RATE, SCRUB_INTERVAL);
+      List.of(RATE, BACKFILL_RATE, CHUNK_SIZE, SOURCES, COMPRESSION, SCRUB_RATE, SCRUB_INTERVAL);
 
   private RepairSettings() {}
 }

@@ -164,8 +164,7 @@ public final class RepairSource implements ReplicaListener {
     int maxBytes = request.readVarint32();
     sendContent(
         replica,
-        caller,
-        maxBytes / 2,
+        caller, request, maxBytes / 2,
         () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
   }
 
@@ -177,8 +176,7 @@ public final class RepairSource implements ReplicaListener {
     pins.pinLog(caller.getNodeId(), chunk.id().index(), nowNs);
     sendContent(
         replica,
-        caller,
-        chunk.length(),
+        caller, request, chunk.length(),
         () -> {
           StorageFile file = pins.pinSnapshot(path, nowNs);
           if (file == null) {
@@ -193,7 +191,7 @@ public final class RepairSource implements ReplicaListener {
   }
 
   private void sendContent(
-      Replica replica, Caller caller, int expectedBytes, Callable<byte[]> read) {
+      Replica replica, Caller caller, WireReader request, int expectedBytes, Callable<byte[]> read) { boolean mayCompress = request.hasRemaining() && request.readBoolean();
     if (budgets.sending.getDelayNs(loop.getNowNs()) > MAX_BUDGET_DELAY_NS) {
       caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
       return;
@@ -205,8 +203,7 @@ public final class RepairSource implements ReplicaListener {
             replica
                 .getFileTasks()
                 .run(
-                    read,
-                    content -> {
+                    () -> ChunkReply.of(read.call(), mayCompress), reply -> { byte[] content = reply.bytes();
                       budgets.addSentBytes(content.length);
                       budgets.sending.reserve(
                           (long) content.length - expectedBytes, loop.getNowNs());
@@ -218,7 +215,7 @@ public final class RepairSource implements ReplicaListener {
                             .counter("raftgraph.repair.leader.sent.bytes")
                             .increment(content.length);
                       }
-                      caller.reply().writeBytes(content);
+                      reply.write(caller.reply());
                     },
                     _ -> caller.redirect()));
   }

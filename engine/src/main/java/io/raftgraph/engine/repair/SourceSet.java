@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import java.util.Set;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
@@ -34,7 +35,7 @@ final class SourceSet {
   /**
    * One piece of a file.
    *
-   * @param verifier returns the decoded content, or throws {@link CorruptFileException}
+   * @param verifier runs in the background; returns the decoded content, or throws {@link CorruptFileException}
    */
   record Request<T>(
       MessageType type,
@@ -62,12 +63,14 @@ final class SourceSet {
   private final EngineLoop loop;
   private final ByteBudget budget;
   private final List<Source> sources;
-  private int requestsSinceLeaderRequest;
+  private final Set<Integer> hostNodeIds;
+private int requestsSinceLeaderRequest;
 
   SourceSet(Receiver receiver, List<Manifest> manifests, ByteBudget budget) {
     this.receiver = receiver;
     this.loop = receiver.loop();
     this.budget = budget;
+this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
     this.sources = manifests.stream().map(Source::new).toList();
   }
 
@@ -111,10 +114,9 @@ final class SourceSet {
             request.type(),
             loop.getNowNs() + REQUEST_TIMEOUT_NS,
             ShardCall.of(
-                request.body(),
-                reply -> {
+                output -> { request.body().accept(output); output.writeBoolean(shouldCompress(source)); }, reply -> {
                   source.inFlightCount--;
-                  acceptReply(request, source, reply.readBytes(), tryOtherSource);
+                  acceptReply(request, source, ChunkReply.read(reply), tryOtherSource);
                 },
                 error -> {
                   source.inFlightCount--;
@@ -128,24 +130,18 @@ final class SourceSet {
   }
 
   private <T> void acceptReply(
-      Request<T> request, Source source, byte[] bytes, LongConsumer tryOtherSource) {
-    if (bytes.length == 0) {
+      Request<T> request, Source source, ChunkReply reply, LongConsumer tryOtherSource) { if (reply.plainLength() == 0) {
       // The source may get the data soon, from its own checkpoint or repair.
       tryOtherSource.accept(RETRY_DELAY_NS);
       return;
     }
-    T content;
-    try {
-      content = request.verifier().apply(bytes);
-    } catch (CorruptFileException e) {
-      tryOtherSource.accept(FAILURE_BACKOFF_NS);
-      return;
-    }
-    budget.reserve((long) bytes.length - request.expectedBytes(), loop.getNowNs());
-    source.receivedBytes += bytes.length;
-    loop.getMeterRegistry().counter("raftgraph.repair.received.bytes").increment(bytes.length);
-    request.onContent().accept(content);
-  }
+    budget.reserve((long) reply.bytes().length - request.expectedBytes(), loop.getNowNs());
+loop.getMeterRegistry().counter("raftgraph.repair.received.bytes").increment(reply.bytes().length);
+receiver.tasks().run(() -> request.verifier().apply(reply.decodeContent()), content -> { source.receivedBytes += reply.plainLength(); request.onContent().accept(content); }, _ -> tryOtherSource.accept(FAILURE_BACKOFF_NS)); }
+
+private boolean shouldCompress(Source source) {
+  return switch (loop.getSettings().get(RepairSettings.COMPRESSION)) { case NONE -> false; case OTHER_HOSTS -> !hostNodeIds.contains(source.nodeId); case ALL -> true; };
+}
 
   private boolean isLeader(Source source) {
     int leader = loop.getTopology().getLeader(receiver.shard());

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.retention;
 
+import java.util.Set;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
@@ -128,18 +129,14 @@ public final class ClusterDisks {
 
   /** Nodes with one host name are assumed to share a disk, as those of a local cluster do. */
   private void readPlacement() {
-    Map<Integer, String> hosts =
-        topology.getClusterMap().getNodesList().stream()
-            .collect(
-                Collectors.toMap(
-                    NodeInfo::getId, node -> node.getPeerAddress().replaceFirst(":\\d+$", "")));
+    Set<Integer> hostNodeIds = topology.listNodesOnHostOf(loop.getNodeId());
     long replicaCount = 0;
     shardPeers.clear();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       List<Integer> nodeIds = topology.getReplicaNodes(shard);
       replicaCount +=
           nodeIds.stream()
-              .filter(nodeId -> Objects.equals(hosts.get(nodeId), hosts.get(loop.getNodeId())))
+              .filter(hostNodeIds::contains)
               .count();
       if (nodeIds.contains(loop.getNodeId())) {
         nodeIds.forEach(shardPeers::set);

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.runtime;
 
+import java.util.stream.Collectors;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.Set;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -67,7 +70,14 @@ public final class Topology {
     listeners.add(listener);
   }
 
-  public ClusterMap getClusterMap() {
+  /** Returns the nodes whose peer address has the same host name as that of {@code nodeId}. */
+public Set<Integer> listNodesOnHostOf(int nodeId) {
+  return clusterMap.getNodesList().stream()
+      .collect(Collectors.groupingBy(node -> node.getPeerAddress().replaceFirst(":\\d+$", ""), Collectors.mapping(NodeInfo::getId, Collectors.toSet())))
+      .values().stream().filter(nodeIds -> nodeIds.contains(nodeId)).findAny().orElse(Set.of(nodeId));
+}
+
+public ClusterMap getClusterMap() {
     return clusterMap;
   }
 
