@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param requested the position after the requested index, if the source holds the log from there
  * @param segmentStart the start of the source's segment that holds the requested index, if any
  * @param writeRate the log bytes per second on the source's node
+ * @param nextSequence the sequence of the source's next change, or 0 if its release sends none
  */
 record Manifest(
     int nodeId,
@@ -25,7 +26,7 @@ record Manifest(
     LogPosition end,
     @Nullable LogPosition requested,
     @Nullable LogPosition segmentStart,
-    @Nullable SnapshotOffer snapshot) {
+    @Nullable SnapshotOffer snapshot, long nextSequence) {
   private static final String SOURCE = "manifest";
 
   /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
@@ -42,8 +43,8 @@ record Manifest(
     writePosition(segmentStart, output);
     writePosition(snapshot == null ? null : snapshot.position(), output);
     if (snapshot != null) {
-      output.writeBytes(snapshot.table().getEncoded());
-    }
+      output.writeBytes(snapshot.table().getEncoded()); }
+output.writeVarint(nextSequence);
   }
 
   static Manifest read(WireReader input) {
@@ -54,7 +55,7 @@ record Manifest(
         requireNonNull(readPosition(input)),
         readPosition(input),
         readPosition(input),
-        readSnapshot(input));
+        readSnapshot(input), input.hasRemaining() ? input.readVarint() : 0);
   }
 
   private static @Nullable SnapshotOffer readSnapshot(WireReader input) {

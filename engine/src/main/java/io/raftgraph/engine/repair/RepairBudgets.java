@@ -104,7 +104,7 @@ final class RepairBudgets {
     long minRate = Math.clamp(4 * writeRate, configuredRate / MIN_RATE_DIVISOR, configuredRate);
     long latencyNs = latencySumNs / Math.max(1, latencyCount);
     long rate = Math.clamp(chooseRate(sentRate, latencyNs, nowNs), minRate, configuredRate);
-    sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
+sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
     // Latency at the lowest rate is not caused by repair, or cannot be avoided.
     if (latencyNs > 0 && sentRate <= minRate) {

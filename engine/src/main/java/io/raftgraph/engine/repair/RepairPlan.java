@@ -14,6 +14,9 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
   /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
   private static final double LOG_BYTE_COST = 1.5;
 
+/** A compressed log costs at least this much per change, although it is smaller. */
+private static final int CHANGE_COST = 250;
+
   /**
    * Replicas write a snapshot at different times; one that only the leader has loads the leader.
    */
@@ -27,7 +30,7 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
    *     is shorter than the last, whereas one snapshot after another need never catch up
    */
   static @Nullable RepairPlan choose(
-      List<Manifest> manifests, long appliedIndex, boolean prefersLog) {
+      List<Manifest> manifests, long appliedIndex, long nextSequence, boolean prefersLog) {
     boolean skipsSnapshots =
         prefersLog
             && manifests.stream()
@@ -39,9 +42,10 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
     double bestCost = Double.MAX_VALUE;
     for (Manifest manifest : manifests) {
       for (RepairPlan plan : listPlans(manifest, appliedIndex)) {
-        // Comparing the cost per entry keeps a source that itself lags from looking cheap.
+        long changeCount = plan.snapshot == null ? manifest.nextSequence() - nextSequence : 0;
+// Comparing the cost per entry keeps a source that itself lags from looking cheap.
         double cost =
-            (plan.logBytes * LOG_BYTE_COST
+            (Math.max(plan.logBytes * LOG_BYTE_COST, (double) changeCount * CHANGE_COST)
                     + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))
                 * (lastIndex - appliedIndex)
                 / (plan.lastIndex - appliedIndex);

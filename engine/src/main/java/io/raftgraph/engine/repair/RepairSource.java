@@ -37,18 +37,18 @@ public final class RepairSource implements ReplicaListener {
   static final MessageType READ_RECORDS = new MessageType(121, true);
   static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
 
-  /** A request that would wait longer for the budget is refused, well before it times out. */
-  private static final long MAX_BUDGET_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  
 
   private final EngineLoop loop;
   private final FileSystem fileSystem;
   private final RepairBudgets budgets;
+private final SendQueue sendQueue;
   private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
 
   RepairSource(EngineLoop loop, RepairBudgets budgets) {
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
-    this.budgets = budgets;
+    this.budgets = budgets; this.sendQueue = new SendQueue(loop, budgets.sending);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
@@ -97,7 +97,8 @@ public final class RepairSource implements ReplicaListener {
     long index = request.readVarint();
     long nowNs = loop.getNowNs();
     boolean isLeader = replica.getRaft().isLeader();
-    SegmentLog log = replica.getLog();
+    long nextSequence = replica.getState().getNextSequence();
+SegmentLog log = replica.getLog();
     TransferPins pins = getPins(replica);
     pins.pinLog(caller.getNodeId(), index, nowNs);
     replica
@@ -123,8 +124,7 @@ public final class RepairSource implements ReplicaListener {
                   budgets.getWriteRate(),
                   log.getEnd(),
                   requested,
-                  segmentStart,
-                  snapshot);
+                  segmentStart, snapshot, nextSequence);
             },
             manifest -> manifest.write(caller.reply()),
             _ -> {
@@ -192,12 +192,7 @@ public final class RepairSource implements ReplicaListener {
 
   private void sendContent(
       Replica replica, Caller caller, WireReader request, int expectedBytes, Callable<byte[]> read) { boolean mayCompress = request.hasRemaining() && request.readBoolean();
-    if (budgets.sending.getDelayNs(loop.getNowNs()) > MAX_BUDGET_DELAY_NS) {
-      caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
-      return;
-    }
-    budgets.sending.schedule(
-        loop,
+    sendQueue.add(
         expectedBytes,
         () ->
             replica
@@ -217,6 +212,5 @@ public final class RepairSource implements ReplicaListener {
                       }
                       reply.write(caller.reply());
                     },
-                    _ -> caller.redirect()));
-  }
+                    _ -> caller.redirect()), () -> caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate")); }
 }

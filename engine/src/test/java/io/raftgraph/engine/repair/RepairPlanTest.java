@@ -16,8 +16,7 @@ class RepairPlanTest {
     RepairPlan plan =
         RepairPlan.choose(
             List.of(createManifest(false, 1000, createPosition(990), createOffer(995))),
-            990,
-            false);
+            990, 1, false);
     assertThat(plan).isEqualTo(new RepairPlan(null, 1000, 10 * ENTRY_BYTES));
   }
 
@@ -26,13 +25,12 @@ class RepairPlanTest {
     assertThat(
             RepairPlan.choose(
                     List.of(createManifest(false, 1000, createPosition(10), createOffer(995))),
-                    10,
-                    false)
+                    10, 1, false)
                 .snapshot())
         .isNotNull();
     assertThat(
             RepairPlan.choose(
-                    List.of(createManifest(false, 1000, null, createOffer(995))), 990, false)
+                    List.of(createManifest(false, 1000, null, createOffer(995))), 990, 1, false)
                 .snapshot())
         .isNotNull();
   }
@@ -43,29 +41,35 @@ class RepairPlanTest {
         List.of(
             createManifest(true, 1000, null, createOffer(995)),
             createManifest(false, 1000, null, createOffer(950)));
-    assertThat(RepairPlan.choose(manifests, 0, false).snapshot().getId().index()).isEqualTo(950);
+    assertThat(RepairPlan.choose(manifests, 0, 1, false).snapshot().getId().index()).isEqualTo(950);
   }
 
   @Test
   void secondSnapshotIsNotTakenWhileTheLogIsAvailable() {
     Manifest manifest = createManifest(false, 1000, createPosition(10), createOffer(995));
-    assertThat(RepairPlan.choose(List.of(manifest), 10, true).snapshot()).isNull();
+    assertThat(RepairPlan.choose(List.of(manifest), 10, 1, true).snapshot()).isNull();
   }
 
   @Test
-  void peerThatIsNotAheadOffersNoPlan() {
+void compressedLogWithManyChangesYieldsToTheSnapshot() {
+  Manifest manifest = new Manifest(2, false, 0, createPosition(1000), createPosition(990), null, createOffer(995), 500);
+
+  assertThat(RepairPlan.choose(List.of(manifest), 990, 1, false).snapshot()).isNotNull();
+}
+
+@Test
+void peerThatIsNotAheadOffersNoPlan() {
     assertThat(
             RepairPlan.choose(
                 List.of(createManifest(false, 500, createPosition(500), createOffer(400))),
-                500,
-                false))
+                500, 1, false))
         .isNull();
   }
 
   private static Manifest createManifest(
       boolean isLeader, long lastIndex, LogPosition requested, Manifest.SnapshotOffer snapshot) {
     return new Manifest(
-        isLeader ? 1 : 2, isLeader, 0, createPosition(lastIndex), requested, null, snapshot);
+        isLeader ? 1 : 2, isLeader, 0, createPosition(lastIndex), requested, null, snapshot, 0);
   }
 
   private static LogPosition createPosition(long index) {
