@@ -3,7 +3,8 @@
 ## Problem
 
 A replica of 9.4M edges that missed 940,000 writes should be back in 3 s, five times faster than by entry replay, with
-live p99 at most 1.5 times steady and at most 25% of the bytes from the leader. **Only the last target is met.**
+live p99 at most 1.5 times steady and at most 25% of the bytes from the leader. The first design, below, met only
+the last target. [The second](#the-second-design-apply-on-demand) follows it.
 
 ## Design
 
@@ -47,7 +48,7 @@ Not tried: applying one shard on several threads. It could reach the target for 
 or rack already uses all its cores. Checkpointing more often for an absent replica would load the surviving nodes when
 they have the least to spare.
 
-## A snapshot before the local log
+## A snapshot before the local log (removed)
 
 With `repair.at_start`, a node copies a peer's newer snapshot instead of applying its own log first. Six replicas of
 300,000 edges that each missed 60,000 writes, `checkpoint.log.size=24MiB`, alternating; launch to current:
@@ -57,9 +58,9 @@ With `repair.at_start`, a node copies a peer's newer snapshot instead of applyin
 | true | 9.3 s | 13.9 s | 9.5 s |
 | false | 11.0 s | 9.7 s | 15.6 s |
 
-The difference is within the noise at this size, and it was not measured at full size. It stays on because it only
-removes work: the first row of the table above applied its log for 4 s and then replaced the result. The first version
-never triggered, because it asked its peers before any connection was open.
+The difference is within the noise at this size, and it was not measured at full size. It stayed on because it only
+removed work: the first row of the table above applied its log for 4 s and then replaced the result. The first version
+never triggered, because it asked its peers before any connection was open. Commit `c2870bc` removed it.
 
 ## Live latency: leadership, not the transfer
 
@@ -76,3 +77,66 @@ A node now waits until none of its loops loads or repairs; that variant itself w
 ends when the replicas are current, so it does not show what the later return of leadership costs.
 
 The sending budget also starts from a sixteenth of `repair.rate`. Its effect was not measured by itself.
+
+## The second design: apply on demand
+
+Unless noted, figures are single runs on 8-core VMs, where the first touch of memory costs 3 to 5 s per GB.
+
+| Option | Verdict |
+|---|---|
+| Apply one shard on all cores | At most 3 times faster on 4 cores, and no gain for a node with six replicas. Not built |
+| Peers keep a fresh snapshot | 1.2 GB instead of 350 MB: installing one took 4.0 s, and the survivors would write it. Not built |
+| Copy the delta's memory | It holds absolute addresses, is as large as the log, and the log must still be copied. Not built |
+| Rejoin Raft first and apply later | Restores redundancy, but the replica could answer nothing. Not built |
+| **Partition mutations by vertex, and apply a partition when it is read** | Chosen: decoding is parallel, and the rest leaves the critical path |
+
+A mutation touches only its own vertex, and the store already applied its queue before a read, so the backlog needed no new
+rule for readers. It moves work and does not remove it: applying still costs about 0.6 µs per mutation afterwards.
+The benchmark reports that time as `backlog_ms`, and includes it in the window of the live p99.
+
+A node with 32 replicas of 470,000 edges on 4 cores, 3.5 GB of its own log (uncompressed) and 1.2 GB missed, without live load:
+
+| Version | Launch to current, s | What the profile showed |
+|---|--:|---|
+| First backlog | 41, 35 | Repair steps queued behind 32 loads in one pool; backlogs and checkpoints of finished loops took the CPU; each new label sent 8 ranges down the slow path; the collector used 13 s of CPU in a 512 MB heap |
+| Those four fixed together | 26, 27 | Decoding the node's own log |
+
+That log was so long because most shards had no snapshot after the bulk load. The end of an import is now checkpointed.
+
+| Mistake | Effect |
+|---|---|
+| Each 32 live mutations applied a whole 16 KiB block of the backlog | Five times the intended work |
+| The owner thread walked the payload again for outcomes and outboxes | A cache miss per record, because another core had decoded it. A compact buffer removed that from the profile, but the elapsed time did not change |
+| A limit of 768 MB for the backlog | Reached after a long local log: the repair took 2.2 to 2.9 s instead of 1.6 to 1.8 s |
+| The plan compared bytes | An empty node applied a compressed import instead of copying a snapshot. It now also counts changes |
+
+## The disk
+
+WAL syncs of 16 KiB every millisecond, beside eight writers, on the 32-core machine's disk (a script, 1.2 s per row):
+
+| Writers | MB/s | WAL sync p50, p90, p99, ms |
+|---|--:|---|
+| None | | 0.2, 0.3, 0.4 |
+| Each syncs 2 MiB at will | 852 | 0.3, 9.1, 10.5 |
+| **2 MiB, one sync at a time** | 1,169 | 0.6, 1.0, 1.9 |
+| 512 KiB, one at a time | 695 | 0.4, 0.6, 0.8 |
+| 512 KiB with `sync_file_range`, one at a time | 901 | 0.5, 0.6, 0.9 |
+
+On a VM, `dd` wrote 203 MB/s into a new page cache and 1.8 GB/s with direct I/O, so copied segments use direct I/O.
+Neither change was measured by itself in the product.
+
+The sending budget followed only late event loops, which shows no queue in the disk or the network. It now also follows
+commit latency.
+
+## Compression
+
+Zstandard level 1 shrinks a log of payments 2.9 times and a snapshot 1.6 times. An empty node on one VM copied six shards from
+two nodes on another, without live load, alternating; the link carried 160 to 190 MB/s per connection and about 270 in all:
+
+| `repair.compression` | Sent, MB | Launch to current, s |
+|---|--:|--:|
+| `none` | 783 | 5.4, 5.0, 4.8 |
+| `other_hosts` | 467 | 5.2, 5.5, 5.5 |
+
+It saved no time there. It is on between hosts all the same, because a loaded source sends at its lowest rate, which counts
+compressed bytes. That case was not measured.

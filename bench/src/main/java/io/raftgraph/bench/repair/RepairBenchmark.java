@@ -182,7 +182,9 @@ public final class RepairBenchmark {
 
   private long countDivergentShards() {
     session.reportProgress("Comparing the digests of all replicas");
-    return IntStream.range(0, shardCount).parallel() .mapToObj(
+    return IntStream.range(0, shardCount)
+        .parallel()
+        .mapToObj(
             shard ->
                 session
                     .getAdminClient()

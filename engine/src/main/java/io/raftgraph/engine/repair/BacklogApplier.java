@@ -68,7 +68,9 @@ final class BacklogApplier implements ReplicaListener {
     }
     if (replica == null) {
       isRunning = false;
-      if (replicas.getAll().stream().noneMatch(open -> open.getRaft().isRepairing())) { LOG.info("Applied the backlogs of this loop's replicas"); }
+      if (replicas.getAll().stream().noneMatch(open -> open.getRaft().isRepairing())) {
+        LOG.info("Applied the backlogs of this loop's replicas");
+      }
       loop.getMeterRegistry().counter("raftgraph.backlogs.finished").increment();
     } else if (loop.getNowNs() - lastBusyNs.get() < 2 * YIELD_NS) {
       loop.schedule(YIELD_NS, this::applySlice);

@@ -1,10 +1,10 @@
 package io.raftgraph.engine.repair;
 
-import io.raftgraph.storage.file.CorruptFileException;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 
 /**
  * A piece of a file as a source sends it.
@@ -17,7 +17,8 @@ record ChunkReply(byte[] bytes, int plainLength) {
 
   static ChunkReply of(byte[] content, boolean mayCompress) {
     byte[] compressed = mayCompress ? Zstd.compress(content, COMPRESSION_LEVEL) : content;
-    return new ChunkReply(compressed.length < content.length ? compressed : content, content.length);
+    return new ChunkReply(
+        compressed.length < content.length ? compressed : content, content.length);
   }
 
   /** A release without compression sends no length. */

@@ -26,7 +26,8 @@ record Manifest(
     LogPosition end,
     @Nullable LogPosition requested,
     @Nullable LogPosition segmentStart,
-    @Nullable SnapshotOffer snapshot, long nextSequence) {
+    @Nullable SnapshotOffer snapshot,
+    long nextSequence) {
   private static final String SOURCE = "manifest";
 
   /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
@@ -43,8 +44,9 @@ record Manifest(
     writePosition(segmentStart, output);
     writePosition(snapshot == null ? null : snapshot.position(), output);
     if (snapshot != null) {
-      output.writeBytes(snapshot.table().getEncoded()); }
-output.writeVarint(nextSequence);
+      output.writeBytes(snapshot.table().getEncoded());
+    }
+    output.writeVarint(nextSequence);
   }
 
   static Manifest read(WireReader input) {
@@ -55,7 +57,8 @@ output.writeVarint(nextSequence);
         requireNonNull(readPosition(input)),
         readPosition(input),
         readPosition(input),
-        readSnapshot(input), input.hasRemaining() ? input.readVarint() : 0);
+        readSnapshot(input),
+        input.hasRemaining() ? input.readVarint() : 0);
   }
 
   private static @Nullable SnapshotOffer readSnapshot(WireReader input) {

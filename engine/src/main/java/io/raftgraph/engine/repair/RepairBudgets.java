@@ -104,7 +104,7 @@ final class RepairBudgets {
     long minRate = Math.clamp(4 * writeRate, configuredRate / MIN_RATE_DIVISOR, configuredRate);
     long latencyNs = latencySumNs / Math.max(1, latencyCount);
     long rate = Math.clamp(chooseRate(sentRate, latencyNs, nowNs), minRate, configuredRate);
-sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
+    sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
     receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
     // Latency at the lowest rate is not caused by repair, or cannot be avoided.
     if (latencyNs > 0 && sentRate <= minRate) {
@@ -126,7 +126,9 @@ sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
     }
     // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
     long usedRate = sending.getDelayNs(nowNs) > 0 ? rate : sentRate;
-return Math.min( (long) (RATE_GROWTH_FACTOR * rate), Math.max(2 * usedRate, configuredRate / INITIAL_RATE_DIVISOR));
+    return Math.min(
+        (long) (RATE_GROWTH_FACTOR * rate),
+        Math.max(2 * usedRate, configuredRate / INITIAL_RATE_DIVISOR));
   }
 
   /** A sample is capped, so that one stall does not raise the baseline for seconds. */

@@ -14,8 +14,8 @@ record RepairPlan(Manifest.@Nullable SnapshotOffer snapshot, long lastIndex, lon
   /** A log byte must be applied, while a snapshot byte is only copied. See journal/repair.md. */
   private static final double LOG_BYTE_COST = 1.5;
 
-/** A compressed log costs at least this much per change, although it is smaller. */
-private static final int CHANGE_COST = 250;
+  /** A compressed log costs at least this much per change, although it is smaller. */
+  private static final int CHANGE_COST = 250;
 
   /**
    * Replicas write a snapshot at different times; one that only the leader has loads the leader.
@@ -43,7 +43,7 @@ private static final int CHANGE_COST = 250;
     for (Manifest manifest : manifests) {
       for (RepairPlan plan : listPlans(manifest, appliedIndex)) {
         long changeCount = plan.snapshot == null ? manifest.nextSequence() - nextSequence : 0;
-// Comparing the cost per entry keeps a source that itself lags from looking cheap.
+        // Comparing the cost per entry keeps a source that itself lags from looking cheap.
         double cost =
             (Math.max(plan.logBytes * LOG_BYTE_COST, (double) changeCount * CHANGE_COST)
                     + plan.getSnapshotBytes() * (manifest.isLeader() ? LEADER_BYTE_COST : 1))

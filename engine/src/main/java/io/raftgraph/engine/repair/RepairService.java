@@ -37,8 +37,10 @@ public final class RepairService implements Repairer {
   public static void install(Node node) {
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings());
     node.getServices().add(PinnedFiles.class, new PinnedFiles());
-    node.getPlatform().getMeterRegistry().gauge("raftgraph.repair.sending.limit", budgets.sending, ByteBudget::getRate);
-AtomicLong lastBusyNs = new AtomicLong();
+    node.getPlatform()
+        .getMeterRegistry()
+        .gauge("raftgraph.repair.sending.limit", budgets.sending, ByteBudget::getRate);
+    AtomicLong lastBusyNs = new AtomicLong();
     for (EngineLoop loop : node.getLoops()) {
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop);

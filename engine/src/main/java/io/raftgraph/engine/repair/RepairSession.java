@@ -80,7 +80,12 @@ final class RepairSession {
   }
 
   private void executePlan(List<Manifest> manifests) {
-    RepairPlan plan = RepairPlan.choose(manifests, replica.getAppliedIndex(), replica.getState().getNextSequence(), hasInstalledSnapshot);
+    RepairPlan plan =
+        RepairPlan.choose(
+            manifests,
+            replica.getAppliedIndex(),
+            replica.getState().getNextSequence(),
+            hasInstalledSnapshot);
     if (plan == null || replica.isClosed()) {
       syncAndFinish();
       return;

@@ -17,10 +17,18 @@ public final class RepairSettings {
   }
 
   /** The sources that a repair asks to compress what they send. */
-public enum Compression { NONE, OTHER_HOSTS, ALL }
+  public enum Compression {
+    NONE,
+    OTHER_HOSTS,
+    ALL
+  }
 
-public static final Setting<Compression> COMPRESSION = Setting.ofEnum("repair.compression", Compression.OTHER_HOSTS, "The sources that compress the repair data for this node: none, other_hosts or all.");
-public static final Setting<Long> RATE =
+  public static final Setting<Compression> COMPRESSION =
+      Setting.ofEnum(
+          "repair.compression",
+          Compression.OTHER_HOSTS,
+          "The sources that compress the repair data for this node: none, other_hosts or all.");
+  public static final Setting<Long> RATE =
       Setting.ofSize(
           "repair.rate",
           "1GiB",

@@ -37,18 +37,17 @@ public final class RepairSource implements ReplicaListener {
   static final MessageType READ_RECORDS = new MessageType(121, true);
   static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
 
-  
-
   private final EngineLoop loop;
   private final FileSystem fileSystem;
   private final RepairBudgets budgets;
-private final SendQueue sendQueue;
+  private final SendQueue sendQueue;
   private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
 
   RepairSource(EngineLoop loop, RepairBudgets budgets) {
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
-    this.budgets = budgets; this.sendQueue = new SendQueue(loop, budgets.sending);
+    this.budgets = budgets;
+    this.sendQueue = new SendQueue(loop, budgets.sending);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
@@ -98,7 +97,7 @@ private final SendQueue sendQueue;
     long nowNs = loop.getNowNs();
     boolean isLeader = replica.getRaft().isLeader();
     long nextSequence = replica.getState().getNextSequence();
-SegmentLog log = replica.getLog();
+    SegmentLog log = replica.getLog();
     TransferPins pins = getPins(replica);
     pins.pinLog(caller.getNodeId(), index, nowNs);
     replica
@@ -124,7 +123,9 @@ SegmentLog log = replica.getLog();
                   budgets.getWriteRate(),
                   log.getEnd(),
                   requested,
-                  segmentStart, snapshot, nextSequence);
+                  segmentStart,
+                  snapshot,
+                  nextSequence);
             },
             manifest -> manifest.write(caller.reply()),
             _ -> {
@@ -164,7 +165,9 @@ SegmentLog log = replica.getLog();
     int maxBytes = request.readVarint32();
     sendContent(
         replica,
-        caller, request, maxBytes / 2,
+        caller,
+        request,
+        maxBytes / 2,
         () -> replica.getLog().readRecords(fromIndex, toIndex, maxBytes));
   }
 
@@ -176,7 +179,9 @@ SegmentLog log = replica.getLog();
     pins.pinLog(caller.getNodeId(), chunk.id().index(), nowNs);
     sendContent(
         replica,
-        caller, request, chunk.length(),
+        caller,
+        request,
+        chunk.length(),
         () -> {
           StorageFile file = pins.pinSnapshot(path, nowNs);
           if (file == null) {
@@ -191,14 +196,21 @@ SegmentLog log = replica.getLog();
   }
 
   private void sendContent(
-      Replica replica, Caller caller, WireReader request, int expectedBytes, Callable<byte[]> read) { boolean mayCompress = request.hasRemaining() && request.readBoolean();
+      Replica replica,
+      Caller caller,
+      WireReader request,
+      int expectedBytes,
+      Callable<byte[]> read) {
+    boolean mayCompress = request.hasRemaining() && request.readBoolean();
     sendQueue.add(
         expectedBytes,
         () ->
             replica
                 .getFileTasks()
                 .run(
-                    () -> ChunkReply.of(read.call(), mayCompress), reply -> { byte[] content = reply.bytes();
+                    () -> ChunkReply.of(read.call(), mayCompress),
+                    reply -> {
+                      byte[] content = reply.bytes();
                       budgets.addSentBytes(content.length);
                       budgets.sending.reserve(
                           (long) content.length - expectedBytes, loop.getNowNs());
@@ -212,5 +224,7 @@ SegmentLog log = replica.getLog();
                       }
                       reply.write(caller.reply());
                     },
-                    _ -> caller.redirect()), () -> caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate")); }
+                    _ -> caller.redirect()),
+        () -> caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate"));
+  }
 }

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.repair;
 
-import java.util.Set;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,7 +35,8 @@ final class SourceSet {
   /**
    * One piece of a file.
    *
-   * @param verifier runs in the background; returns the decoded content, or throws {@link CorruptFileException}
+   * @param verifier runs in the background; returns the decoded content, or throws {@link
+   *     CorruptFileException}
    */
   record Request<T>(
       MessageType type,
@@ -64,13 +65,13 @@ final class SourceSet {
   private final ByteBudget budget;
   private final List<Source> sources;
   private final Set<Integer> hostNodeIds;
-private int requestsSinceLeaderRequest;
+  private int requestsSinceLeaderRequest;
 
   SourceSet(Receiver receiver, List<Manifest> manifests, ByteBudget budget) {
     this.receiver = receiver;
     this.loop = receiver.loop();
     this.budget = budget;
-this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
+    this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
     this.sources = manifests.stream().map(Source::new).toList();
   }
 
@@ -114,7 +115,11 @@ this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
             request.type(),
             loop.getNowNs() + REQUEST_TIMEOUT_NS,
             ShardCall.of(
-                output -> { request.body().accept(output); output.writeBoolean(shouldCompress(source)); }, reply -> {
+                output -> {
+                  request.body().accept(output);
+                  output.writeBoolean(shouldCompress(source));
+                },
+                reply -> {
                   source.inFlightCount--;
                   acceptReply(request, source, ChunkReply.read(reply), tryOtherSource);
                 },
@@ -130,18 +135,34 @@ this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
   }
 
   private <T> void acceptReply(
-      Request<T> request, Source source, ChunkReply reply, LongConsumer tryOtherSource) { if (reply.plainLength() == 0) {
+      Request<T> request, Source source, ChunkReply reply, LongConsumer tryOtherSource) {
+    if (reply.plainLength() == 0) {
       // The source may get the data soon, from its own checkpoint or repair.
       tryOtherSource.accept(RETRY_DELAY_NS);
       return;
     }
     budget.reserve((long) reply.bytes().length - request.expectedBytes(), loop.getNowNs());
-loop.getMeterRegistry().counter("raftgraph.repair.received.bytes").increment(reply.bytes().length);
-receiver.tasks().run(() -> request.verifier().apply(reply.decodeContent()), content -> { source.receivedBytes += reply.plainLength(); request.onContent().accept(content); }, _ -> tryOtherSource.accept(FAILURE_BACKOFF_NS)); }
+    loop.getMeterRegistry()
+        .counter("raftgraph.repair.received.bytes")
+        .increment(reply.bytes().length);
+    receiver
+        .tasks()
+        .run(
+            () -> request.verifier().apply(reply.decodeContent()),
+            content -> {
+              source.receivedBytes += reply.plainLength();
+              request.onContent().accept(content);
+            },
+            _ -> tryOtherSource.accept(FAILURE_BACKOFF_NS));
+  }
 
-private boolean shouldCompress(Source source) {
-  return switch (loop.getSettings().get(RepairSettings.COMPRESSION)) { case NONE -> false; case OTHER_HOSTS -> !hostNodeIds.contains(source.nodeId); case ALL -> true; };
-}
+  private boolean shouldCompress(Source source) {
+    return switch (loop.getSettings().get(RepairSettings.COMPRESSION)) {
+      case NONE -> false;
+      case OTHER_HOSTS -> !hostNodeIds.contains(source.nodeId);
+      case ALL -> true;
+    };
+  }
 
   private boolean isLeader(Source source) {
     int leader = loop.getTopology().getLeader(receiver.shard());

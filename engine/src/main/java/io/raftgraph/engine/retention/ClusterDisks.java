@@ -1,6 +1,5 @@
 package io.raftgraph.engine.retention;
 
-import java.util.Set;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
@@ -9,9 +8,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,10 +132,7 @@ public final class ClusterDisks {
     shardPeers.clear();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       List<Integer> nodeIds = topology.getReplicaNodes(shard);
-      replicaCount +=
-          nodeIds.stream()
-              .filter(hostNodeIds::contains)
-              .count();
+      replicaCount += nodeIds.stream().filter(hostNodeIds::contains).count();
       if (nodeIds.contains(loop.getNodeId())) {
         nodeIds.forEach(shardPeers::set);
       }

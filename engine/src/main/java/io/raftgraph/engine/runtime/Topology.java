@@ -1,9 +1,7 @@
 package io.raftgraph.engine.runtime;
 
-import java.util.stream.Collectors;
-import io.raftgraph.protocol.v1.NodeInfo;
-import java.util.Set;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -11,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One loop's view of the cluster: the map, the last known leaders, and which peers are connected.
@@ -71,13 +71,20 @@ public final class Topology {
   }
 
   /** Returns the nodes whose peer address has the same host name as that of {@code nodeId}. */
-public Set<Integer> listNodesOnHostOf(int nodeId) {
-  return clusterMap.getNodesList().stream()
-      .collect(Collectors.groupingBy(node -> node.getPeerAddress().replaceFirst(":\\d+$", ""), Collectors.mapping(NodeInfo::getId, Collectors.toSet())))
-      .values().stream().filter(nodeIds -> nodeIds.contains(nodeId)).findAny().orElse(Set.of(nodeId));
-}
+  public Set<Integer> listNodesOnHostOf(int nodeId) {
+    return clusterMap.getNodesList().stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> node.getPeerAddress().replaceFirst(":\\d+$", ""),
+                Collectors.mapping(NodeInfo::getId, Collectors.toSet())))
+        .values()
+        .stream()
+        .filter(nodeIds -> nodeIds.contains(nodeId))
+        .findAny()
+        .orElse(Set.of(nodeId));
+  }
 
-public ClusterMap getClusterMap() {
+  public ClusterMap getClusterMap() {
     return clusterMap;
   }
 

@@ -16,7 +16,9 @@ class RepairPlanTest {
     RepairPlan plan =
         RepairPlan.choose(
             List.of(createManifest(false, 1000, createPosition(990), createOffer(995))),
-            990, 1, false);
+            990,
+            1,
+            false);
     assertThat(plan).isEqualTo(new RepairPlan(null, 1000, 10 * ENTRY_BYTES));
   }
 
@@ -25,7 +27,9 @@ class RepairPlanTest {
     assertThat(
             RepairPlan.choose(
                     List.of(createManifest(false, 1000, createPosition(10), createOffer(995))),
-                    10, 1, false)
+                    10,
+                    1,
+                    false)
                 .snapshot())
         .isNotNull();
     assertThat(
@@ -51,18 +55,22 @@ class RepairPlanTest {
   }
 
   @Test
-void compressedLogWithManyChangesYieldsToTheSnapshot() {
-  Manifest manifest = new Manifest(2, false, 0, createPosition(1000), createPosition(990), null, createOffer(995), 500);
+  void compressedLogWithManyChangesYieldsToTheSnapshot() {
+    Manifest manifest =
+        new Manifest(
+            2, false, 0, createPosition(1000), createPosition(990), null, createOffer(995), 500);
 
-  assertThat(RepairPlan.choose(List.of(manifest), 990, 1, false).snapshot()).isNotNull();
-}
+    assertThat(RepairPlan.choose(List.of(manifest), 990, 1, false).snapshot()).isNotNull();
+  }
 
-@Test
-void peerThatIsNotAheadOffersNoPlan() {
+  @Test
+  void peerThatIsNotAheadOffersNoPlan() {
     assertThat(
             RepairPlan.choose(
                 List.of(createManifest(false, 500, createPosition(500), createOffer(400))),
-                500, 1, false))
+                500,
+                1,
+                false))
         .isNull();
   }
 

@@ -33,7 +33,8 @@ class RepairIT {
 
   @Test
   void emptyDiskGetsASnapshotAndThenTheRetainedHistory() throws IOException {
-    try (RepairFixture fixture = new RepairFixture(directory, "checkpoint.log.size=256KiB", "repair.compression=all")) {
+    try (RepairFixture fixture =
+        new RepairFixture(directory, "checkpoint.log.size=256KiB", "repair.compression=all")) {
       fixture.writeVertices(300);
       fixture.awaitCounter(1, "checkpoints");
       fixture.awaitCounter(2, "checkpoints");
@@ -45,7 +46,8 @@ class RepairIT {
       fixture.assertAllReplicasHoldAllWrites();
       assertThat(fixture.getCounter(3, "repair.snapshots")).isPositive();
       assertThat(fixture.getCounter(3, "repair.received.bytes")).isLessThan(300 * 4096 / 2);
-waitUntil( "the first segment is backfilled",
+      waitUntil(
+          "the first segment is backfilled",
           () -> !fixture.listFiles(3, "shards/0", "00001.segment").isEmpty());
       assertThat(fixture.listFiles(3, "shards/0", ".segment").getFirst())
           .hasSameBinaryContentAs(fixture.listFiles(1, "shards/0", ".segment").getFirst());

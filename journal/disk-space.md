@@ -1,0 +1,19 @@
+# Disk space: the automatic retention size
+
+A bulk load filled 24 GB disks (`fleet.md`). The automatic size kept at least 1/16 of the file system's total size, which was
+252 GB there. That minimum existed so that another program that fills the disk would not expire consumers' tokens.
+
+| Option | Problem |
+|---|---|
+| No minimum | A disk that is full for one second expires two thirds of the history |
+| A fixed minimum of 1 GiB | Nearly the same |
+| **The retained size falls by at most two bytes per byte written** | Chosen. A full disk refuses puts, so nothing expires. A bulk load writes more log than snapshot, so the log yields in time |
+
+The cost: after a sudden fill, the node does not free space by itself. The operator decides between tokens and writes.
+
+Three other gaps were found by reading the code. Only the leader's disk counted, so a follower with a smaller disk filled
+completely; nodes now report to each other. The reserve of 1 GiB was less than one full snapshot, although only a checkpoint
+frees space; it now includes the largest replica. And expired log could wait 4 s per MiB of snapshot for that checkpoint.
+
+One full follower now refuses the puts of its shards, although the other two could go on. That was preferred to losing a
+replica silently. Stopping the node resumes writes within 3 s.

@@ -1,0 +1,40 @@
+# Restart: where the seconds went
+
+A node with six full replicas should serve 5 s after its launch. One replica took 8 to 18 s, which was blamed on applying
+the local log. That was half of it; see [the backlog](repair.md#the-second-design-apply-on-demand).
+
+## The heap
+
+On the VMs, 16 to 20 s passed before `main()`: the JVM committed and touched its whole heap. These machines return free
+memory to their host within seconds, and touching it again costs 3 to 5 s per GB (0.7 s if it was just freed).
+`java -version` on four cores of the 32-core machine:
+
+| Initial heap | Time, s |
+|---|--:|
+| 4 GB, touched | 4.5 |
+| 4 GB, only committed | 2.4 |
+| 1 GB, touched | 1.1 |
+| 256 MB, only committed | 0.2 |
+
+Not touching the heap had caused stalls of the event loops (`batching.md`). So the node starts small, keeps a soft limit of 1 GB
+while it catches up, and then grows the heap from a thread of low priority. A limit of 512 MB cost more in collections than
+it saved. Under a saturating load on two cores, that thread needed 17 s.
+
+## Class loading
+
+An empty node on four cores, until it serves, two runs each:
+
+| Variant | s |
+|---|--:|
+| Plain | 2.3, 2.1 |
+| `-XX:AOTCache` | 2.0, 2.1 |
+| A dynamic CDS archive | 1.8, 1.7 |
+
+Wrong guess: the AOT cache. With ZGC, JDK 25 archives no heap objects and links no classes in advance. Neither archive is
+used, because 0.4 s does not justify a training run for each installation. Method profiles were not tried.
+Initializing logging, protobuf and the native libraries on three threads saved about 0.3 s (2.4, 2.3 against 2.1, 2.0).
+
+## Files
+
+Segments are verified for all shards in parallel. A snapshot that the page cache holds is no longer read at start, because
+every read verifies its bytes. Neither was measured by itself.
