@@ -23,8 +23,7 @@ final class DiskLagMonitor {
     if (elapsedNs < state.options.heartbeatIntervalNs() / 4) {
       return;
     }
-    long changeNs =
-        state.log.durableIndex() < tickCommitIndex ? elapsedNs : -elapsedNs / DECAY_DIVISOR;
+    long changeNs = state.log.isSynced(tickCommitIndex) ? -elapsedNs / DECAY_DIVISOR : elapsedNs;
     scoreNs = Math.clamp(scoreNs + changeNs, 0, state.options.diskStallTimeoutNs());
     tickTimeNs = state.uptimeNs();
     tickCommitIndex = state.log.commitIndex();

@@ -32,6 +32,14 @@ public interface RaftHost {
   /** Appends {@code hardState} to the WAL and returns a position, like {@link #persistEntry}. */
   long persistHardState(HardState hardState);
 
+  /**
+   * Returns a durable position whose {@link RaftNode#onDurable} may still be queued. It only
+   * distinguishes a slow disk from a busy thread.
+   */
+  default long getSyncedPosition() {
+    return 0;
+  }
+
   /** Requests one call of {@link RaftNode#flush} at the end of the current event loop cycle. */
   void requestFlush();
 

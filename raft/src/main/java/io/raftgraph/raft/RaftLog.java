@@ -135,6 +135,10 @@ final class RaftLog {
     }
   }
 
+  boolean isSynced(long index) {
+    return index <= durableIndex || walPositions[toSlot(index)] <= host.getSyncedPosition();
+  }
+
   void commitThrough(long index) {
     commitIndex = Math.max(commitIndex, index);
     if (latestConfiguration.index() <= commitIndex) {

@@ -13,6 +13,7 @@ public final class LoopStorage {
   private final SegmentLog.Environment environment;
   private final WalAppender appender;
   private final TreeMap<Integer, ShardLog> logs = new TreeMap<>();
+  private volatile long syncedPosition;
   private long durablePosition;
   private long rewritePosition;
   private @Nullable Runnable rewriteCallback;
@@ -23,14 +24,23 @@ public final class LoopStorage {
     this.appender =
         new WalAppender(
             wal,
-            position ->
-                host.runOnLoop(
-                    loopIndex,
-                    () -> {
-                      durablePosition = position;
-                      completeRewrite();
-                      host.onDurable(loopIndex, position);
-                    }));
+            position -> {
+              syncedPosition = position;
+              host.runOnLoop(
+                  loopIndex,
+                  () -> {
+                    durablePosition = position;
+                    completeRewrite();
+                    host.onDurable(loopIndex, position);
+                  });
+            });
+  }
+
+  /**
+   * Returns the position that the WAL has synced, of which a busy loop may not have been told yet.
+   */
+  public long getSyncedPosition() {
+    return syncedPosition;
   }
 
   /** Returns the shards that have a log, in ascending order. */

@@ -100,6 +100,11 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   @Override
+  public long getSyncedPosition() {
+    return replicas.getSyncedPosition();
+  }
+
+  @Override
   public void requestFlush() {
     replica.requestFlush();
   }

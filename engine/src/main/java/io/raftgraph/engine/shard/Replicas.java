@@ -184,6 +184,10 @@ public final class Replicas implements Topology.Listener {
     }
   }
 
+  long getSyncedPosition() {
+    return storage.getSyncedPosition();
+  }
+
   void onDurable(long position) {
     durabilityWaiters.releaseThrough(position);
     for (Replica replica : openReplicas) {

@@ -169,6 +169,16 @@ class ScriptedFailureTest {
   }
 
   @Test
+  void leadershipLeavesSlowDiskUntilItRecovers() {
+    leader.diskDelayNs = SECOND_NS / 3;
+    scheduler.runFor(3 * SECOND_NS);
+    assertThat(scheduler.runUntil(() -> findLeaders().contains(leader), 15 * SECOND_NS)).isFalse();
+
+    leader.diskDelayNs = DELAY_NS;
+    runUntil(() -> findLeaders().contains(leader));
+  }
+
+  @Test
   void requestsAreRelayedAroundOneBrokenLink() {
     Runnable restoreLink = cluster.network.cutLink(leader.nodeId, follower.nodeId);
     scheduler.runFor(10 * SECOND_NS);
