@@ -94,13 +94,31 @@ final class BatchWriter {
     }
   }
 
+  /**
+   * Sends every added row, and returns the totals through the last of them. The future fails if a
+   * request does; {@link #flushRows} then handles that failure.
+   */
+  CompletableFuture<ImportTotals> sendRows() {
+    sendBatches();
+    CompletableFuture<ImportTotals> result =
+        CompletableFuture.completedFuture(new ImportTotals().addCounts(totals));
+    for (SentBatch sent : sentBatches) {
+      result = result.thenCombine(sent.outcomes, ImportTotals::addCounts);
+    }
+    return result;
+  }
+
   /** Returns once every added row is counted in the totals. */
   void flushRows() {
-    for (int shard = 0; shard < unsentBatches.length; shard++) {
-      sendBatch(shard);
-    }
+    sendBatches();
     while (!sentBatches.isEmpty()) {
       awaitResponse(sentBatches.getFirst());
+    }
+  }
+
+  private void sendBatches() {
+    for (int shard = 0; shard < unsentBatches.length; shard++) {
+      sendBatch(shard);
     }
   }
 
@@ -148,7 +166,7 @@ final class BatchWriter {
     sentBatches.remove(sent);
     inFlightBytes -= sent.rows.getRequest().size();
     try {
-      totals.addOutcomes(sent.outcomes.join());
+      totals.addCounts(sent.outcomes.join());
     } catch (CompletionException e) {
       if (!(e.getCause() instanceof RaftGraphException error)) {
         throw e;

@@ -3,6 +3,7 @@ package io.raftgraph.cli.bulk;
 import com.google.common.util.concurrent.RateLimiter;
 import io.raftgraph.client.RaftGraphClient;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ final class ClusterDestination implements ImportDestination {
   private final RejectsFile rejects;
   private final @Nullable RateLimiter rateLimiter;
   private long lastSaveNs = System.nanoTime();
+  private @Nullable PendingSave pendingSave;
+
+  /** Progress that can be saved once its requests are answered. Later rows do not wait for that. */
+  private record PendingSave(CompletableFuture<ImportTotals> totals, long rejectsBytes) {}
 
   ClusterDestination(
       RaftGraphClient client,
@@ -41,9 +46,12 @@ final class ClusterDestination implements ImportDestination {
       rateLimiter.acquire();
     }
     writer.addRow(row);
-    if (System.nanoTime() - lastSaveNs
+    if (pendingSave != null) {
+      continueSave(pendingSave);
+    } else if (System.nanoTime() - lastSaveNs
         >= (rateLimiter == null ? SAVE_INTERVAL_NS : PACED_SAVE_INTERVAL_NS)) {
-      saveProgress();
+      pendingSave = new PendingSave(writer.sendRows(), rejects.syncContent());
+      lastSaveNs = System.nanoTime();
     }
   }
 
@@ -58,7 +66,20 @@ final class ClusterDestination implements ImportDestination {
     progress.deleteFile();
   }
 
+  private void continueSave(PendingSave save) {
+    if (!save.totals.isDone()) {
+      return;
+    }
+    if (save.totals.isCompletedExceptionally()) {
+      saveProgress();
+    } else {
+      progress.saveProgress(save.totals.join(), save.rejectsBytes);
+      pendingSave = null;
+    }
+  }
+
   private void saveProgress() {
+    pendingSave = null;
     writer.flushRows();
     progress.saveProgress(totals, rejects.syncContent());
     lastSaveNs = System.nanoTime();

@@ -23,10 +23,13 @@ final class ImportTotals {
     }
   }
 
-  void addOutcomes(ImportTotals other) {
+  ImportTotals addCounts(ImportTotals other) {
     createdCount += other.createdCount;
     updatedCount += other.updatedCount;
     unchangedCount += other.unchangedCount;
+    rejectedCount += other.rejectedCount;
+    validatedCount += other.validatedCount;
+    return this;
   }
 
   long getRowCount() {

@@ -43,7 +43,7 @@ final class TypeInference {
 
   void addRow(Row row) {
     String text = row.values().get(columnIndex);
-    if (text.isEmpty()) {
+    if (text.isEmpty() || hasIdentifier) {
       return;
     }
     String number = parser.normalizeNumber(text.strip());
