@@ -15,8 +15,9 @@ public enum BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
 
   @Override
   public InputStream stream(byte[] message) {
-    return new DrainableBytes(message);
-  }
+    return streamRange(message, 0, message.length); }
+
+public static InputStream streamRange(byte[] array, int offset, int length) { return new DrainableBytes(array, offset, length); }
 
   @Override
   public byte[] parse(InputStream stream) {
@@ -34,8 +35,7 @@ public enum BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
 
   /** gRPC copies a stream that is not {@link Drainable} through a new 8 KiB buffer. */
   private static final class DrainableBytes extends ByteArrayInputStream implements Drainable {
-    DrainableBytes(byte[] message) {
-      super(message);
+    DrainableBytes(byte[] array, int offset, int length) { super(array, offset, length);
     }
 
     @Override

@@ -24,11 +24,7 @@ public final class LeaderCalls {
         .registerCallHandler(
             type,
             (replica, caller, request) -> {
-              WireReader copy = new WireReader(request.readRaw(request.remaining()));
-              replica.awaitWritable(
-                  Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect));
-            });
-  }
+              if (replica.isWritable() && !replica.hasWaitingWork()) { runHandler(handler, replica, caller, request); } else { deferCall(handler, replica, caller, request); } }); }
 
   /** Runs {@code onCommitted} when everything evaluated so far is applied. */
   public static void awaitCommit(Replica leader, Caller caller, Runnable onCommitted) {
@@ -42,7 +38,10 @@ public final class LeaderCalls {
     }
   }
 
-  private static void runHandler(
+  private static void deferCall(ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
+WireReader copy = new WireReader(request.readRaw(request.remaining())); replica.awaitWritable( Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect)); }
+
+private static void runHandler(
       ReplicaCallHandler handler, Replica leader, Caller caller, WireReader request) {
     proposeLargeEntry(leader);
     try {

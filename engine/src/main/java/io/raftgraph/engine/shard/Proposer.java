@@ -61,7 +61,9 @@ final class Proposer {
     requestFlushForWaiters();
   }
 
-  void awaitWritable(Waiter waiter) {
+  boolean hasWaitingWork() { return !writableWaiters.isEmpty(); }
+
+void awaitWritable(Waiter waiter) {
     if (!replica.getRaft().isLeader()) {
       waiter.onAborted();
     } else if (isWritable() && writableWaiters.isEmpty()) {

@@ -289,7 +289,9 @@ public final class Replica {
     }
   }
 
-  void requestFlush() {
+  boolean hasWaitingWork() { return proposer.hasWaitingWork(); }
+
+void requestFlush() {
     if (!isFlushRequested) {
       isFlushRequested = true;
       loop.runAtCycleEnd(flushTask);

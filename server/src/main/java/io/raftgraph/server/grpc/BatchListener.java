@@ -1,5 +1,6 @@
 package io.raftgraph.server.grpc;
 
+import io.raftgraph.graph.store.Slice;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -36,7 +37,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_CALLS_PER_MESSAGE = 100_000;
 
   private final ApiContext api;
-  private final ServerCall<byte[], byte[]> stream;
+  private final ServerCall<byte[], Slice> stream;
   private final LoopThread thread = LoopThread.getCurrent();
   private final SendBudget budget;
   private final BatchWorker[] workers;
@@ -57,7 +58,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private boolean isHalfClosed;
   private boolean isEnded;
 
-  BatchListener(ApiContext api, ServerCall<byte[], byte[]> stream) {
+  BatchListener(ApiContext api, ServerCall<byte[], Slice> stream) {
     this.api = api;
     this.stream = stream;
     this.budget = api.sendBudget().createConnectionBudget();
@@ -252,11 +253,10 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         loop.getServices().get(ClusterClock.class).getTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, loop.getTopology().getRoutingVersion());
-    byte[] encoded = response.toByteArray();
-    response = encoded.length > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
+    Slice encoded = new Slice().wrap(response); response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {
       if (!isEnded && !stream.isReady()) {
-        reservedBytes += budget.reserve(encoded.length);
+        reservedBytes += budget.reserve(encoded.length());
       }
       stream.sendMessage(encoded);
     }

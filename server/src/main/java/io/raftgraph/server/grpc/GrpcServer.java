@@ -1,5 +1,6 @@
 package io.raftgraph.server.grpc;
 
+import io.raftgraph.graph.store.Slice;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Attributes;
@@ -58,9 +59,9 @@ public final class GrpcServer {
    *
    * @param streamHandlers the handlers of server-streaming methods, by full method name
    */
-  public GrpcServer(ApiContext api, Map<String, ServerCallHandler<byte[], byte[]>> streamHandlers) {
+  public GrpcServer(ApiContext api, Map<String, ServerCallHandler<byte[], Slice>> streamHandlers) {
     this.api = api;
-    Map<String, ServerCallHandler<byte[], byte[]>> handlers = new HashMap<>(streamHandlers);
+    Map<String, ServerCallHandler<byte[], Slice>> handlers = new HashMap<>(streamHandlers);
     handlers.put(
         GraphServiceGrpc.getBatchMethod().getFullMethodName(), (call, _) -> openBatchStream(call));
     for (ApiMethod method : ApiMethods.ALL) {
@@ -102,7 +103,7 @@ public final class GrpcServer {
     acceptsBatches = true;
   }
 
-  private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], byte[]> call) {
+  private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], Slice> call) {
     if (acceptsBatches) {
       return new BatchListener(api, call).open();
     }
@@ -161,13 +162,13 @@ public final class GrpcServer {
   }
 
   private static ServerServiceDefinition bindService(
-      ServiceDescriptor service, Map<String, ServerCallHandler<byte[], byte[]>> handlers) {
-    List<MethodDescriptor<byte[], byte[]>> methods =
+      ServiceDescriptor service, Map<String, ServerCallHandler<byte[], Slice>> handlers) {
+    List<MethodDescriptor<byte[], Slice>> methods =
         service.getMethods().stream()
             .filter(method -> handlers.containsKey(method.getFullMethodName()))
             .map(
                 method ->
-                    method.toBuilder(BytesMarshaller.INSTANCE, BytesMarshaller.INSTANCE).build())
+                    method.toBuilder(BytesMarshaller.INSTANCE, SliceMarshaller.INSTANCE).build())
             .toList();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getName())

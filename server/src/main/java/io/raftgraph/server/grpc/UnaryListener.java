@@ -1,5 +1,6 @@
 package io.raftgraph.server.grpc;
 
+import io.raftgraph.graph.store.Slice;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -16,7 +17,7 @@ import java.util.Arrays;
 final class UnaryListener extends ServerCall.Listener<byte[]> {
   private final RequestDispatcher dispatcher;
   private final ApiMethod method;
-  private final ServerCall<byte[], byte[]> call;
+  private final ServerCall<byte[], Slice> call;
   private final SendBudget budget;
   private int reservedBytes;
   private boolean hasRequest;
@@ -24,7 +25,7 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   UnaryListener(
       RequestDispatcher dispatcher,
       ApiMethod method,
-      ServerCall<byte[], byte[]> call,
+      ServerCall<byte[], Slice> call,
       SendBudget budget) {
     this.dispatcher = dispatcher;
     this.method = method;
@@ -53,7 +54,7 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
             if (!isCancelled()) {
               reservedBytes = budget.reserve(length);
               call.sendHeaders(new Metadata());
-              call.sendMessage(Arrays.copyOfRange(encodedResponse, offset, offset + length));
+              call.sendMessage(new Slice().wrap(encodedResponse, offset, length));
               call.close(Status.OK, new Metadata());
             }
           }

@@ -1,5 +1,6 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCall;
 import io.raftgraph.engine.stream.SubscriptionSet;
 import io.raftgraph.protocol.RaftGraphException;
@@ -18,7 +19,7 @@ final class GrpcSetSubscriber extends GrpcStream {
   private @Nullable SubscriptionSet subscriptions;
   private boolean isReadingPaused;
 
-  GrpcSetSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
+  GrpcSetSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], Slice> call) {
     super(call);
     this.dispatcher = dispatcher;
   }

@@ -17,10 +17,10 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
   /** The unsent bytes at which the call's subscriptions stop fetching. */
   private static final int READY_THRESHOLD_BYTES = 8 << 10;
 
-  final ServerCall<byte[], byte[]> call;
+  final ServerCall<byte[], Slice> call;
   private boolean hasSentHeaders;
 
-  GrpcStream(ServerCall<byte[], byte[]> call) {
+  GrpcStream(ServerCall<byte[], Slice> call) {
     this.call = call;
     call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     call.request(1);
@@ -43,7 +43,7 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
       hasSentHeaders = true;
       call.sendHeaders(new Metadata());
     }
-    call.sendMessage(batch.toByteArray());
+    call.sendMessage(batch);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCallHandler;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.server.api.ApiContext;
@@ -10,7 +11,7 @@ public final class GrpcStreamHandlers {
   private GrpcStreamHandlers() {}
 
   /** Returns the handlers by full method name. */
-  public static Map<String, ServerCallHandler<byte[], byte[]>> createHandlers(ApiContext api) {
+  public static Map<String, ServerCallHandler<byte[], Slice>> createHandlers(ApiContext api) {
     return Map.of(
         ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(),
         (call, _) -> new GrpcSubscriber(api.getCurrentDispatcher(), call),

@@ -1,5 +1,6 @@
 package io.raftgraph.server.stream;
 
+import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCall;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.Subscription;
@@ -22,7 +23,7 @@ final class GrpcSubscriber extends GrpcStream {
   private @Nullable Subscription subscription;
   private boolean hasRequest;
 
-  GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], byte[]> call) {
+  GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], Slice> call) {
     super(call);
     this.dispatcher = dispatcher;
   }

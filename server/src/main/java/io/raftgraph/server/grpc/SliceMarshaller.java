@@ -1,0 +1,21 @@
+package io.raftgraph.server.grpc;
+
+import io.raftgraph.protocol.BytesMarshaller;
+import java.io.InputStream;
+import io.raftgraph.graph.store.Slice;
+import io.grpc.MethodDescriptor;
+
+/** Sends an encoded response from a reused buffer. gRPC copies it before {@code sendMessage} returns. */
+enum SliceMarshaller implements MethodDescriptor.Marshaller<Slice> {
+  INSTANCE;
+
+  @Override
+  public InputStream stream(Slice message) {
+    return BytesMarshaller.streamRange(message.array(), message.offset(), message.length());
+  }
+
+  @Override
+  public Slice parse(InputStream stream) {
+    return Slice.of(BytesMarshaller.INSTANCE.parse(stream));
+  }
+}
