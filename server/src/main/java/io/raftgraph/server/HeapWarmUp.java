@@ -22,6 +22,9 @@ final class HeapWarmUp {
   /** The rest stays free for the node while the filler arrays are alive. */
   private static final double TOUCHED_FRACTION = 0.85;
 
+/** Of the touched heap. The rest is a reserve for a collection that gets less CPU than the last ones, as after a failover. */
+private static final double SOFT_LIMIT_FRACTION = 0.75;
+
   /** Below ZGC's limit for small objects, so the heap grows by only 2 MiB at a time. */
   private static final int FILLER_BYTES = 250 << 10;
 
@@ -58,7 +61,7 @@ final class HeapWarmUp {
         && fillers.size() < targetBytes / FILLER_BYTES) {
       fillers.add(new byte[FILLER_BYTES]);
     }
-    fillers.clear();
+    fillers.clear(); vm.setVMOption("SoftMaxHeapSize", Long.toString((long) (SOFT_LIMIT_FRACTION * targetBytes)));
     System.gc();
   }
 }

@@ -20,7 +20,7 @@ public final class NodeLayout {
   private static final int PORTS_PER_NODE = 3;
   private static final int MAX_EVENT_LOOPS = 4;
   private static final long MIN_HEAP_MIB = 256;
-  private static final long MAX_HEAP_MIB = 4096;
+  private static final long MAX_HEAP_MIB = 6144;
 
   private NodeLayout() {}
 

@@ -53,9 +53,7 @@ final class Aggregation {
 
   /** Runs the last step, merges the partial aggregates of {@code vertices}, and responds. */
   static void aggregateOnShards(
-      QueryExecution execution, AggregateRequest request, Step step, SliceTable vertices) {
-    Expansion.of(step, new ExpandOutput.PartialAggregates(request), false)
-        .expand(execution, vertices, hop -> mergePartials(execution, request, hop));
+      QueryExecution execution, AggregateRequest request, Expansion expansion, SliceTable vertices) { expansion.expand(execution, vertices, hop -> mergePartials(execution, request, hop));
   }
 
   void addEdge(int vertexIndex, EdgeListReader edge) {

@@ -1,67 +1,96 @@
 package io.raftgraph.engine.query;
 
+import java.util.function.Consumer;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-
-/**
- * The operator that applies one step to a table of vertices.
- *
- * @param limit the step's limit, or the page size
- * @param after the end of the previous page
- * @param hasLowerBounds whether the table's values are additional lower bounds of the timestamps
- */
-record Expansion(
-    Step step,
-    long limit,
-    @Nullable EdgePosition after,
-    ExpandOutput output,
-    boolean hasLowerBounds) {
+/** The operator that applies one step to a table of vertices. Immutable. */
+final class Expansion {
   static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A class instead of a capturing lambda, whose allocation is a native call with the node's JVM options. */
+  private record HopBuilder(@Nullable QueryExecution executionToMark, SliceTable vertices, Consumer<Hop> onComplete) implements Consumer<Records> {
+    @Override
+    public void accept(Records records) {
+      Hop hop = new Hop(vertices, records);
+      if (executionToMark != null && hop.isTruncated()) {
+        executionToMark.markTruncated();
+      }
+      onComplete.accept(hop);
+    }
+  }
+
+  private final Step step;
+  private final long limit;
+  private final @Nullable EdgePosition after;
+  private final ExpandOutput output;
+  private final boolean hasLowerBounds;
+  private final Consumer<WireWriter> operatorWriter;
+
+  /**
+   * Encodes the operator.
+   *
+   * @param limit the step's limit, or the page size
+   * @param after the end of the previous page
+   * @param hasLowerBounds whether the table's values are additional lower bounds of the timestamps
+   */
+  Expansion(Step step, long limit, @Nullable EdgePosition after, ExpandOutput output, boolean hasLowerBounds) {
+    this.step = step;
+    this.limit = limit;
+    this.after = after;
+    this.output = output;
+    this.hasLowerBounds = hasLowerBounds;
+    WireWriter parameters = new WireWriter();
+    ExpandParameters.write(step, limit, after, output, parameters);
+    this.operatorWriter = new Slice().wrap(parameters)::writeTo;
+  }
 
   static Expansion of(Step step, ExpandOutput output, boolean hasLowerBounds) {
     long limit = step.hasLimit() ? Integer.toUnsignedLong(step.getLimit()) : NO_LIMIT;
     return new Expansion(step, limit, null, output, hasLowerBounds);
   }
 
+  Step getStep() {
+    return step;
+  }
+
+  long getLimit() {
+    return limit;
+  }
+
   /** Expands {@code vertices}, and marks the request as truncated if the hop is. */
   void expand(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
-    selectEdges(
-        execution,
-        vertices,
-        hop -> {
-          if (hop.isTruncated()) {
-            execution.markTruncated();
-          }
-          onComplete.accept(hop);
-        });
+    runStep(execution, new HopBuilder(execution, vertices, onComplete));
   }
 
   /** Expands {@code vertices}, and leaves the interpretation of truncation to the caller. */
   void selectEdges(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
-    execution.beginStep(vertices.size());
-    if (step.hasVertexFilter()) {
-      new FilteredExpansion(execution, this, vertices, onComplete).start();
-    } else {
-      fetchEdges(execution, vertices, limit, onComplete);
-    }
+    runStep(execution, new HopBuilder(null, vertices, onComplete));
   }
 
   /** Fetches up to {@code fetchLimit} edges per vertex, regardless of the step's vertex filter. */
-  void fetchEdges(
-      QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
-    Consumer<WireWriter> operator =
-        parameters -> ExpandParameters.write(step, fetchLimit, after, output, parameters);
-    new Scatter(
-            execution,
-            vertices,
-            hasLowerBounds,
-            operator,
-            records -> onComplete.accept(new Hop(vertices, records)))
-        .start(Scatter.SHARD_OF_ITEM);
+  void fetchEdges(QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
+    new Expansion(step, fetchLimit, after, output, hasLowerBounds).startScatter(execution, new HopBuilder(null, vertices, onComplete));
+  }
+
+  private void runStep(QueryExecution execution, HopBuilder builder) {
+    execution.beginStep(builder.vertices.size());
+    if (step.hasVertexFilter()) {
+      startFilteredExpansion(execution, builder);
+    } else {
+      startScatter(execution, builder);
+    }
+  }
+
+  private void startFilteredExpansion(QueryExecution execution, HopBuilder builder) {
+    new FilteredExpansion(execution, this, builder.vertices, hop -> builder.accept(hop.edgeLists())).start();
+  }
+
+  private void startScatter(QueryExecution execution, HopBuilder builder) {
+    new Scatter(execution, builder.vertices, hasLowerBounds, operatorWriter, builder).start(Scatter.SHARD_OF_ITEM);
   }
 }

@@ -49,9 +49,9 @@ final class FilteredExpansion {
     }
 
     private boolean advance() {
-      if (matchCount <= expansion.limit() && edge.next()) {
+      if (matchCount <= expansion.getLimit() && edge.next()) {
         boolean isAccepted = !filterResults.get(neighbors.indexOf(edge.getNeighbor())).isEmpty();
-        if (isAccepted && ++matchCount <= expansion.limit()) {
+        if (isAccepted && ++matchCount <= expansion.getLimit()) {
           edge.copyTo(output);
         }
         return true;
@@ -70,7 +70,7 @@ final class FilteredExpansion {
 
     private void finishVertex() {
       byte status = EdgeListReader.getStatus(candidates.edgeLists().get(vertexIndex));
-      boolean isLimited = matchCount > expansion.limit();
+      boolean isLimited = matchCount > expansion.getLimit();
       if (status == EdgeListReader.LIMITED && !isLimited) {
 
         copyEntry(candidates.vertices(), vertexIndex, unfinishedVertices);
@@ -99,7 +99,7 @@ final class FilteredExpansion {
     execution.forEachIndex(
         result.vertices().size(),
         index -> copyEntry(result.vertices(), index, vertices),
-        () -> startRound(vertices, expansion.limit()));
+        () -> startRound(vertices, expansion.getLimit()));
   }
 
   private void startRound(SliceTable vertices, long previousLimit) {
@@ -127,7 +127,7 @@ final class FilteredExpansion {
             VertexLookup.filterVertices(
                 execution,
                 neighbors,
-                expansion.step().getVertexFilter(),
+                expansion.getStep().getVertexFilter(),
                 filterResults ->
                     new Round(candidates, neighbors, filterResults).start(candidateLimit)));
   }

@@ -65,7 +65,7 @@ public final class Queries {
       QueryResources resources = new QueryResources(loop);
       new ShardReadHandler(resources).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
-      registerEndpoint(resources, TraverseRequest.class, ReadOptions::from, Traversal::start);
+      TraversalEndpoint.register(resources);
       registerEndpoint(resources, FindPathsRequest.class, ReadOptions::from, PathSearch::start);
       registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
       registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);

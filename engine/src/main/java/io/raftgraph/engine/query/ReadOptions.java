@@ -42,7 +42,9 @@ record ReadOptions(
     return decoded;
   }
 
-  static ReadOptions from(GetRequest request) {
+  ReadOptions withTimeout(int newTimeoutMs) { return newTimeoutMs == timeoutMs ? this : new ReadOptions(consistency, maxLagMs, bookmark, newTimeoutMs, profile, maxEdgesExamined); }
+
+static ReadOptions from(GetRequest request) {
     long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG;
     return new ReadOptions(
         request.getConsistency(),

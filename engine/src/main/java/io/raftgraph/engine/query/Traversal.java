@@ -15,10 +15,9 @@ import java.util.function.Consumer;
 /**
  * Answers a {@link TraverseRequest}: one {@link Expansion} per step, then the result's operator.
  */
-final class Traversal {
-  private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
-
-  private final QueryExecution execution;
+final class Traversal implements Consumer<Hop> {
+  private final TraversalPlan plan;
+private final QueryExecution execution;
   private final TraverseRequest request;
   private final SliceTable startVertices;
 
@@ -27,54 +26,21 @@ final class Traversal {
 
   private int stepIndex;
 
-  private Traversal(QueryExecution execution, TraverseRequest request) {
-    this.execution = execution;
-    this.request = request;
-    this.startVertices = execution.getBudget().createTable(request.getStartCount());
-  }
+  private Traversal(QueryExecution execution, TraversalPlan plan, int startCount) { this.execution = execution; this.plan = plan; this.request = plan.request; this.startVertices = execution.getBudget().createTable(startCount); }
 
-  static void start(QueryExecution execution, TraverseRequest request) {
-    QueryValidator.validate(request);
-    new Traversal(execution, request).expandStart();
-  }
+/** Runs {@code plan} from the encoded ids {@code startIds}. */
+static void start(QueryExecution execution, TraversalPlan plan, List<Slice> startIds) { new Traversal(execution, plan, startIds.size()).expandStart(startIds); }
 
-  private void expandStart() {
-    for (int index = 0; index < request.getStartCount(); index++) {
-      int startIndex = startVertices.intern(Slice.of(request.getStart(index).toByteArray()));
-      // For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
-      startVertices.setValue(startIndex, 1L << startIndex);
-    }
-    if (request.getPageSize() != 0) {
-      EdgePage.read(execution, request, startVertices, selectOutput(), this::onHopComplete);
-    } else {
-      expandStep(startVertices);
-    }
-  }
+private void expandStart(List<Slice> startIds) { for (int index = 0; index < startIds.size(); index++) { int startIndex = startVertices.intern(startIds.get(index));
+// For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
+startVertices.setValue(startIndex, 1L << startIndex); } if (request.getPageSize() != 0) { EdgePage.read(execution, request, startVertices, TraversalPlan.selectOutput(request, 0), this); } else { expandStep(startVertices); } }
 
-  private void expandStep(SliceTable vertices) {
-    Step step = request.getSteps(stepIndex);
-    if (isLastStep()
-        && request.getResult() == Result.AGGREGATES
-        && !mayRepeatEdges(vertices)
-        && Aggregation.canRunOnShards(request, step)) {
-      Aggregation.aggregateOnShards(execution, request.getAggregates(), step, vertices);
-    } else {
-      Expansion.of(step, selectOutput(), false).expand(execution, vertices, this::onHopComplete);
-    }
-  }
+private void expandStep(SliceTable vertices) { if (isLastStep() && plan.aggregatingExpansion != null && !mayRepeatEdges(vertices)) { Aggregation.aggregateOnShards(execution, request.getAggregates(), plan.aggregatingExpansion, vertices); } else { plan.getExpansion(stepIndex).expand(execution, vertices, this); } }
 
-  private ExpandOutput selectOutput() {
-    Result result = request.getResult();
-    if (result == Result.PATHS || (result == Result.EDGES && isLastStep())) {
-      return new ExpandOutput.Edges(
-          Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
-    }
-    return result == Result.AGGREGATES && isLastStep()
-        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()), null)
-        : NEIGHBORS;
-  }
+/** Continues after {@code hop}. */
+@Override
 
-  private void onHopComplete(Hop hop) {
+public void accept(Hop hop) {
     if (request.getResult() == Result.PATHS) {
       hops.add(hop);
     }
@@ -180,6 +146,6 @@ final class Traversal {
   }
 
   private boolean isLastStep() {
-    return stepIndex == request.getStepsCount() - 1;
+    return stepIndex == plan.getStepCount() - 1;
   }
 }

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdlePolicyMonitor {
   private static final int CALLING_THREAD = 0;
-  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final int POLLS_PER_LISTING = 5;
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int POLLS_PER_LISTING = 8;
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
   private final Pacer pacer;

@@ -1,0 +1,132 @@
+package io.raftgraph.engine.query;
+
+import com.google.protobuf.WireFormat;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.List;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireReader;
+/**
+ * Starts the traversals of one loop. Applications repeat a few requests with changing start vertices, so it caches plans by the bytes between the start vertex and the timeout, and does not decode such a request again.
+ */
+final class TraversalEndpoint {
+  private static final int CACHE_SLOT_COUNT = 256;
+  private static final int MAX_KEY_BYTES = 512;
+  private static final int START_TAG = (TraverseRequest.START_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int TIMEOUT_TAG = TraverseRequest.TIMEOUT_MS_FIELD_NUMBER << 3;
+
+  private record CacheEntry(Slice key, TraversalPlan plan) {}
+
+  private record Starter(TraversalPlan plan, List<Slice> startVertices) implements Consumer<QueryExecution> {
+    @Override
+    public void accept(QueryExecution execution) {
+      Traversal.start(execution, plan, startVertices);
+    }
+  }
+
+  private final QueryResources resources;
+  private final @Nullable CacheEntry[] cache = new CacheEntry[CACHE_SLOT_COUNT];
+  private final WireReader input = new WireReader();
+
+  // The parts of the last encoded request.
+  private final Slice start = new Slice();
+  private final Slice key = new Slice();
+  private int timeoutMs;
+
+  /** The request whose {@link #key} was not in the cache, and which is being decoded. */
+  private @Nullable RequestContext missedRequest;
+
+  private TraversalEndpoint(QueryResources resources) {
+    this.resources = resources;
+  }
+
+  static void register(QueryResources resources) {
+    TraversalEndpoint endpoint = new TraversalEndpoint(resources);
+    resources.loop.getEndpoints().register(TraverseRequest.class, endpoint::handleRequest);
+    resources.loop.getEndpoints().registerShortcut(TraverseRequest.class, endpoint::tryCachedPlan);
+  }
+
+  private void handleRequest(TraverseRequest request, RequestContext context) {
+    boolean isCacheable = context.equals(missedRequest) && request.getStartCount() == 1 && request.getPageSize() == 0;
+    missedRequest = null;
+    TraversalPlan plan = new TraversalPlan(request);
+    if (isCacheable) {
+      cache[getSlot()] = new CacheEntry(key.copy(), plan);
+    }
+    List<Slice> startVertices = new ArrayList<>(request.getStartCount());
+    for (int index = 0; index < request.getStartCount(); index++) {
+      startVertices.add(Slice.of(request.getStart(index).toByteArray()));
+    }
+    QueryExecution.start(resources, plan.options, context, new Starter(plan, startVertices));
+  }
+
+  private boolean tryCachedPlan(byte[] bytes, int offset, int length, RequestContext context) {
+    if (!splitRequest(input.wrap(bytes, offset, length))) {
+      return false;
+    }
+    CacheEntry entry = cache[getSlot()];
+    if (entry == null || !entry.key.equals(key)) {
+      missedRequest = context;
+      return false;
+    }
+    QueryExecution.start(resources, entry.plan.options.withTimeout(timeoutMs), context, new Starter(entry.plan, List.of(start.copy())));
+    return true;
+  }
+
+  private int getSlot() {
+    return key.hashCode() & (CACHE_SLOT_COUNT - 1);
+  }
+
+  /** Returns false unless {@code request} begins with a plain start vertex, and has timeouts only at its end. */
+  private boolean splitRequest(WireReader request) {
+    try {
+      if (request.remaining() > MAX_KEY_BYTES || request.readVarint32() != START_TAG || !isPlainVertexId(start.readDelimited(request))) {
+        return false;
+      }
+      while (request.hasRemaining() && request.array()[request.position()] != TIMEOUT_TAG) {
+        int tag = request.readVarint32();
+        if (tag == TIMEOUT_TAG) {
+          return false;
+        }
+        request.skipField(tag);
+      }
+      key.wrap(request.array(), start.end(), request.position() - start.end());
+      timeoutMs = 0;
+      while (request.hasRemaining()) {
+        if (request.readByte() != TIMEOUT_TAG) {
+          return false;
+        }
+        timeoutMs = (int) request.readVarint();
+      }
+      return true;
+    } catch (MalformedDataException _) {
+      // Decoding reports it.
+      return false;
+    }
+  }
+
+  /** Returns whether {@code id} is a label and a key of 1 to 127 ASCII characters, and so valid and canonical. */
+  private static boolean isPlainVertexId(Slice id) {
+    int keyOffset = skipAsciiField(id, id.offset(), VertexId.LABEL_FIELD_NUMBER);
+    return keyOffset > 0 && skipAsciiField(id, keyOffset, VertexId.KEY_FIELD_NUMBER) == id.end();
+  }
+
+  /** Returns the offset after the field at {@code offset}, or -1. */
+  private static int skipAsciiField(Slice message, int offset, int fieldNumber) {
+    byte[] array = message.array();
+    if (offset + 2 > message.end() || array[offset] != ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
+      return -1;
+    }
+    int end = offset + 2 + array[offset + 1];
+    int bits = end > offset + 2 && end <= message.end() ? 0 : -1;
+    for (int index = offset + 2; bits >= 0 && index < end; index++) {
+      bits = array[index];
+    }
+    return bits < 0 ? -1 : end;
+  }
+}
