@@ -15,9 +15,12 @@ public enum BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
 
   @Override
   public InputStream stream(byte[] message) {
-    return streamRange(message, 0, message.length); }
+    return streamRange(message, 0, message.length);
+  }
 
-public static InputStream streamRange(byte[] array, int offset, int length) { return new DrainableBytes(array, offset, length); }
+  public static InputStream streamRange(byte[] array, int offset, int length) {
+    return new DrainableBytes(array, offset, length);
+  }
 
   @Override
   public byte[] parse(InputStream stream) {
@@ -35,7 +38,8 @@ public static InputStream streamRange(byte[] array, int offset, int length) { re
 
   /** gRPC copies a stream that is not {@link Drainable} through a new 8 KiB buffer. */
   private static final class DrainableBytes extends ByteArrayInputStream implements Drainable {
-    DrainableBytes(byte[] array, int offset, int length) { super(array, offset, length);
+    DrainableBytes(byte[] array, int offset, int length) {
+      super(array, offset, length);
     }
 
     @Override

@@ -22,8 +22,11 @@ final class HeapWarmUp {
   /** The rest stays free for the node while the filler arrays are alive. */
   private static final double TOUCHED_FRACTION = 0.85;
 
-/** Of the touched heap. The rest is a reserve for a collection that gets less CPU than the last ones, as after a failover. */
-private static final double SOFT_LIMIT_FRACTION = 0.75;
+  /**
+   * Of the touched heap. The rest is a reserve for a collection that gets less CPU than the last
+   * ones, as after a failover.
+   */
+  private static final double SOFT_LIMIT_FRACTION = 0.75;
 
   /** Below ZGC's limit for small objects, so the heap grows by only 2 MiB at a time. */
   private static final int FILLER_BYTES = 250 << 10;
@@ -61,7 +64,8 @@ private static final double SOFT_LIMIT_FRACTION = 0.75;
         && fillers.size() < targetBytes / FILLER_BYTES) {
       fillers.add(new byte[FILLER_BYTES]);
     }
-    fillers.clear(); vm.setVMOption("SoftMaxHeapSize", Long.toString((long) (SOFT_LIMIT_FRACTION * targetBytes)));
+    fillers.clear();
+    vm.setVMOption("SoftMaxHeapSize", Long.toString((long) (SOFT_LIMIT_FRACTION * targetBytes)));
     System.gc();
   }
 }

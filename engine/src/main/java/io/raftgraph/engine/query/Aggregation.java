@@ -2,7 +2,6 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
-import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.Step;
@@ -53,7 +52,11 @@ final class Aggregation {
 
   /** Runs the last step, merges the partial aggregates of {@code vertices}, and responds. */
   static void aggregateOnShards(
-      QueryExecution execution, AggregateRequest request, Expansion expansion, SliceTable vertices) { expansion.expand(execution, vertices, hop -> mergePartials(execution, request, hop));
+      QueryExecution execution,
+      AggregateRequest request,
+      Expansion expansion,
+      SliceTable vertices) {
+    expansion.expand(execution, vertices, hop -> mergePartials(execution, request, hop));
   }
 
   void addEdge(int vertexIndex, EdgeListReader edge) {

@@ -1,19 +1,25 @@
 package io.raftgraph.engine.query;
 
-import java.util.function.Consumer;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The operator that applies one step to a table of vertices. Immutable. */
 final class Expansion {
   static final long NO_LIMIT = Long.MAX_VALUE;
 
-  /** A class instead of a capturing lambda, whose allocation is a native call with the node's JVM options. */
-  private record HopBuilder(@Nullable QueryExecution executionToMark, SliceTable vertices, Consumer<Hop> onComplete) implements Consumer<Records> {
+  /**
+   * A class instead of a capturing lambda, whose allocation is a native call with the node's JVM
+   * options.
+   */
+  private record HopBuilder(
+      @Nullable QueryExecution executionToMark, SliceTable vertices, Consumer<Hop> onComplete)
+      implements Consumer<Records> {
     @Override
     public void accept(Records records) {
       Hop hop = new Hop(vertices, records);
@@ -38,7 +44,12 @@ final class Expansion {
    * @param after the end of the previous page
    * @param hasLowerBounds whether the table's values are additional lower bounds of the timestamps
    */
-  Expansion(Step step, long limit, @Nullable EdgePosition after, ExpandOutput output, boolean hasLowerBounds) {
+  Expansion(
+      Step step,
+      long limit,
+      @Nullable EdgePosition after,
+      ExpandOutput output,
+      boolean hasLowerBounds) {
     this.step = step;
     this.limit = limit;
     this.after = after;
@@ -73,8 +84,10 @@ final class Expansion {
   }
 
   /** Fetches up to {@code fetchLimit} edges per vertex, regardless of the step's vertex filter. */
-  void fetchEdges(QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
-    new Expansion(step, fetchLimit, after, output, hasLowerBounds).startScatter(execution, new HopBuilder(null, vertices, onComplete));
+  void fetchEdges(
+      QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
+    new Expansion(step, fetchLimit, after, output, hasLowerBounds)
+        .startScatter(execution, new HopBuilder(null, vertices, onComplete));
   }
 
   private void runStep(QueryExecution execution, HopBuilder builder) {
@@ -87,10 +100,12 @@ final class Expansion {
   }
 
   private void startFilteredExpansion(QueryExecution execution, HopBuilder builder) {
-    new FilteredExpansion(execution, this, builder.vertices, hop -> builder.accept(hop.edgeLists())).start();
+    new FilteredExpansion(execution, this, builder.vertices, hop -> builder.accept(hop.edgeLists()))
+        .start();
   }
 
   private void startScatter(QueryExecution execution, HopBuilder builder) {
-    new Scatter(execution, builder.vertices, hasLowerBounds, operatorWriter, builder).start(Scatter.SHARD_OF_ITEM);
+    new Scatter(execution, builder.vertices, hasLowerBounds, operatorWriter, builder)
+        .start(Scatter.SHARD_OF_ITEM);
   }
 }

@@ -8,7 +8,6 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
-import io.raftgraph.protocol.v1.TraverseRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,10 +1,10 @@
 package io.raftgraph.engine.query;
 
-import java.util.ArrayDeque;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,15 +44,36 @@ final class TermCollector {
 
   /** A finished request, with the claims that are not confirmed yet. */
   private static final class Confirmation {
-final QueryExecution execution; final long round; final long startNs; final WireWriter claims; final ResponsePool.Buffer buffer; final int responseOffset; final int responseLength;
+    final QueryExecution execution;
+    final long round;
+    final long startNs;
+    final WireWriter claims;
+    final ResponsePool.Buffer buffer;
+    final int responseOffset;
+    final int responseLength;
 
-/** The claims before this offset are confirmed. */
-int claimOffset;
+    /** The claims before this offset are confirmed. */
+    int claimOffset;
 
-Confirmation(QueryExecution execution, long round, long startNs, WireWriter claims, ResponsePool.Buffer buffer, WireWriter response) {
-this.execution = execution; this.round = round; this.startNs = startNs; this.claims = claims; this.buffer = buffer; this.responseOffset = buffer.bytes.size(); this.responseLength = response.size(); buffer.bytes.writeRaw(response.array(), 0, responseLength); } }
+    Confirmation(
+        QueryExecution execution,
+        long round,
+        long startNs,
+        WireWriter claims,
+        ResponsePool.Buffer buffer,
+        WireWriter response) {
+      this.execution = execution;
+      this.round = round;
+      this.startNs = startNs;
+      this.claims = claims;
+      this.buffer = buffer;
+      this.responseOffset = buffer.bytes.size();
+      this.responseLength = response.size();
+      buffer.bytes.writeRaw(response.array(), 0, responseLength);
+    }
+  }
 
-private enum Verdict {
+  private enum Verdict {
     CONFIRMED,
     PENDING,
     DEPOSED
@@ -67,10 +88,14 @@ private enum Verdict {
 
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final List<Peer> queuedPeers = new ArrayList<>();
-  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(); private final ResponsePool responses = new ResponsePool(); private final Runnable probeTask = this::sendProbes; private final Runnable reportTask = this::checkReportedRound;
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
+  private final ResponsePool responses = new ResponsePool();
+  private final Runnable probeTask = this::sendProbes;
+  private final Runnable reportTask = this::checkReportedRound;
 
-/** The latest round of the reports since confirmations were last checked, or 0. */
-private long uncheckedRound;
+  /** The latest round of the reports since confirmations were last checked, or 0. */
+  private long uncheckedRound;
+
   private final WireReader claimReader = new WireReader();
 
   /** By shard: the nodes of its placement, or none until they are needed. */
@@ -124,10 +149,16 @@ private long uncheckedRound;
    * restarts it with ReadIndex if one cannot be.
    */
   void confirmClaims(QueryExecution execution, long round, WireWriter claims, WireWriter response) {
-Confirmation confirmation = new Confirmation(execution, round, loop.getNowNs(), claims, responses.acquireBuffer(), response);
-if (!tryComplete(confirmation)) { confirmations.add(confirmation); scheduleCheck(); } }
+    Confirmation confirmation =
+        new Confirmation(
+            execution, round, loop.getNowNs(), claims, responses.acquireBuffer(), response);
+    if (!tryComplete(confirmation)) {
+      confirmations.add(confirmation);
+      scheduleCheck();
+    }
+  }
 
-/**
+  /**
    * Returns whether reports of {@code round} or later confirm a claim, and probes the voters
    * without one.
    */
@@ -157,37 +188,52 @@ if (!tryComplete(confirmation)) { confirmations.add(confirmation); scheduleCheck
   }
 
   /** Responds or restarts the request, unless a claim is still pending. */
-private boolean tryComplete(Confirmation confirmation) {
-  Verdict verdict = Verdict.CONFIRMED;
-  byte[] claims = confirmation.claims.array();
-  while (verdict == Verdict.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
-    int length = claimReader.wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset).readVarint32();
-    int offset = claimReader.position();
-    verdict = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
-    if (verdict == Verdict.CONFIRMED) { confirmation.claimOffset = offset + length; }
+  private boolean tryComplete(Confirmation confirmation) {
+    Verdict verdict = Verdict.CONFIRMED;
+    byte[] claims = confirmation.claims.array();
+    while (verdict == Verdict.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
+      int length =
+          claimReader
+              .wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset)
+              .readVarint32();
+      int offset = claimReader.position();
+      verdict = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
+      if (verdict == Verdict.CONFIRMED) {
+        confirmation.claimOffset = offset + length;
+      }
+    }
+    if (verdict == Verdict.CONFIRMED) {
+      confirmation.execution.sendResponse(
+          confirmation.buffer.bytes.array(),
+          confirmation.responseOffset,
+          confirmation.responseLength);
+    } else if (verdict == Verdict.DEPOSED
+        || loop.getNowNs() - confirmation.startNs >= 2 * CHECK_INTERVAL_NS) {
+      confirmation.execution.restart(verdict == Verdict.DEPOSED);
+    } else {
+      return false;
+    }
+    responses.releaseBuffer(confirmation.buffer);
+    return true;
   }
-  if (verdict == Verdict.CONFIRMED) {
-    confirmation.execution.sendResponse(confirmation.buffer.bytes.array(), confirmation.responseOffset, confirmation.responseLength);
-  } else if (verdict == Verdict.DEPOSED || loop.getNowNs() - confirmation.startNs >= 2 * CHECK_INTERVAL_NS) {
-    confirmation.execution.restart(verdict == Verdict.DEPOSED);
-  } else {
-    return false;
+
+  /** Checks the confirmations for which reports of {@code round} count. */
+  private void checkConfirmations(long round) {
+    for (int count = confirmations.size(); count > 0; count--) {
+      Confirmation confirmation = confirmations.remove();
+      if (confirmation.round > round || !tryComplete(confirmation)) {
+        confirmations.add(confirmation);
+      }
+    }
   }
-  responses.releaseBuffer(confirmation.buffer);
-  return true;
-}
 
-/** Checks the confirmations for which reports of {@code round} count. */
-private void checkConfirmations(long round) {
-  for (int count = confirmations.size(); count > 0; count--) {
-    Confirmation confirmation = confirmations.remove();
-    if (confirmation.round > round || !tryComplete(confirmation)) { confirmations.add(confirmation); }
+  private void checkReportedRound() {
+    long round = uncheckedRound;
+    uncheckedRound = 0;
+    checkConfirmations(round);
   }
-}
 
-private void checkReportedRound() { long round = uncheckedRound; uncheckedRound = 0; checkConfirmations(round); }
-
-private Peer getPeer(int nodeId) {
+  private Peer getPeer(int nodeId) {
     Peer peer = peers.get(nodeId);
     if (peer == null) {
       peer = new Peer(nodeId, loop.getTopology().getShardCount());
@@ -235,7 +281,12 @@ private Peer getPeer(int nodeId) {
     while (report.hasRemaining()) {
       peer.terms[report.readVarint32()] = report.readVarint();
     }
-    requestProbe(peer, peer.requiredRound); if (uncheckedRound == 0) { loop.runAtCycleEnd(reportTask); } uncheckedRound = Math.max(uncheckedRound, round); }
+    requestProbe(peer, peer.requiredRound);
+    if (uncheckedRound == 0) {
+      loop.runAtCycleEnd(reportTask);
+    }
+    uncheckedRound = Math.max(uncheckedRound, round);
+  }
 
   private void scheduleCheck() {
     if (!isCheckScheduled) {
@@ -250,6 +301,9 @@ private Peer getPeer(int nodeId) {
       peer.isAwaitingReport &= loop.getNowNs() - peer.sentTimeNs < CHECK_INTERVAL_NS;
       requestProbe(peer, peer.requiredRound);
     }
-    checkConfirmations(Long.MAX_VALUE); if (!confirmations.isEmpty()) { scheduleCheck(); }
+    checkConfirmations(Long.MAX_VALUE);
+    if (!confirmations.isEmpty()) {
+      scheduleCheck();
+    }
   }
 }

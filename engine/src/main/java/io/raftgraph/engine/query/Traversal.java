@@ -1,10 +1,7 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.ExpandOutput;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Direction;
-import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
 import io.raftgraph.protocol.v1.TraverseResponse;
@@ -17,7 +14,7 @@ import java.util.function.Consumer;
  */
 final class Traversal implements Consumer<Hop> {
   private final TraversalPlan plan;
-private final QueryExecution execution;
+  private final QueryExecution execution;
   private final TraverseRequest request;
   private final SliceTable startVertices;
 
@@ -26,21 +23,44 @@ private final QueryExecution execution;
 
   private int stepIndex;
 
-  private Traversal(QueryExecution execution, TraversalPlan plan, int startCount) { this.execution = execution; this.plan = plan; this.request = plan.request; this.startVertices = execution.getBudget().createTable(startCount); }
+  private Traversal(QueryExecution execution, TraversalPlan plan, int startCount) {
+    this.execution = execution;
+    this.plan = plan;
+    this.request = plan.request;
+    this.startVertices = execution.getBudget().createTable(startCount);
+  }
 
-/** Runs {@code plan} from the encoded ids {@code startIds}. */
-static void start(QueryExecution execution, TraversalPlan plan, List<Slice> startIds) { new Traversal(execution, plan, startIds.size()).expandStart(startIds); }
+  /** Runs {@code plan} from the encoded ids {@code startIds}. */
+  static void start(QueryExecution execution, TraversalPlan plan, List<Slice> startIds) {
+    new Traversal(execution, plan, startIds.size()).expandStart(startIds);
+  }
 
-private void expandStart(List<Slice> startIds) { for (int index = 0; index < startIds.size(); index++) { int startIndex = startVertices.intern(startIds.get(index));
-// For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
-startVertices.setValue(startIndex, 1L << startIndex); } if (request.getPageSize() != 0) { EdgePage.read(execution, request, startVertices, TraversalPlan.selectOutput(request, 0), this); } else { expandStep(startVertices); } }
+  private void expandStart(List<Slice> startIds) {
+    for (int index = 0; index < startIds.size(); index++) {
+      int startIndex = startVertices.intern(startIds.get(index));
+      // For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
+      startVertices.setValue(startIndex, 1L << startIndex);
+    }
+    if (request.getPageSize() != 0) {
+      EdgePage.read(
+          execution, request, startVertices, TraversalPlan.selectOutput(request, 0), this);
+    } else {
+      expandStep(startVertices);
+    }
+  }
 
-private void expandStep(SliceTable vertices) { if (isLastStep() && plan.aggregatingExpansion != null && !mayRepeatEdges(vertices)) { Aggregation.aggregateOnShards(execution, request.getAggregates(), plan.aggregatingExpansion, vertices); } else { plan.getExpansion(stepIndex).expand(execution, vertices, this); } }
+  private void expandStep(SliceTable vertices) {
+    if (isLastStep() && plan.aggregatingExpansion != null && !mayRepeatEdges(vertices)) {
+      Aggregation.aggregateOnShards(
+          execution, request.getAggregates(), plan.aggregatingExpansion, vertices);
+    } else {
+      plan.getExpansion(stepIndex).expand(execution, vertices, this);
+    }
+  }
 
-/** Continues after {@code hop}. */
-@Override
-
-public void accept(Hop hop) {
+  /** Continues after {@code hop}. */
+  @Override
+  public void accept(Hop hop) {
     if (request.getResult() == Result.PATHS) {
       hops.add(hop);
     }

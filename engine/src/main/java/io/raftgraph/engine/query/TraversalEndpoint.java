@@ -1,28 +1,33 @@
 package io.raftgraph.engine.query;
 
 import com.google.protobuf.WireFormat;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.List;
-import io.raftgraph.protocol.wire.MalformedDataException;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Starts the traversals of one loop. Applications repeat a few requests with changing start vertices, so it caches plans by the bytes between the start vertex and the timeout, and does not decode such a request again.
+ * Starts the traversals of one loop. Applications repeat a few requests with changing start
+ * vertices, so it caches plans by the bytes between the start vertex and the timeout, and does not
+ * decode such a request again.
  */
 final class TraversalEndpoint {
   private static final int CACHE_SLOT_COUNT = 256;
   private static final int MAX_KEY_BYTES = 512;
-  private static final int START_TAG = (TraverseRequest.START_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int START_TAG =
+      (TraverseRequest.START_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int TIMEOUT_TAG = TraverseRequest.TIMEOUT_MS_FIELD_NUMBER << 3;
 
   private record CacheEntry(Slice key, TraversalPlan plan) {}
 
-  private record Starter(TraversalPlan plan, List<Slice> startVertices) implements Consumer<QueryExecution> {
+  private record Starter(TraversalPlan plan, List<Slice> startVertices)
+      implements Consumer<QueryExecution> {
     @Override
     public void accept(QueryExecution execution) {
       Traversal.start(execution, plan, startVertices);
@@ -52,7 +57,8 @@ final class TraversalEndpoint {
   }
 
   private void handleRequest(TraverseRequest request, RequestContext context) {
-    boolean isCacheable = context.equals(missedRequest) && request.getStartCount() == 1 && request.getPageSize() == 0;
+    boolean isCacheable =
+        context.equals(missedRequest) && request.getStartCount() == 1 && request.getPageSize() == 0;
     missedRequest = null;
     TraversalPlan plan = new TraversalPlan(request);
     if (isCacheable) {
@@ -74,7 +80,11 @@ final class TraversalEndpoint {
       missedRequest = context;
       return false;
     }
-    QueryExecution.start(resources, entry.plan.options.withTimeout(timeoutMs), context, new Starter(entry.plan, List.of(start.copy())));
+    QueryExecution.start(
+        resources,
+        entry.plan.options.withTimeout(timeoutMs),
+        context,
+        new Starter(entry.plan, List.of(start.copy())));
     return true;
   }
 
@@ -82,10 +92,15 @@ final class TraversalEndpoint {
     return key.hashCode() & (CACHE_SLOT_COUNT - 1);
   }
 
-  /** Returns false unless {@code request} begins with a plain start vertex, and has timeouts only at its end. */
+  /**
+   * Returns false unless {@code request} begins with a plain start vertex, and has timeouts only at
+   * its end.
+   */
   private boolean splitRequest(WireReader request) {
     try {
-      if (request.remaining() > MAX_KEY_BYTES || request.readVarint32() != START_TAG || !isPlainVertexId(start.readDelimited(request))) {
+      if (request.remaining() > MAX_KEY_BYTES
+          || request.readVarint32() != START_TAG
+          || !isPlainVertexId(start.readDelimited(request))) {
         return false;
       }
       while (request.hasRemaining() && request.array()[request.position()] != TIMEOUT_TAG) {
@@ -110,7 +125,10 @@ final class TraversalEndpoint {
     }
   }
 
-  /** Returns whether {@code id} is a label and a key of 1 to 127 ASCII characters, and so valid and canonical. */
+  /**
+   * Returns whether {@code id} is a label and a key of 1 to 127 ASCII characters, and so valid and
+   * canonical.
+   */
   private static boolean isPlainVertexId(Slice id) {
     int keyOffset = skipAsciiField(id, id.offset(), VertexId.LABEL_FIELD_NUMBER);
     return keyOffset > 0 && skipAsciiField(id, keyOffset, VertexId.KEY_FIELD_NUMBER) == id.end();
@@ -119,7 +137,8 @@ final class TraversalEndpoint {
   /** Returns the offset after the field at {@code offset}, or -1. */
   private static int skipAsciiField(Slice message, int offset, int fieldNumber) {
     byte[] array = message.array();
-    if (offset + 2 > message.end() || array[offset] != ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
+    if (offset + 2 > message.end()
+        || array[offset] != ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
       return -1;
     }
     int end = offset + 2 + array[offset + 1];

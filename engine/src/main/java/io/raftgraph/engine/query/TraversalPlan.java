@@ -1,13 +1,16 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.traversal.ExpandOutput;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
+import org.jspecify.annotations.Nullable;
 
-/** The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices. Immutable. */
+/**
+ * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
+ * Immutable.
+ */
 final class TraversalPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
 
@@ -26,20 +29,27 @@ final class TraversalPlan {
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
     for (int index = 0; index < expansions.length; index++) {
-      expansions[index] = Expansion.of(request.getSteps(index), selectOutput(request, index), false);
+      expansions[index] =
+          Expansion.of(request.getSteps(index), selectOutput(request, index), false);
     }
     Step lastStep = request.getSteps(expansions.length - 1);
-    this.aggregatingExpansion = request.getResult() == Result.AGGREGATES && Aggregation.canRunOnShards(request, lastStep)
-        ? Expansion.of(lastStep, new ExpandOutput.PartialAggregates(request.getAggregates()), false) : null;
+    this.aggregatingExpansion =
+        request.getResult() == Result.AGGREGATES && Aggregation.canRunOnShards(request, lastStep)
+            ? Expansion.of(
+                lastStep, new ExpandOutput.PartialAggregates(request.getAggregates()), false)
+            : null;
   }
 
   static ExpandOutput selectOutput(TraverseRequest request, int stepIndex) {
     Result result = request.getResult();
     boolean isLastStep = stepIndex == request.getStepsCount() - 1;
     if (result == Result.PATHS || (result == Result.EDGES && isLastStep)) {
-      return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+      return new ExpandOutput.Edges(
+          Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
     }
-    return result == Result.AGGREGATES && isLastStep ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()), null) : NEIGHBORS;
+    return result == Result.AGGREGATES && isLastStep
+        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()), null)
+        : NEIGHBORS;
   }
 
   int getStepCount() {

@@ -19,15 +19,26 @@ public final class Endpoints {
     void handleRequest(byte[] bytes, int offset, int length, RequestContext context);
   }
 
-  /** Like {@link EncodedHandler}, but it may return false to have the request decoded and passed to {@link #handle} at once. */
-@FunctionalInterface public interface Shortcut { boolean tryHandleRequest(byte[] bytes, int offset, int length, RequestContext context); }
+  /**
+   * Like {@link EncodedHandler}, but it may return false to have the request decoded and passed to
+   * {@link #handle} at once.
+   */
+  @FunctionalInterface
+  public interface Shortcut {
+    boolean tryHandleRequest(byte[] bytes, int offset, int length, RequestContext context);
+  }
 
-private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = new HashMap<>();
+  private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = new HashMap<>();
   private final Map<Class<?>, Shortcut> shortcuts = new HashMap<>();
 
   /** Registers a handler for which the server need not create generated messages. */
   public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
-    registerShortcut(requestType, (bytes, offset, length, context) -> { handler.handleRequest(bytes, offset, length, context); return true; });
+    registerShortcut(
+        requestType,
+        (bytes, offset, length, context) -> {
+          handler.handleRequest(bytes, offset, length, context);
+          return true;
+        });
     register(
         requestType,
         (request, context) -> {
@@ -36,9 +47,13 @@ private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = 
         });
   }
 
-  public void registerShortcut(Class<? extends MessageLite> requestType, Shortcut shortcut) { shortcuts.put(requestType, shortcut); }
+  public void registerShortcut(Class<? extends MessageLite> requestType, Shortcut shortcut) {
+    shortcuts.put(requestType, shortcut);
+  }
 
-public @Nullable Shortcut findShortcut(Class<?> requestType) { return shortcuts.get(requestType); }
+  public @Nullable Shortcut findShortcut(Class<?> requestType) {
+    return shortcuts.get(requestType);
+  }
 
   /**
    * Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the

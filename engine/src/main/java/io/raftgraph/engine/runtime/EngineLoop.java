@@ -204,20 +204,32 @@ public final class EngineLoop implements Executor {
    * @return the time in nanoseconds until the next cycle is due if no input arrives; 0 if work
    *     remains, and 1 if only output does
    */
-  public long runCycle() { beginCycle(); return endCycle(); }
+  public long runCycle() {
+    beginCycle();
+    return endCycle();
+  }
 
-/** The first part of {@link #runCycle}, which ends with the output. */
-public void beginCycle() { try {
+  /** The first part of {@link #runCycle}, which ends with the output. */
+  public void beginCycle() {
+    try {
       refreshClock();
       for (int count = nextCycleTasks.size(); count > 0; count--) {
         nextCycleTasks.remove().run();
       }
       runSubmittedTasks();
       timers.runExpired(nowNs);
-      sendOutput(); } catch (RuntimeException | Error e) { platform.halt(e); } }
+      sendOutput();
+    } catch (RuntimeException | Error e) {
+      platform.halt(e);
+    }
+  }
 
-/** The rest of {@link #runCycle}. */
-public long endCycle() { try { runAfterOutputTasks(); messenger.flushToLoops(); } catch (RuntimeException | Error e) {
+  /** The rest of {@link #runCycle}. */
+  public long endCycle() {
+    try {
+      runAfterOutputTasks();
+      messenger.flushToLoops();
+    } catch (RuntimeException | Error e) {
       platform.halt(e);
     }
     if (!afterOutputTasks.isEmpty() || !nextCycleTasks.isEmpty()) {
@@ -253,9 +265,12 @@ public long endCycle() { try { runAfterOutputTasks(); messenger.flushToLoops(); 
     for (int count = 1; !afterOutputTasks.isEmpty() && count < MAX_TASKS_PER_CYCLE; count++) {
       afterOutputTasks.remove().run();
       if (count % 4 == 0 && platform.getMonotonicTimeNs() > endNs) {
-        break; } } }
+        break;
+      }
+    }
+  }
 
-private void sendOutput() {
+  private void sendOutput() {
     int round = 0;
     do {
       messenger.dispatchLocalMessages();

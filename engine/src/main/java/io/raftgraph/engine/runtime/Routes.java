@@ -74,10 +74,19 @@ public final class Routes {
     if (relayId == Topology.NO_NODE) {
       platform.send(loopIndex, nodeId, isBulk, batch, length);
     } else {
-      sendToRelay(relayId, loopIndex, nodeId, isBulk, batch, length); } }
+      sendToRelay(relayId, loopIndex, nodeId, isBulk, batch, length);
+    }
+  }
 
-/** A method of its own, because its first use, after a peer's crash, would discard the compiled code of its callers. */
-private void sendToRelay(int relayId, int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) { byte[] wrapped = wrapBatch(FORWARD, nodeId, isBulk, new WireReader(batch, 0, length)); platform.send(loopIndex, relayId, isBulk, wrapped, wrapped.length); }
+  /**
+   * A method of its own, because its first use, after a peer's crash, would discard the compiled
+   * code of its callers.
+   */
+  private void sendToRelay(
+      int relayId, int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
+    byte[] wrapped = wrapBatch(FORWARD, nodeId, isBulk, new WireReader(batch, 0, length));
+    platform.send(loopIndex, relayId, isBulk, wrapped, wrapped.length);
+  }
 
   /** Returns a batch of one message for loop 0. */
   static byte[] createBatch(MessageType type, Consumer<WireWriter> writeBody) {

@@ -24,7 +24,13 @@ public final class LeaderCalls {
         .registerCallHandler(
             type,
             (replica, caller, request) -> {
-              if (replica.isWritable() && !replica.hasWaitingWork()) { runHandler(handler, replica, caller, request); } else { deferCall(handler, replica, caller, request); } }); }
+              if (replica.isWritable() && !replica.hasWaitingWork()) {
+                runHandler(handler, replica, caller, request);
+              } else {
+                deferCall(handler, replica, caller, request);
+              }
+            });
+  }
 
   /** Runs {@code onCommitted} when everything evaluated so far is applied. */
   public static void awaitCommit(Replica leader, Caller caller, Runnable onCommitted) {
@@ -38,10 +44,14 @@ public final class LeaderCalls {
     }
   }
 
-  private static void deferCall(ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
-WireReader copy = new WireReader(request.readRaw(request.remaining())); replica.awaitWritable( Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect)); }
+  private static void deferCall(
+      ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
+    WireReader copy = new WireReader(request.readRaw(request.remaining()));
+    replica.awaitWritable(
+        Waiter.of(() -> runHandler(handler, replica, caller, copy), caller::redirect));
+  }
 
-private static void runHandler(
+  private static void runHandler(
       ReplicaCallHandler handler, Replica leader, Caller caller, WireReader request) {
     proposeLargeEntry(leader);
     try {

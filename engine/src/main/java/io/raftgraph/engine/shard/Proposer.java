@@ -61,9 +61,11 @@ final class Proposer {
     requestFlushForWaiters();
   }
 
-  boolean hasWaitingWork() { return !writableWaiters.isEmpty(); }
+  boolean hasWaitingWork() {
+    return !writableWaiters.isEmpty();
+  }
 
-void awaitWritable(Waiter waiter) {
+  void awaitWritable(Waiter waiter) {
     if (!replica.getRaft().isLeader()) {
       waiter.onAborted();
     } else if (isWritable() && writableWaiters.isEmpty()) {

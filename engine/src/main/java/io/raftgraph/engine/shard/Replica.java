@@ -289,9 +289,11 @@ public final class Replica {
     }
   }
 
-  boolean hasWaitingWork() { return proposer.hasWaitingWork(); }
+  boolean hasWaitingWork() {
+    return proposer.hasWaitingWork();
+  }
 
-void requestFlush() {
+  void requestFlush() {
     if (!isFlushRequested) {
       isFlushRequested = true;
       loop.runAtCycleEnd(flushTask);

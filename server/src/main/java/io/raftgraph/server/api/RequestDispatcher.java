@@ -191,7 +191,9 @@ public final class RequestDispatcher {
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
       Endpoints endpoints = selectEndpoints(call.method);
-      Endpoints.Shortcut shortcut = endpoints.findShortcut(call.method.requestPrototype().getClass()); if (shortcut == null || !shortcut.tryHandleRequest(bytes, offset, length, call)) {
+      Endpoints.Shortcut shortcut =
+          endpoints.findShortcut(call.method.requestPrototype().getClass());
+      if (shortcut == null || !shortcut.tryHandleRequest(bytes, offset, length, call)) {
         endpoints.handle(decodeRequest(call.method, bytes, offset, length), call);
       }
     } catch (RaftGraphException e) {

@@ -1,11 +1,11 @@
 package io.raftgraph.server.grpc;
 
-import io.raftgraph.graph.store.Slice;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -253,7 +253,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         loop.getServices().get(ClusterClock.class).getTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, loop.getTopology().getRoutingVersion());
-    Slice encoded = new Slice().wrap(response); response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
+    Slice encoded = new Slice().wrap(response);
+    response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {
       if (!isEnded && !stream.isReady()) {
         reservedBytes += budget.reserve(encoded.length());

@@ -1,6 +1,5 @@
 package io.raftgraph.server.grpc;
 
-import io.raftgraph.graph.store.Slice;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Attributes;
@@ -17,6 +16,7 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;

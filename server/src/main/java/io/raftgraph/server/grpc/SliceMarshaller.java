@@ -1,11 +1,14 @@
 package io.raftgraph.server.grpc;
 
+import io.grpc.MethodDescriptor;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
 import java.io.InputStream;
-import io.raftgraph.graph.store.Slice;
-import io.grpc.MethodDescriptor;
 
-/** Sends an encoded response from a reused buffer. gRPC copies it before {@code sendMessage} returns. */
+/**
+ * Sends an encoded response from a reused buffer. gRPC copies it before {@code sendMessage}
+ * returns.
+ */
 enum SliceMarshaller implements MethodDescriptor.Marshaller<Slice> {
   INSTANCE;
 

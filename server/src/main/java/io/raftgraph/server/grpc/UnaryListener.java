@@ -1,9 +1,9 @@
 package io.raftgraph.server.grpc;
 
-import io.raftgraph.graph.store.Slice;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -11,7 +11,6 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
-import java.util.Arrays;
 
 /** Passes the request of a unary call to the loop of its connection, and sends the answer. */
 final class UnaryListener extends ServerCall.Listener<byte[]> {

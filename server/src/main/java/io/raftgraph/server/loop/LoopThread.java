@@ -26,7 +26,10 @@ public final class LoopThread extends FastThreadLocalThread {
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
   private final AtomicLong spareNs = new AtomicLong();
-  private final ArrayDeque<Runnable> afterNextCycleTasks = new ArrayDeque<>(); private boolean isBusy; private long cycleCount; private volatile boolean wakeRequested;
+  private final ArrayDeque<Runnable> afterNextCycleTasks = new ArrayDeque<>();
+  private boolean isBusy;
+  private long cycleCount;
+  private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
   LoopThread(int index, int loopCount, Pacer pacer) {
@@ -56,14 +59,20 @@ public final class LoopThread extends FastThreadLocalThread {
   }
 
   /** Like {@link #runAfterCycle}, one cycle later. Called on this thread. */
-public void runAfterNextCycle(Runnable task) { afterNextCycleTasks.add(task); }
+  public void runAfterNextCycle(Runnable task) {
+    afterNextCycleTasks.add(task);
+  }
 
-/** Returns whether the current cycle is paced. */
-public boolean isBusy() { return isBusy; }
+  /** Returns whether the current cycle is paced. */
+  public boolean isBusy() {
+    return isBusy;
+  }
 
-public long getCycleCount() { return cycleCount; }
+  public long getCycleCount() {
+    return cycleCount;
+  }
 
-public Pacer getPacer() {
+  public Pacer getPacer() {
     return pacer;
   }
 
@@ -131,23 +140,40 @@ public Pacer getPacer() {
       spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs));
       startNs = pacer.pause(startNs, delayNs == 0 ? 0 : 1);
       delayNs -= startNs - endNs;
-      isBusy = pacer.isBusy(startNs); ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
-      delayNs = runCycle(); } }
+      isBusy = pacer.isBusy(startNs);
+      ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
+      delayNs = runCycle();
+    }
+  }
 
-private long runCycle() {
-  if (wakeRequested) { wakeRequested = false; }
-  EngineLoop engine = engineLoop;
-  if (engine != null) { engine.beginCycle(); }
-  flushClients();
-  long delayNs = engine == null ? UNATTACHED_POLL_NS : engine.endCycle();
-  if (!isBusy) { flushClients(); }
-  while (!afterNextCycleTasks.isEmpty()) { afterCycleTasks.add(afterNextCycleTasks.remove()); }
-  cycleCount++;
+  private long runCycle() {
+    if (wakeRequested) {
+      wakeRequested = false;
+    }
+    EngineLoop engine = engineLoop;
+    if (engine != null) {
+      engine.beginCycle();
+    }
+    flushClients();
+    long delayNs = engine == null ? UNATTACHED_POLL_NS : engine.endCycle();
+    if (!isBusy) {
+      flushClients();
+    }
+    while (!afterNextCycleTasks.isEmpty()) {
+      afterCycleTasks.add(afterNextCycleTasks.remove());
+    }
+    cycleCount++;
 
-return afterCycleTasks.isEmpty() ? delayNs : Math.min(delayNs, 1); }
+    return afterCycleTasks.isEmpty() ? delayNs : Math.min(delayNs, 1);
+  }
 
-private void flushClients() {
-while (!afterCycleTasks.isEmpty()) { afterCycleTasks.remove().run(); }
-// gRPC queues its writes as tasks, whose callbacks may give the engine more input.
-if (ioLoop.runNonBlockingTasks(0) > 0) { wakeRequested = true; } }
+  private void flushClients() {
+    while (!afterCycleTasks.isEmpty()) {
+      afterCycleTasks.remove().run();
+    }
+    // gRPC queues its writes as tasks, whose callbacks may give the engine more input.
+    if (ioLoop.runNonBlockingTasks(0) > 0) {
+      wakeRequested = true;
+    }
+  }
 }

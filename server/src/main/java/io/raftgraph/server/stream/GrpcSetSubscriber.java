@@ -1,8 +1,8 @@
 package io.raftgraph.server.stream;
 
-import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCall;
 import io.raftgraph.engine.stream.SubscriptionSet;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.SubscribeManyRequest;
 import io.raftgraph.server.api.ApiMethod;

@@ -1,7 +1,7 @@
 package io.raftgraph.server.stream;
 
-import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCallHandler;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.server.api.ApiContext;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.raftgraph.server.stream;
 
-import io.raftgraph.graph.store.Slice;
 import io.grpc.ServerCall;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.Subscription;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.raftgraph.client.Elements;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
@@ -185,7 +186,20 @@ public final class BlockingCluster implements AutoCloseable {
     FutureContext context = new FutureContext(new CompletableFuture<>());
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getLoops().getLast();
-    process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
+    Endpoints.Shortcut shortcut = loop.getEndpoints().findShortcut(request.getClass());
+    byte[] encoded = request.toByteArray();
+    process.runOnLoop(
+        loop,
+        () -> {
+          try {
+            if (shortcut == null
+                || !shortcut.tryHandleRequest(encoded, 0, encoded.length, context)) {
+              loop.getEndpoints().handle(request, context);
+            }
+          } catch (RaftGraphException e) {
+            context.fail(e.getDetail());
+          }
+        });
     return context.future();
   }
 
