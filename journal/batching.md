@@ -92,3 +92,16 @@ profile overloaded at 36,000, failed at 20,000 and passed at 14,000 (`docs/perfo
 At 20,000/s, two of the four silences of over 50 ms were checked against the collector's log, and both matched a
 collection with the heap 80-86% full. The heap is now touched at start. That change and the return to a 400 µs interval
 went into the passing run together with the lower rate, so neither gain is known by itself.
+
+## A nice value is not enough
+
+At a steady 65,000/s on `box`, loops were off their CPU for 3 to 4 ms about ten times a second on each node, and these stalls ended on
+multiples of 4 ms. Context switch events named the cause: the page-touching thread (80 stalls in 4 s), the collector (79) and the
+compilers (73). Once such a thread is picked, it keeps the CPU until the next scheduler tick, whatever its nice value.
+
+`IdlePolicyMonitor` therefore uses `SCHED_IDLE` after all, and answers the objection above by giving a starving thread its normal policy
+back. Through a 60 s rack restart at 50,000/s, one run each, check p99 fell from 38.7 to 25.2 ms, and late checks from 0.61% to 0.25%.
+
+The first full run then had allocation stalls 3 s after the kill. The survivors' loops no longer paused, the collector got 8% of a core,
+and a collection that began at 74% of the heap took 2.4 s. The heap may now be 6 GiB, the collector aims at 64% of it, and its nice
+value is 7 instead of 12. These three were changed together.

@@ -19,7 +19,10 @@ public final class PaymentsBenchmark {
   private static final Duration MAX_PROBE_DURATION = Duration.ofSeconds(10);
 
   /** The rates of the full runs of a search, relative to the highest rate that passed a probe. */
-  private static final double[] CONFIRMATION_FACTORS = {0.95, 0.8, 0.62, 0.4, 0.2};
+  private static final double[] CONFIRMATION_FACTORS = {0.9, 0.8, 0.68, 0.5, 0.3};
+
+  /** A far overloaded probe leaves a backlog that disturbs the next ones. */
+  private static final double PROBE_STEP_FACTOR = 1.4;
 
   /**
    * What one run does.
@@ -88,6 +91,7 @@ public final class PaymentsBenchmark {
     Duration duration = Collections.min(List.of(plan.duration(), MAX_PROBE_DURATION));
     return RateSearch.findMaxRate(
         initialRate,
+        PROBE_STEP_FACTOR,
         rate ->
             !hasViolation()
                 && runTrial(

@@ -87,7 +87,7 @@ public final class ServerSettings {
       Setting.ofDuration(
           "node.cycle_interval",
           "600us",
-          "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every third interval.");
+          "While a node serves many concurrent requests: the least time between two cycles of an event loop. The WAL syncs at most every second interval.");
   public static final Setting<Boolean> ASYNC_TEARDOWN =
       Setting.ofBoolean(
           "node.async_teardown",
