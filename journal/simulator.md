@@ -33,6 +33,9 @@ few seeds that failed a progress check for bugs that were still open then.
 "About" marks totals whose failures were not all read. The three consensus bugs are caught by under 1% of the
 seeds, so each also has a scripted test in the `raft` module.
 
+A ninth was planted at 40bcc11: a leader that announces a commit before its own fsync, so that a follower's stream shows a
+change that a later leader read lacks. 64 of 1,000 seeds failed, the first at seed 49 (P2).
+
 The random test of the `raft` module alone missed three planted bugs in 400 seeds: counting a recovering
 follower, committing an earlier term's entry by counting, and the two-replica read shortcut in a group of five.
 Scripted tests cover those cases.
