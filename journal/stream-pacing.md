@@ -1,6 +1,6 @@
 # Pacing streams: linger and reconnect storms
 
-All runs: one 8-core VM with three nodes of 2 pinned cores each, and 2 cores for the generator.
+Unless a section says `box`: one 8-core VM with three nodes of 2 pinned cores each, and 2 cores for the generator.
 
 ## Linger
 
@@ -26,7 +26,7 @@ The gain does not show in total server CPU per payment. Three unprofiled pairs g
 fixed, and 339, 346 and 347 µs adaptive. One run without any linger gave 360 µs. A busy loop probably
 spends freed time on smaller batches. Delivery p99 followed write p99 (70-500 ms) in both variants.
 
-## Reconnect storm
+## Reconnect storm, with one call per shard
 
 `bench reconnect --profile box --nodes 3 --scale 0.002 --consumers 60 --rate 1000 --warm-up 25s
 --duration 30s`. With one node down that is 960 subscriptions per loop, as in the full `box` profile.
@@ -38,7 +38,7 @@ spends freed time on smaller batches. Delivery p99 followed write p99 (70-500 ms
 | The same with JIT uncommon traps off | 439; 460; 463 | 860; 916; 1,001 | 4.5; 4.5; 2.5 |
 | Build of the first series, 300 consumers at 30 payments/s | 979 | 2,132 | 8.5 |
 
-No run had a violation. **The target of 1.5 for the live p99 ratio is missed.** The cause of the
+No run had a violation. The target of 1.5 for the live p99 ratio was missed. The cause of the
 difference between the first two rows was not isolated.
 
 During the storm, the generator's two cores had almost no idle time: the consumers share them with the
@@ -53,5 +53,75 @@ Tried:
 - A profile showed the JIT compiler taking 0.7 s of CPU in the storm, so deoptimization was suspected.
   `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` did not help.
 
-Not tried: one call that carries many shards. It would open 64 times fewer gRPC streams and merge their
-batches, and is the likely next step for consumers of all shards.
+## Reconnect storm, with one call per node
+
+[stream-design.md](stream-design.md) describes the change. On the VM, with 75 consumers at 2,000 payments/s, it took write p99
+from 25 ms steady and 65 ms in the storm to 14 and 20 ms (one run each). Further VM runs said little: the median write ranged
+from 3 to 10 ms between similar runs, and the ratio from 1.5 to 3.3. So the rest is from `box`, with 300 consumers at
+2,000 payments/s. Each row is one run, and later rows also contain unrelated work on the server.
+
+`bench reconnect --scale 0.01 --warm-up 20s --duration 50s`, except for the first row (scale 0.02, default times):
+
+| Build | Resume, ms | Check p99 steady, storm (ms) | Ratio |
+|---|--:|---|--:|
+| One call per node; catch-up at 128 MiB/s per loop | 1,330 | 5.6, 12.2 | 2.20 |
+| Catch-up starts at 32 MiB/s; long cycles logged | 1,339 | 5.8, 12.2 | 2.09 |
+| The same, with compiler threads as `SCHED_IDLE` | 1,364 | 5.7, 11.4 | 1.99 |
+| First-use stalls removed; long cycles logged, profiler attached | 1,282 | 5.6, 8.8 | 1.57 |
+| The same without that log and the profiler | 1,335 | 4.6, 5.5 | 1.19 |
+
+The steady period has slow seconds of its own. In the last row write p99 was 8 ms in the storm's first second, and 4 to 5 ms in the
+seconds before it.
+
+**The generator.** Its consumers stand for other machines, so the threads that measure latency now have half of its CPUs to
+themselves. In the storm those threads waited 0% of the time for a CPU, and the consumers' threads 32-41%. The gain is not
+measured: all `box` runs have this change, and the VM's noise hid it.
+
+**Wrong guesses.** The storm added 3 s of CPU to the 20 loops and 3 s to the compilers, so both were suspected. Neither a quarter
+of the catch-up rate nor idle-priority compilers moved the ratio by more than the noise. The lower rate stayed, since it costs 0.25 s of
+catch-up time. It rises with the age of the backlog, because consumers that need more than a fixed rate would never catch up.
+
+**What helped** came from logging every cycle above 2 ms of CPU beside the JVM's class loading. A p99 over 3 s allows 30 ms of
+stalls in the whole cluster, and each node had its own:
+
+| First event on a node | Stall | Change | Afterwards |
+|---|---|---|---|
+| A client resets its connection | 7-9 ms | `ConnectionWarmUp` resets one at start | 3-4 ms |
+| `TOKEN_EXPIRED` | 5-9 ms, on up to four loops | `-XDstringConcat=inline`; protocol classes preloaded; error counters registered at start | Below 3 ms |
+
+With TLS the reset is not warmed up. What remains is 1-2 ms of cold gRPC code per new connection, and pauses of 3-4 ms without
+CPU use, which fit a compiler thread that holds a loop's CPU until the kernel's next tick.
+
+## Full fan-out
+
+`bench payments --variant full-fanout --nodes 3 --scale 0.002 --consumers 100 --rate 3000 --warm-up 25s --duration 15s
+--scenario steady` delivers about 600,000 changes a second. Alternating runs; the new build also has the other speed work of its time.
+
+| | `1b9de79` | One call per node |
+|---|---|---|
+| Delivery p99, ms | 3,981; 232; 3,031 | 100; 99; 98 |
+| Write p99, ms | 81; 43; 3,228 | 14; 17; 15 |
+| Server CPU per payment, µs | 1,771; 1,848; 1,936 | 1,318; 1,354; 1,358 |
+| Generator CPU per payment, µs | 455; 445; 484 | 324; 319; 323 |
+
+With 8 shards, 150 consumers and 4,000 payments/s, batches are nearly as large as in the `fleet` profile. A profile then gave a node
+about 0.35 µs per delivery, socket writes included. The limit was the generator's one consumer thread, at about 1.2M deliveries a
+second. Decoding changes took 31% of the generator's CPU; finding only the payment and hashing the bytes takes about as large a share,
+but delivery p50 fell from 4.3 s to 0.8 s, together with the new call. That gain was smaller than expected.
+
+With 8 shards, 80 consumers and 5,000 payments/s through a rack restart, delivery p99 was at most 114 ms in each second from the sixth on.
+The run began with a lag of 1.35 s from its warm-up, whose cause was not isolated.
+
+In the main job on `box` at 50,000 payments/s, the stream packages take 1.7% of the loops' time, without socket writes, and delivery p99 is 103 ms.
+
+## Delivery latency at low load
+
+The etcd comparison (10,000 writes/s, 300 consumers) had a delivery p99 of 13.1 ms: the linger was 10 ms above 30% of a loop's
+CPU. It is now 1 ms up to 45% and grows geometrically to 100 ms at 75%. Three trials of our side on `box`:
+
+| | Write | Delivery |
+|---|---|---|
+| p50, ms | 1.9; 2.0; 1.9 | 2.1; 2.2; 2.1 |
+| p99, ms | 4.1; 4.3; 4.1 | 5.3; 4.9; 4.5 |
+
+Half of etcd's earlier 9.3 ms is 4.65 ms, so two of the three miss it. etcd was not run again. Most of what remains is the write itself.
