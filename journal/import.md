@@ -12,8 +12,12 @@ every sum over `amount` an error. The majority type wins instead, and the other 
 
 ## Order and resumption
 
-Each partition of a shard has one request in flight, so the last row of a key wins. Progress is saved at a
-barrier every five seconds, which makes the totals the only state to store.
+At first each shard had one request in flight, so that the last row of a key wins, and the hottest shard set
+the pace. More partitions per shard would have shuffled timestamps, which makes inserts into long lists slower.
+Now a shard has up to six, and a request waits only for an earlier one that names the same element.
+
+Progress is the totals through one row, saved every five seconds. That was a barrier; now the save follows when
+the requests through that row are answered. Neither change was timed alone.
 
 The first import of air-routes reported 2,046 of 3,749 new vertices as updated: their edges had overtaken
 their rows and created them. The import now flushes after each file.
@@ -31,7 +35,10 @@ A unit test found that CSV syntax errors named a line relative to the header. Al
 normalization is deliberately not applied, because keys are compared exactly. A totals row that has a key
 is still imported as a vertex.
 
-## Speed
+177 variants on the parallel importer found no crash and no new misread. Two silent cases now cause a warning:
+that totals row, and keys that a data frame wrote as `12.0`.
+
+## Speed of the first version
 
 Rows of seven columns, on 16 vCPUs that other work shared.
 
@@ -50,9 +57,55 @@ limit at about 0.6M rows/s over both passes; going further needs parallel parsin
 - FastCSV's strict parser used 1.9-2.2 s of CPU for both passes over 4M rows, against 2.5-2.8 s for the
   relaxed one. The relaxed one stays, because only it reads `a, "b,c"` correctly.
 
+## Towards 1M edges/s
+
+Rows have seven columns: three keys of 16 random characters, a rising timestamp (5% late) and three properties.
+Both endpoints are Zipf 0.8 over one vertex per 15 edges, and the import creates them. Clusters are new, so the
+times include compilation. Single runs of 8M rows with a profiler: 3 nodes of 2 cores and the importer on 2, in one VM.
+
+| Step | Edges/s | Server µs per edge | Its own frames, % of a node's samples |
+|---|--:|--:|---|
+| Start | 91,000 | 49.7 | |
+| Validation on bytes, without generated messages | | | 8.1 to 2.9 |
+| Changes decoded in their known field order | | | 3.3 to about 1.2 |
+| [Compressed entries](entry-compression.md), parallel parsing, deeper pipeline | 114,000 | 40.9 | |
+| Prefetched look-ups, together with the store's faster apply and fewer page faults | 177,000 | 27.7 | Look-ups 8.8 to 8.1, which is 3.6 to 2.2 µs |
+
+On `box`, 30M rows took 44.9 s (0.67M edges/s, with a profiler on one node and on the importer, and still with the
+barrier). The servers used 26.4 µs per edge and the importer 4.8 µs. The target is missed. The remaining costs of a node:
+
+| Part | % of samples |
+|---|--:|
+| Applying to the store | 31 |
+| Evaluation of both halves | 12 |
+| zstd | 11 |
+| Compilers; besides, 12% of all samples ran interpreted or C1 code | 7 |
+| WAL and segments | 6 |
+| Validation | 4 |
+
+The loops of that node were busy for 18 to 26 of the 45 s. Nothing is written during the first pass, and one hot shard
+stalls the reader once its six requests are unanswered.
+
+**Parallel parsing.** One thread cuts the text at record ends, for which it looks only at quotes; others parse the chunks
+with the same library as before. Guessing a boundary and retrying was rejected: it never ends on a file whose line
+breaks are mostly quoted. A dry run of 8M rows on 8 cores went from 9.1 s to 3.9-4.7 s, or 6.0 s with ISO timestamps.
+
+What did not help:
+
+- A fixed young generation, huge pages and compact headers for the importer: within the noise (3.7-5.1 s).
+- Loading the benchmark's data in time order was considered and not built. The time-ordered file spent 30% of its
+  samples in apply, against 33% for the loader's order.
+
+## Edge files without vertex files
+
+A Neptune or Neo4j edge names its endpoints without labels. If a command has no vertex file, the label index is now filled
+from the cluster's snapshot streams. A label scan would be lighter, but it needs the labels that are being looked for.
+
 ## Public data
 
 amlsim (20,000 accounts, 117,805 transfers) and air-routes (3,749 vertices, 57,645 edges) import with no
 rejected row. Account 280 has its known 2 transfers out, 2 in and 10 accounts at two hops. For each data
 set, 150 random shortest paths and 150 cycle searches of up to 6 hops equalled a breadth-first search over
 the CSV file.
+
+The parallel importer repeated this with the same result, with the air-routes edges in a command of their own.

@@ -31,6 +31,24 @@ No small read failed, but they did get slower. The first slice of each call runs
 The 7 s exposed a flaw: with the default timeout the runaway would have ended as `UNAVAILABLE`, which clients retry. A read that times out
 after using 2% of the edge budget now gets `LIMIT_EXCEEDED`.
 
+### Keeping the latency of other reads
+
+4M edges on 3 nodes of 2 loops in an 8-core VM, with 750 two-hop reads/s and 250 writes/s. One runaway and an equally long
+pause alternated for 16 s, because the host's noise exceeded the effect between separate periods. Each cell is the small
+reads' p99 in ms, without and with the runaway; single runs. Every runaway ended with `LIMIT_EXCEEDED`, on average within about a second.
+
+| Version | 64 steps | All paths | `until` | Groups of a hub | Rise of p50 |
+|---|---|---|---|---|---|
+| Before | 2.6, 4.6 | 2.7, 4.2 | 2.4, 5.4 | 2.9, 5.3 | 33-68% |
+| Slices wait for other work; short first slices; 2,048 items in flight | 2.7, 3.5 | 2.0, 3.1 | 2.5, 4.2 | 2.2, 3.9 | 8-19% |
+| Also replies of 128 KiB, and shorter slices on the coordinator | 1.8, 2.6 | 1.3, 2.0 | 7.7, 9.2 | 10.0, 12.5 | 11-14% |
+
+The host was busy during the last two cells. The guess was that hash table growth causes the long cycles. Stack samples of cycles
+over 0.7 ms showed 45 in it, and 784 in encoding requests: each continuation sent all remaining vertices of its shard again.
+
+Stalls of 100 to 280 ms in the first runs had another cause. `cluster start` does not touch the heap in advance, so a runaway's
+allocation grew the heap on an event loop. They ended with a pre-touched heap of fixed size, which the table's runs have.
+
 ## Paths on public data
 
 A throwaway script computed answers from the CSV files by breadth-first search over (vertex, time) states, and checked the

@@ -17,7 +17,7 @@ The rejected options were compared by estimate, and not built.
 | Outcome index | 256 partitions, rebuilt one at a time; expiry leaves stale slots | One table: a rehash of 470,000 slots on the loop. A table per minute: 5 cache misses per look-up |
 | Index on followers | Maintained | Built at election: saves one cache miss per apply, and adds tens of ms per shard to a failover |
 | Outcome expiry | A logged cutoff | Each replica's own setting: snapshots would differ if settings do |
-| Request parsing | Generated protobuf | A validating byte-level decoder: saves at most the first two rows below |
+| Request parsing, until [the import work](import.md#towards-1m-edgess) reversed it | Generated protobuf | A validating byte-level decoder: saves at most the first two rows below |
 
 ## Measurement
 

@@ -221,10 +221,21 @@ final class QueryExecution {
 
   /** Runs {@code work} to its end, and then {@code next}. Yields the loop between slices. */
   void runSlices(SlicedWork work, Runnable next) {
-    boolean hasMore = work.runSlice(resources.sliceEdgeCount);
+    runSlices(work, resources.sliceEdgeCount, next);
+  }
+
+  private void runSlices(SlicedWork work, int maxCost, Runnable next) {
+    boolean hasMore = work.runSlice(maxCost);
     budget.checkMemory();
     if (hasMore) {
-      resources.scheduler.scheduleSlice(() -> run(() -> runSlices(work, next)));
+      resources.scheduler.scheduleSlice(
+          () ->
+              run(
+                  () ->
+                      runSlices(
+                          work,
+                          SliceScheduler.getContinuationCost(resources.sliceEdgeCount),
+                          next)));
     } else {
       next.run();
     }

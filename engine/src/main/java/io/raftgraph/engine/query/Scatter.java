@@ -44,6 +44,12 @@ final class Scatter {
   /** Assigning this many items to their shards costs about as much as reading one edge. */
   private static final int ITEMS_PER_COST_UNIT = 8;
 
+  /**
+   * The reply size of a continuation, unless one record is larger. Copying a reply does not yield
+   * the loop.
+   */
+  private static final int CONTINUATION_BYTES = 128 << 10;
+
   private static final int LIMIT_GROWTH_FACTOR = 4;
   private static final int NO_ITEM = -1;
   private static final int[] NO_ITEMS = {};
@@ -292,7 +298,8 @@ final class Scatter {
     if (item != NO_ITEM) {
       Partition remainder = new Partition(partition.shard, item);
       long maxBytes = (partition.maxBytes + 1L) * (isRecordTooLarge ? LIMIT_GROWTH_FACTOR : 1);
-      remainder.maxBytes = Math.clamp(maxBytes, getParallelBytes(), Integer.MAX_VALUE);
+      remainder.maxBytes =
+          Math.clamp(maxBytes, Math.min(getParallelBytes(), CONTINUATION_BYTES), Integer.MAX_VALUE);
       remainder.isParallel = recordCount == maxItemsPerCall;
       partitions.add(remainder.isParallel ? sentCount : partitions.size(), remainder);
     }

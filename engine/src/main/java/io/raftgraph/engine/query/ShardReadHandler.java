@@ -204,8 +204,7 @@ final class ShardReadHandler {
 
     private void resumeRead(LocalRead read, GraphStore store) {
       if (canAnswer() && replica.getState().getGraph() == store) {
-        // A long read misses the cache more often, so its later slices are shorter than its first.
-        runSlice(read, store, Math.ceilDiv(resources.sliceEdgeCount, 2));
+        runSlice(read, store, SliceScheduler.getContinuationCost(resources.sliceEdgeCount));
       } else {
         caller.redirect();
         closeRead(read);

@@ -28,6 +28,11 @@ final class SliceScheduler {
     lastCycleNs = lastSliceEndNs;
   }
 
+  /** A long read misses the cache more often, so its later slices are shorter than its first. */
+  static int getContinuationCost(int firstSliceCost) {
+    return Math.ceilDiv(firstSliceCost, 2);
+  }
+
   void scheduleSlice(Runnable continuation) {
     if (continuations.isEmpty()) {
       loop.runNextCycle(this::runNextSlice);
