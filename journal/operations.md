@@ -46,7 +46,10 @@ No operation failed. Each cell had 400 ms, so a value above that is a single sam
 At scale 0.005 no operation failed, and the order was the same. Through the Java client, reads took 0.3-1.6 ms, `put_edge` 1.4 ms,
 `put_1000_edges` 13.5 ms and `super_sum_all` 350 ms. The CLI took 0.5-1.2 s per request, and is still the largest gap.
 
-That time is the JVM's start. Without the class archive a `get` takes 1.2 s, and with it 0.69-0.80 s; the slow first invocation (3.0 s)
+At scale 0.025 none failed either: reads took 0.4-3.9 ms, `put_edge` 3.9 ms and the CLI 0.7-1.4 s. Scale 0.05 was not
+tried, because three replicas would not fit the VM.
+
+The CLI's time is the JVM's start. Without the class archive a `get` takes 1.2 s, and with it 0.69-0.80 s; the slow first invocation (3.0 s)
 writes the archive. JDK 25's AOT cache gave 0.62-0.67 s in four alternating runs, but takes 5.6 s to create, and was not adopted.
 
 ## Idle CPU
