@@ -7,3 +7,5 @@
 | The same test, which still timed out | The repair never ended | A round has a fixed latency, in which the log outgrew the limit for replay again | Rounds end when they stop shrinking, and the leader replays a rest that is shorter than what was repaired |
 | `RepairIT`: a leader change in mid-transfer | The former leader was never asked | Roles were taken from the manifests | The current leader is looked up per request |
 | The independent check of the promises: a flipped bit in one replica's segment | Two-minute-old tokens expired on all replicas, which then deleted their intact history | Recovery restarted the log at the snapshot with time 0. As leader, that replica took everything before it for expired | The time is restored from the snapshot (`BadDiskIT`) |
+| `RepairIT`, once in seven runs | A restarted receiver did not resume its snapshot | Probably the periodic cleanup, which could delete the partial file before the leader's repair request arrived. The run's logs were not kept | Clean up only after catching up with a leader |
+| Reading the code | A long transfer could lose its snapshot | A checkpoint reused the file of a superseded snapshot that the transfer held open | Pinned files are not reused |

@@ -38,3 +38,11 @@ Initializing logging, protobuf and the native libraries on three threads saved a
 
 Segments are verified for all shards in parallel. A snapshot that the page cache holds is no longer read at start, because
 every read verifies its bytes. Neither was measured by itself.
+
+## Result
+
+One node with six replicas of 1.1 to 1.4 GB, each with 160 to 190 MB of log after its snapshot, on four cores of a VM, after
+SIGKILL: `/health/ready` after 6.8, 8.3 and 6.2 s. **The target is missed.** About 1.5 s is the JVM, and the rest is decoding 1 GB
+of log with code that is not yet compiled. Full replicas with no such log opened 2.5 s after the launch. Normal priority for the
+compiler gave 5.9, 6.9 and 6.4 s, and no gain in a repair. More frequent checkpoints would meet the target, but each writes
+1.2 GB; an incremental checkpoint was not built.

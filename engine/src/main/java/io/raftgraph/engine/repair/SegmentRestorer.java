@@ -35,6 +35,7 @@ final class SegmentRestorer implements ReplicaListener {
   private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final int MAX_MISS_COUNT = 10;
+  private static final long MAX_CAUGHT_UP_LAG_MS = 1000;
 
   private final EngineLoop loop;
   private final Replicas replicas;
@@ -117,7 +118,9 @@ final class SegmentRestorer implements ReplicaListener {
       startBackfill(replica);
       return true;
     }
-    if (shardsToClean.get(replica.getShard())) {
+    // Until it has heard from a leader, a restarted replica may still resume a transfer.
+    if (shardsToClean.get(replica.getShard())
+        && (replica.isLeader() || replica.getLagMs() <= MAX_CAUGHT_UP_LAG_MS)) {
       shardsToClean.clear(replica.getShard());
       replica
           .getFileTasks()
