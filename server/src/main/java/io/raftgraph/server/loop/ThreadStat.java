@@ -7,7 +7,7 @@ record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
 
   // In clock ticks of 10 ms.
   private static final int STARVATION_TICKS = 2;
-  private static final int RECOVERY_TICKS = 5;
+  
 
   static ThreadStat parse(String line) {
     // The thread's name may contain spaces and parentheses.
@@ -19,11 +19,10 @@ record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
         Integer.parseInt(fields[38]));
   }
 
-  /** Returns whether the thread was runnable in both samples and hardly ran between them. */
+  /** Returns whether the thread was runnable in both samples and either hardly ran between them or has starved before. */
   boolean isStarvingSince(ThreadStat previous) {
     return isRunnable
         && previous.isRunnable
-        && cpuTicks - previous.cpuTicks
-            < (policy == SCHED_IDLE ? STARVATION_TICKS : RECOVERY_TICKS);
+        && (policy != SCHED_IDLE || cpuTicks - previous.cpuTicks < STARVATION_TICKS);
   }
 }
