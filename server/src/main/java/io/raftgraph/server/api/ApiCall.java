@@ -23,7 +23,7 @@ public abstract class ApiCall implements RequestContext {
   /** The size that admission control holds for this call, or -1 if it was not admitted. */
   int admittedBytes = -1;
 
-  boolean isActive;
+  @Nullable ActiveLimit activeLimit;
   long activationNs;
   private boolean isCompleted;
 

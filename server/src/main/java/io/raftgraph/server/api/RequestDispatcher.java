@@ -47,6 +47,13 @@ public final class RequestDispatcher {
   private final LoopThread thread;
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
+  private final ActiveLimit activeLimit;
+
+  /**
+   * These writes bypass the queue, so the backlog after a failover does not prolong their outage.
+   */
+  private final ActiveLimit priorityWriteLimit;
+
   private final RequestMetrics.Recorder recorder;
   private final Pacer pacer;
   private final RequestQueue<QueuedCall> queue = new RequestQueue<>();
@@ -75,9 +82,10 @@ public final class RequestDispatcher {
     this.nodeEndpoints = nodeEndpoints;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
+    this.activeLimit = new ActiveLimit(settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
+    this.priorityWriteLimit = new ActiveLimit(settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
     this.admission =
         new AdmissionControl(
-            settings.get(ServerSettings.MAX_ACTIVE_REQUESTS),
             settings.get(ServerSettings.MAX_PENDING_REQUESTS),
             Math.min(
                 settings.get(ServerSettings.MAX_PENDING_SIZE),
@@ -124,8 +132,11 @@ public final class RequestDispatcher {
           && call.method.role() != AccessRole.ROLE_WRITE) {
         // Routing, status and group heartbeats must work during an overload.
         handleRequest(call, bytes, offset, length);
-      } else if (queue.isEmpty() && admission.tryActivate(nowNs)) {
-        activateRequest(call, bytes, offset, length);
+      } else if (call.method.role() == AccessRole.ROLE_WRITE
+          && priorityWriteLimit.tryActivate(nowNs)) {
+        activateRequest(priorityWriteLimit, call, bytes, offset, length);
+      } else if (queue.isEmpty() && activeLimit.tryActivate(nowNs)) {
+        activateRequest(activeLimit, call, bytes, offset, length);
       } else {
         queueRequest(call, Arrays.copyOfRange(bytes, offset, offset + length));
       }
@@ -151,8 +162,9 @@ public final class RequestDispatcher {
     return true;
   }
 
-  private void activateRequest(ApiCall call, byte[] bytes, int offset, int length) {
-    call.isActive = true;
+  private void activateRequest(
+      ActiveLimit limit, ApiCall call, byte[] bytes, int offset, int length) {
+    call.activeLimit = limit;
     call.activationNs = nowNs;
     handleRequest(call, bytes, offset, length);
   }
@@ -174,17 +186,15 @@ public final class RequestDispatcher {
     while (queue.hasExpiredRequest(nowNs)) {
       queue.removeOldest().call().fail(OVERLOADED);
     }
-    while (!queue.isEmpty() && admission.tryActivate(nowNs)) {
+    while (!queue.isEmpty() && activeLimit.tryActivate(nowNs)) {
       QueuedCall next = queue.removeNext(nowNs);
-      activateRequest(next.call(), next.request(), 0, next.request().length);
+      activateRequest(activeLimit, next.call(), next.request(), 0, next.request().length);
     }
     isDrainRequested = false;
     // Stalled requests leave the active limit without completing.
     if (!queue.isEmpty() && !isDrainTimerScheduled) {
       isDrainTimerScheduled = true;
-      thread
-          .getIoLoop()
-          .schedule(drainTimerTask, AdmissionControl.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
+      thread.getIoLoop().schedule(drainTimerTask, ActiveLimit.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -235,8 +245,8 @@ public final class RequestDispatcher {
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {
-    if (call.isActive) {
-      admission.deactivate(call.activationNs);
+    if (call.activeLimit != null) {
+      call.activeLimit.deactivate(call.activationNs);
       requestDrain();
     }
     if (call.admittedBytes >= 0) {

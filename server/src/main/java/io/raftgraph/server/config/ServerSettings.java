@@ -82,7 +82,7 @@ public final class ServerSettings {
       Setting.ofCount(
           "admission.max_active_requests",
           512,
-          "Per event loop: unanswered requests that started in the last 200 ms. Further ones wait for up to 1 s.");
+          "Per event loop: unanswered requests that started in the last 200 ms, besides as many writes. Further ones wait for up to 1 s.");
   public static final Setting<Duration> CYCLE_INTERVAL =
       Setting.ofDuration(
           "node.cycle_interval",

@@ -7,7 +7,6 @@ record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
 
   // In clock ticks of 10 ms.
   private static final int STARVATION_TICKS = 2;
-  
 
   static ThreadStat parse(String line) {
     // The thread's name may contain spaces and parentheses.
@@ -19,7 +18,10 @@ record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
         Integer.parseInt(fields[38]));
   }
 
-  /** Returns whether the thread was runnable in both samples and either hardly ran between them or has starved before. */
+  /**
+   * Returns whether the thread was runnable in both samples and either hardly ran between them or
+   * has starved before.
+   */
   boolean isStarvingSince(ThreadStat previous) {
     return isRunnable
         && previous.isRunnable

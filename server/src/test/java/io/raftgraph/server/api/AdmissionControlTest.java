@@ -5,24 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControlTest {
-  private static final long EPOCH_NS = AdmissionControl.EPOCH_NS;
+  private static final long EPOCH_NS = ActiveLimit.EPOCH_NS;
 
-  private final AdmissionControl admission = new AdmissionControl(2, 3, 100);
+  private final AdmissionControl admission = new AdmissionControl(3, 100);
+  private final ActiveLimit activeLimit = new ActiveLimit(2);
 
   @Test
   void activeLimitHoldsUntilARequestIsAnswered() {
-    assertThat(admission.tryActivate(0)).isTrue();
-    assertThat(admission.tryActivate(EPOCH_NS)).isTrue();
-    assertThat(admission.tryActivate(EPOCH_NS)).isFalse();
-    admission.deactivate(0);
-    assertThat(admission.tryActivate(EPOCH_NS)).isTrue();
+    assertThat(activeLimit.tryActivate(0)).isTrue();
+    assertThat(activeLimit.tryActivate(EPOCH_NS)).isTrue();
+    assertThat(activeLimit.tryActivate(EPOCH_NS)).isFalse();
+    activeLimit.deactivate(0);
+    assertThat(activeLimit.tryActivate(EPOCH_NS)).isTrue();
   }
 
   @Test
   void stalledRequestsCountOnlyAgainstThePendingLimit() {
-    assertThat(admission.tryAdmit(1) && admission.tryActivate(0)).isTrue();
-    assertThat(admission.tryAdmit(1) && admission.tryActivate(0)).isTrue();
-    assertThat(admission.tryAdmit(1) && admission.tryActivate(2 * EPOCH_NS)).isTrue();
+    assertThat(admission.tryAdmit(1) && activeLimit.tryActivate(0)).isTrue();
+    assertThat(admission.tryAdmit(1) && activeLimit.tryActivate(0)).isTrue();
+    assertThat(admission.tryAdmit(1) && activeLimit.tryActivate(2 * EPOCH_NS)).isTrue();
     assertThat(admission.tryAdmit(1)).isFalse();
     admission.release(1);
     assertThat(admission.tryAdmit(1)).isTrue();

@@ -1,0 +1,46 @@
+package io.raftgraph.server.api;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the requests that started in the last one to two epochs, which keeps their state in the
+ * CPU's cache when the loop is saturated. An older request is most likely waiting for an
+ * unavailable shard, and must not displace the requests of healthy shards. Confined to one loop.
+ */
+final class ActiveLimit {
+  static final long EPOCH_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final int maxActiveCount;
+  private long epoch;
+  private int currentEpochCount;
+  private int previousEpochCount;
+
+  ActiveLimit(int maxActiveCount) {
+    this.maxActiveCount = maxActiveCount;
+  }
+
+  /** Makes an admitted request active, unless too many are. */
+  boolean tryActivate(long nowNs) {
+    long currentEpoch = Math.floorDiv(nowNs, EPOCH_NS);
+    if (currentEpoch != epoch) {
+      previousEpochCount = currentEpoch == epoch + 1 ? currentEpochCount : 0;
+      currentEpochCount = 0;
+      epoch = currentEpoch;
+    }
+    if (currentEpochCount + previousEpochCount >= maxActiveCount) {
+      return false;
+    }
+    currentEpochCount++;
+    return true;
+  }
+
+  /** Ends an active request. The argument equals that of its {@link #tryActivate}. */
+  void deactivate(long activationTimeNs) {
+    long activationEpoch = Math.floorDiv(activationTimeNs, EPOCH_NS);
+    if (activationEpoch == epoch) {
+      currentEpochCount--;
+    } else if (activationEpoch == epoch - 1) {
+      previousEpochCount--;
+    }
+  }
+}
