@@ -31,7 +31,9 @@ final class CacheLineLoader {
 
   void addSnapshotSlot(Snapshot snapshot, int vertexHash) {
     snapshot.content.addRange(
-        VertexTable.getHomeSlotOffset(snapshot, vertexHash), 2 * VertexTable.SLOT_BYTES, this);
+        VertexTable.getHomeSlotOffset(snapshot, vertexHash),
+        2 * snapshot.vertexSlotBytes + Long.BYTES,
+        this);
   }
 
   void addSnapshotHeader(Snapshot snapshot, int vertexHash) {

@@ -248,10 +248,12 @@ public final class EdgePrefetcher {
         content.addRange(location.listOffset, location.estimateBytes(batchCount), loader);
       }
     } else if (ListIndex.isPresent(location.recordCount)) {
-      long slot =
+      int slot =
           ListIndex.getHomeSlot(arguments[index], ListIndex.getSlotCount(location.recordCount));
+      long tableOffset = location.getIdentityTableOffset(content.listIndex);
+      int entryBits = content.listIndex.getEntryBits(location.recordCount);
       content.addRange(
-          location.getIdentityTableOffset() + slot * Integer.BYTES, 8 * Integer.BYTES, loader);
+          PackedArrays.getElementOffset(tableOffset, slot, entryBits), 4 * Long.BYTES, loader);
     } else {
       content.addRange(location.listOffset, location.estimateBytes(location.recordCount), loader);
     }

@@ -39,7 +39,7 @@ final class ListLocation {
   }
 
   /** Returns the offset of the identity table of the list's {@link ListIndex}. */
-  long getIdentityTableOffset() {
-    return listOffset + recordBytes + (long) ListIndex.getBlockCount(recordCount) * Long.BYTES;
+  long getIdentityTableOffset(ListIndex layout) {
+    return listOffset + recordBytes + layout.getBlockOffsetBytes(recordCount, recordBytes);
   }
 }

@@ -83,16 +83,18 @@ final class ListMerger {
   }
 
   private void writeIndex() throws IOException {
-    for (int block = 0; block < blockOffsets.size(); block++) {
-      output.buffer.writeLong(blockOffsets.getLong(block));
-      output.flushIfFull();
-    }
+    PackedArrays.writeArray(
+        blockOffsets.size(),
+        ListIndex.PACKED.getOffsetBits(recordBytes),
+        blockOffsets::getLong,
+        output);
     int slotCount = ListIndex.getSlotCount(recordCount);
     fillSlots(slotCount);
-    for (int slot = 0; slot < slotCount; slot++) {
-      output.buffer.writeInt(slots[slot]);
-      output.flushIfFull();
-    }
+    PackedArrays.writeArray(
+        slotCount,
+        ListIndex.PACKED.getEntryBits(recordCount),
+        slot -> Integer.toUnsignedLong(slots[slot]),
+        output);
   }
 
   private void fillSlots(int slotCount) {
@@ -100,14 +102,14 @@ final class ListMerger {
       slots = new int[slotCount];
     }
     Arrays.fill(slots, 0, slotCount, 0);
-    int blockMask = ListIndex.getBlockMask(recordCount);
+    int hashMask = ListIndex.PACKED.getHashMask(recordCount);
     for (int index = 0; index < recordCount; index++) {
       int slot = ListIndex.getHomeSlot(identityHashes[index], slotCount);
       while (slots[slot] != 0) {
         slot = slot + 1 == slotCount ? 0 : slot + 1;
       }
       slots[slot] =
-          ((int) identityHashes[index] & ~blockMask) | (index / ListIndex.BLOCK_RECORDS + 1);
+          ((int) identityHashes[index] & hashMask) | (index / ListIndex.BLOCK_RECORDS + 1);
     }
   }
 }

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * are damaged; see {@link SnapshotContent}.
  */
 public final class Snapshot extends GraphView {
-  public static final int FORMAT_VERSION = 2;
+  /** Opening does not verify the version, so any two versions must differ in at least two bits. */
+  public static final int FORMAT_VERSION = 4;
 
   static final Snapshot EMPTY =
       new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty(), () -> {});
 
   final SnapshotContent content;
   final SnapshotFooter footer;
+  final int vertexSlotBytes;
 
   private final ReferenceCount references;
   private volatile Runnable releaseListener = () -> {};
@@ -30,6 +32,7 @@ public final class Snapshot extends GraphView {
     super(new Delta[0], footer.labels(), footer.propertyPrefixes());
     this.content = content;
     this.footer = footer;
+    vertexSlotBytes = VertexTable.getSlotBytes(content.listIndex, footer.tableOffset());
     references =
         new ReferenceCount(
             () -> {

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * time, so bytes are used only after they were copied to the heap and verified there. Thread-safe.
  *
  * <pre>
- * format 2 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
- * format 1 = body, version:i32, magic:i32
+ * format 4 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
+ * format 2 = the same, with an earlier {@link ListIndex} in the body
+ * format 1 = body of format 2, version:i32, magic:i32
  * </pre>
  *
  * A unit's checksum is the CRC32C of the body from its start through that unit. One pass therefore
@@ -28,9 +29,10 @@ final class SnapshotContent {
   static final int UNIT_BYTES = 128;
   static final int MAGIC = 0x4E534752;
   static final SnapshotContent EMPTY =
-      new SnapshotContent("", MemorySegment.NULL, MemorySegment.NULL);
+      new SnapshotContent("", Snapshot.FORMAT_VERSION, MemorySegment.NULL, MemorySegment.NULL);
 
   private static final int FORMAT_WITHOUT_CHECKSUMS = 1;
+  private static final int FORMAT_WITH_FIXED_WIDTH_INDEXES = 2;
   private static final int VERSION_AND_MAGIC_BYTES = 2 * Integer.BYTES;
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -38,6 +40,7 @@ final class SnapshotContent {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   final long sizeBytes;
+  final ListIndex listIndex;
 
   private final long address;
   private final long checksumsAddress;
@@ -49,15 +52,17 @@ final class SnapshotContent {
 
   private volatile @Nullable CorruptFileException corruption;
 
-  private SnapshotContent(String path, MemorySegment body, MemorySegment checksums) {
+  private SnapshotContent(String path, int version, MemorySegment body, MemorySegment checksums) {
     this.path = path;
+    listIndex =
+        version <= FORMAT_WITH_FIXED_WIDTH_INDEXES ? ListIndex.FIXED_WIDTH : ListIndex.PACKED;
     segments = List.of(body, checksums);
     sizeBytes = body.byteSize();
     address = body.address();
     checksumsAddress = checksums.address();
   }
 
-  /** Reads only the trailer, except that a file in format 1 is read completely. */
+  /** Reads only the trailer, except that a file in an earlier format is read completely. */
   static SnapshotContent open(ChecksummedFile file) {
     MemorySegment content = file.content();
     long versionOffset = content.byteSize() - VERSION_AND_MAGIC_BYTES;
@@ -70,12 +75,14 @@ final class SnapshotContent {
       MemorySegment body = content.asSlice(0, versionOffset);
       MemorySegment checksums = computeChecksums(body);
       file.verify();
-      return new SnapshotContent(file.path(), body, checksums);
+      return new SnapshotContent(file.path(), version, body, checksums);
     }
     if (version != Snapshot.FORMAT_VERSION) {
       file.verify();
-      throw new MalformedDataException(
-          "snapshot format " + version + " is unknown to this release");
+      if (version != FORMAT_WITH_FIXED_WIDTH_INDEXES) {
+        throw new MalformedDataException(
+            "snapshot format " + version + " is unknown to this release");
+      }
     }
     long checksumsEnd = versionOffset - Long.BYTES;
     long bodyBytes = content.get(LONG, checksumsEnd);
@@ -83,7 +90,7 @@ final class SnapshotContent {
       throw new CorruptFileException(file.path(), "the snapshot does not have its stored size");
     }
     return new SnapshotContent(
-        file.path(), content.asSlice(0, bodyBytes), content.asSlice(bodyBytes));
+        file.path(), version, content.asSlice(0, bodyBytes), content.asSlice(bodyBytes));
   }
 
   /** Returns the last mismatch that a read found, or null. */

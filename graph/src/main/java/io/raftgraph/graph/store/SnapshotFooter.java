@@ -48,7 +48,9 @@ record SnapshotFooter(
             SymbolTable.readFrom(input),
             SymbolTable.readFrom(input),
             new TreeMap<>());
-    content.checkRange(footer.tableOffset, (long) footer.slotCount * VertexTable.SLOT_BYTES);
+    content.checkRange(
+        footer.tableOffset,
+        (long) footer.slotCount * VertexTable.getSlotBytes(content.listIndex, footer.tableOffset));
     while (input.hasRemaining()) {
       String name = input.readString();
       Extent extent = new Extent(input.readVarint(), input.readVarint());

@@ -86,16 +86,18 @@ final class SnapshotRecordReader extends RecordReader {
       return scanForIdentity(position, list.recordCount);
     }
     long hash = position.hashIdentity();
-    long tableOffset = list.getIdentityTableOffset();
+    long tableOffset = list.getIdentityTableOffset(content.listIndex);
+    int entryBits = content.listIndex.getEntryBits(list.recordCount);
+    int hashMask = content.listIndex.getHashMask(list.recordCount);
     int slotCount = ListIndex.getSlotCount(list.recordCount);
     int blockMask = ListIndex.getBlockMask(list.recordCount);
     int slot = ListIndex.getHomeSlot(hash, slotCount);
     for (int probeCount = 0; probeCount < slotCount; probeCount++) {
-      int entry = window.readInt(content, tableOffset + (long) slot * Integer.BYTES);
+      int entry = (int) PackedArrays.readElement(content, window, tableOffset, slot, entryBits);
       if (entry == 0) {
         return false;
       }
-      if (((entry ^ (int) hash) & ~blockMask) == 0) {
+      if (((entry ^ (int) hash) & hashMask) == 0) {
         moveTo(
             getBlockOffset((entry & blockMask) - 1), list.estimateBytes(ListIndex.BLOCK_RECORDS));
         if (scanForIdentity(position, ListIndex.BLOCK_RECORDS)) {
@@ -132,8 +134,10 @@ final class SnapshotRecordReader extends RecordReader {
   }
 
   private long getBlockOffset(int block) {
+    long indexOffset = list.listOffset + list.recordBytes;
+    int offsetBits = content.listIndex.getOffsetBits(list.recordBytes);
     return list.listOffset
-        + window.readLong(content, list.listOffset + list.recordBytes + (long) block * Long.BYTES);
+        + PackedArrays.readElement(content, window, indexOffset, block, offsetBits);
   }
 
   private void moveTo(long offset, int batchBytes) {

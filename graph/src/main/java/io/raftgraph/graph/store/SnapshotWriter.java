@@ -87,9 +87,12 @@ public final class SnapshotWriter {
   private Phase findChangedVertex() {
     int previousHash = hasChangedVertex ? changedVertices.hash : VertexScanner.BEFORE_FIRST;
     prefetchers.forEach(prefetcher -> prefetcher.advanceTo(previousHash));
+    // Every vertex of an earlier format is rewritten, so that all replicas write the same bytes.
+    Snapshot outdatedSnapshot =
+        oldSnapshot.content.listIndex == ListIndex.PACKED ? Snapshot.EMPTY : oldSnapshot;
     hasChangedVertex =
         changedVertices.findSuccessor(
-            source.deltas, Snapshot.EMPTY, previousHash, vertexMerger.getId());
+            source.deltas, outdatedSnapshot, previousHash, vertexMerger.getId());
     long displacement = output.getPosition() - oldOffset;
     oldSlot = oldTable.skipEmptySlots(oldSlot);
     while (oldSlot < oldTable.slotCount && precedesChangedVertex(oldSlot)) {

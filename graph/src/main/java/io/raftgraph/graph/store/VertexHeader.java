@@ -36,6 +36,7 @@ final class VertexHeader {
   private final WireReader input = new WireReader();
   private final VertexTable table = new VertexTable();
   private final SnapshotWindow window = new SnapshotWindow();
+  private ListIndex listIndex = ListIndex.PACKED;
   private int entriesOffset;
   private int entriesBytes;
 
@@ -52,6 +53,7 @@ final class VertexHeader {
 
   VertexHeader load(Snapshot snapshot, long offset) {
     SnapshotContent content = snapshot.content;
+    listIndex = content.listIndex;
     int index =
         window.loadRange(
             content, offset, (int) Math.min(FIRST_READ_BYTES, content.sizeBytes - offset));
@@ -98,6 +100,6 @@ final class VertexHeader {
 
   /** Returns the size of the current list, with its index. */
   long getListBytes() {
-    return recordBytes + ListIndex.getSizeBytes(recordCount);
+    return recordBytes + listIndex.getSizeBytes(recordCount, recordBytes);
   }
 }

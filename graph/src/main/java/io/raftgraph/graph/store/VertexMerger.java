@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.SortedMap;
 
 /** Writes one changed vertex: merges its changed lists and copies the others. */
 final class VertexMerger {
@@ -33,10 +34,22 @@ final class VertexMerger {
     startOffset = output.getPosition();
     entries.clear();
     vertex.find(source, id);
-    changedListKeys.addAll(vertex.getDegreeChanges().keySet());
+    SortedMap<Slice, Long> degreeChanges = vertex.getDegreeChanges();
     if (oldHeader.find(source.getSnapshot(), id, hash)) {
+      if (source.getSnapshot().content.listIndex != ListIndex.PACKED) {
+        addOldLists(degreeChanges);
+      }
       oldHeader.rewindLists();
       hasOldList = oldHeader.nextList();
+    }
+    changedListKeys.addAll(degreeChanges.keySet());
+  }
+
+  /** Marks all lists as changed, because their indexes are in an earlier format. */
+  private void addOldLists(SortedMap<Slice, Long> degreeChanges) {
+    oldHeader.rewindLists();
+    while (oldHeader.nextList()) {
+      degreeChanges.putIfAbsent(oldHeader.listKey.copy(), 0L);
     }
   }
 

@@ -5,9 +5,6 @@ package io.raftgraph.graph.store;
  * linear probing without wrap-around and a monotonic home slot, so its slots are in scan order.
  */
 final class VertexTable {
-  /** A slot is an int hash followed by a long header offset. */
-  static final int SLOT_BYTES = Integer.BYTES + Long.BYTES;
-
   static final int EMPTY_HASH = -1;
 
   int slotCount;
@@ -16,9 +13,22 @@ final class VertexTable {
   private SnapshotContent content = SnapshotContent.EMPTY;
   private long offset;
   private int homeSlotCount;
+  private int slotBytes;
+
+  /** A slot is an int hash followed by the header offset, which is an unsigned int or a long. */
+  static int getSlotBytes(ListIndex layout, long tableOffset) {
+    boolean hasIntOffsets = layout == ListIndex.PACKED && tableOffset >>> Integer.SIZE == 0;
+    return Integer.BYTES + (hasIntOffsets ? Integer.BYTES : Long.BYTES);
+  }
+
+  /** Extracts the header offset from the 8 bytes that follow a slot's hash. */
+  private static long maskHeaderOffset(long word, int slotBytes) {
+    return slotBytes == 2 * Integer.BYTES ? Integer.toUnsignedLong((int) word) : word;
+  }
 
   VertexTable open(Snapshot snapshot) {
     content = snapshot.content;
+    slotBytes = snapshot.vertexSlotBytes;
     offset = snapshot.footer.tableOffset();
     homeSlotCount = snapshot.footer.homeSlotCount();
     slotCount = snapshot.footer.slotCount();
@@ -31,7 +41,7 @@ final class VertexTable {
 
   static long getHomeSlotOffset(Snapshot snapshot, int hash) {
     return snapshot.footer.tableOffset()
-        + (long) getHomeSlot(hash, snapshot.footer.homeSlotCount()) * SLOT_BYTES;
+        + (long) getHomeSlot(hash, snapshot.footer.homeSlotCount()) * snapshot.vertexSlotBytes;
   }
 
   /**
@@ -41,10 +51,11 @@ final class VertexTable {
     SnapshotContent content = snapshot.content;
     long slotOffset = getHomeSlotOffset(snapshot, hash);
     while (Integer.compareUnsigned((int) content.getUnverifiedLong(slotOffset), hash) < 0) {
-      slotOffset += SLOT_BYTES;
+      slotOffset += snapshot.vertexSlotBytes;
     }
     return (int) content.getUnverifiedLong(slotOffset) == hash
-        ? content.getUnverifiedLong(slotOffset + Integer.BYTES)
+        ? maskHeaderOffset(
+            content.getUnverifiedLong(slotOffset + Integer.BYTES), snapshot.vertexSlotBytes)
         : -1;
   }
 
@@ -67,11 +78,12 @@ final class VertexTable {
 
   int getHash(int slot) {
     return slot < slotCount
-        ? window.readInt(content, offset + (long) slot * SLOT_BYTES)
+        ? window.readInt(content, offset + (long) slot * slotBytes)
         : EMPTY_HASH;
   }
 
   long getHeaderOffset(int slot) {
-    return window.readLong(content, offset + (long) slot * SLOT_BYTES + Integer.BYTES);
+    return maskHeaderOffset(
+        window.readLong(content, offset + (long) slot * slotBytes + Integer.BYTES), slotBytes);
   }
 }

@@ -21,14 +21,17 @@ final class VertexTableWriter {
   /** Writes the table, and returns its number of slots. */
   int writeTo(SnapshotOutput output) throws IOException {
     int homeSlotCount = getHomeSlotCount();
+    int slotBytes = VertexTable.getSlotBytes(ListIndex.PACKED, output.getPosition());
     int slotCount = 0;
     for (int index = 0; index < hashes.size(); slotCount++) {
+      int slotEnd = output.buffer.size() + slotBytes;
       if (slotCount < VertexTable.getHomeSlot(hashes.getInt(index), homeSlotCount)) {
         output.buffer.writeInt(VertexTable.EMPTY_HASH).writeLong(0);
       } else {
         output.buffer.writeInt(hashes.getInt(index)).writeLong(headerOffsets.getLong(index));
         index++;
       }
+      output.buffer.truncate(slotEnd);
       output.flushIfFull();
     }
     return slotCount;

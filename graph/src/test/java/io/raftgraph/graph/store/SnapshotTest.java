@@ -7,9 +7,10 @@ import static io.raftgraph.graph.store.StoreFixtures.openSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
   private static final Slice LABEL = Slice.of("transfer");
@@ -122,17 +125,16 @@ class SnapshotTest {
     }
   }
 
-  @Test
-  void formatWithoutChecksumsIsReadVerifiedAndConverted() {
+  /** The resources are the output of {@link #createContent} with the writer of each format. */
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot-format-1.bin", "snapshot-format-2.bin"})
+  void earlierFormatIsReadVerifiedAndConverted(String resourceName) throws IOException {
     byte[] content = createContent(Map.of());
     Snapshot current = openSnapshot(content);
-    ChecksummedFile file =
-        StoreFixtures.createFile(
-            new WireWriter()
-                .writeRaw(content, 0, (int) current.getSizeBytes())
-                .writeInt(1)
-                .writeInt(SnapshotContent.MAGIC)
-                .toByteArray());
+    ChecksummedFile file;
+    try (InputStream resource = SnapshotTest.class.getResourceAsStream(resourceName)) {
+      file = StoreFixtures.createFile(resource.readAllBytes());
+    }
     Snapshot snapshot = Snapshot.open(file, () -> {});
     assertThat(readAllRows(snapshot)).isEqualTo(readAllRows(current));
     try (GraphStore store = new GraphStore(snapshot)) {
