@@ -1,5 +1,6 @@
 package io.raftgraph.bench.cluster;
 
+import io.raftgraph.client.ClientBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +15,9 @@ public interface ClusterControl extends Closeable {
   }
 
   List<String> getGrpcAddresses();
+
+  /** Returns a new builder with the cluster's addresses and credentials. */
+  ClientBuilder createClientBuilder();
 
   /** Sends SIGKILL to all of {@code nodeIds}, and waits for their exit. */
   void killNodes(List<Integer> nodeIds) throws IOException, InterruptedException;

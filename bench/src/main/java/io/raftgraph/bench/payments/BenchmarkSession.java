@@ -63,8 +63,7 @@ public final class BenchmarkSession implements Closeable {
                 .startCluster(
                     new ClusterShape(
                         cluster.nodeCount(), cluster.shardCount(), cpuPlan.getNodeCpuLists()));
-        List<String> addresses = control.getGrpcAddresses();
-        clientBuilders = () -> RaftGraphClient.newBuilder(addresses);
+        clientBuilders = control::createClientBuilder;
       }
       case SessionOptions.External cluster -> {
         cpuPlan = CpuPlan.create(1, 0);

@@ -7,7 +7,6 @@ import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport.Period;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.io.IOException;
@@ -205,9 +204,7 @@ public final class ReconnectBenchmark {
   private ClientGroup connectClients() {
     int threadCount = Math.clamp(session.getCpuPlan().getGeneratorCoreCount() / 2, 1, 6);
     return new ClientGroup(
-        RaftGraphClient.newBuilder(session.getControl().getGrpcAddresses()),
-        consumers.size(),
-        threadCount);
+        session.getControl().createClientBuilder(), consumers.size(), threadCount);
   }
 
   private boolean haveReached(long[] sequences) {

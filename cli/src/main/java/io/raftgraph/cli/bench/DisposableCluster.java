@@ -4,6 +4,7 @@ import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.PortRange;
+import io.raftgraph.client.ClientBuilder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,11 @@ final class DisposableCluster implements ClusterControl {
   @Override
   public List<String> getGrpcAddresses() {
     return cluster.getGrpcAddresses();
+  }
+
+  @Override
+  public ClientBuilder createClientBuilder() {
+    return cluster.createClientBuilder();
   }
 
   @Override

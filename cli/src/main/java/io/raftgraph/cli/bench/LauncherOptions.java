@@ -2,9 +2,11 @@ package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.ClusterShape;
+import io.raftgraph.cli.ClientCredentials;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.PortRange;
+import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,15 @@ public final class LauncherOptions implements ClusterControl.Launcher {
 
   @Override
   public ClusterControl startCluster(ClusterShape shape) throws IOException {
+    return startCluster(shape, ClientCredentials.NONE);
+  }
+
+  /**
+   * Uses {@code credentials} only if {@code --set} enables TLS, because they may come from the
+   * environment.
+   */
+  ClusterControl startCluster(ClusterShape shape, ClientCredentials credentials)
+      throws IOException {
     Path clusterDirectory =
         directory == null
             ? Files.createTempDirectory("raftgraph-")
@@ -51,6 +62,10 @@ public final class LauncherOptions implements ClusterControl.Launcher {
             .setNodeCount(shape.nodeCount())
             .setShardCount(shape.shardCount())
             .setBasePort(basePort == null ? ports.getBasePort() : basePort)
+            .setCredentials(
+                settings.containsKey(ServerSettings.TLS_CERTIFICATE.key())
+                    ? credentials
+                    : ClientCredentials.NONE)
             .addJvmOptions(jvmOptions);
     settings.forEach(options::putSetting);
     for (int i = 0; i < shape.cpuLists().size(); i++) {

@@ -136,6 +136,10 @@ public final class ProfileOptions {
     output.requireUsage(
         nodes >= 3 && shardCount >= 1 && cores >= 0,
         "--nodes must be at least 3, --shards at least 1 and --cores at least 0");
-    return new SessionOptions.Launched(launcher, nodes, shardCount, cores);
+    return new SessionOptions.Launched(
+        shape -> launcher.startCluster(shape, credentials.loadCredentials()),
+        nodes,
+        shardCount,
+        cores);
   }
 }
