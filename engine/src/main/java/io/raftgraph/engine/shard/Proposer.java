@@ -1,7 +1,6 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** Turns a leader's evaluated changes into log entries, and tracks who waits for them. */
 final class Proposer {
   private final Replica replica;
-  private final long batchIntervalNs;
   private final boolean compressesBulkEntries;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
@@ -19,15 +17,11 @@ final class Proposer {
   private @Nullable Evaluator evaluator;
 
   private long evaluatorTerm;
-  private long nextProposalNs;
-  private boolean isTimerScheduled;
 
   Proposer(Replica replica) {
     this.replica = replica;
     this.compressesBulkEntries =
         replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
-    this.batchIntervalNs =
-        replica.getLoop().getSettings().get(ShardSettings.BATCH_INTERVAL).toNanos();
   }
 
   @Nullable Evaluator getEvaluator() {
@@ -93,24 +87,12 @@ final class Proposer {
     while (!writableWaiters.isEmpty() && isWritable()) {
       writableWaiters.remove().onReady();
     }
-    EngineLoop loop = replica.getLoop();
-    if (loop.getNowNs() >= nextProposalNs) {
-      proposeOpenEntry();
-    } else if (hasOpenEntry() && !isTimerScheduled) {
-      isTimerScheduled = true;
-      loop.schedule(
-          nextProposalNs - loop.getNowNs(),
-          () -> {
-            isTimerScheduled = false;
-            replica.requestFlush();
-          });
-    }
+    proposeOpenEntry();
   }
 
   void proposeOpenEntry() {
     if (evaluator != null && evaluator.hasOpenEntry() && replica.getRaft().isLeader()) {
       replica.getRaft().propose(evaluator.takeEntry(compressesBulkEntries));
-      nextProposalNs = replica.getLoop().getNowNs() + batchIntervalNs;
     }
   }
 

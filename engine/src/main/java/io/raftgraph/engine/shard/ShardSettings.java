@@ -27,9 +27,6 @@ public final class ShardSettings {
           "raft.replay.entries",
           256,
           "The entries beyond raft.tail.size that a leader resends; a follower that lacks more copies files.");
-  public static final Setting<Duration> BATCH_INTERVAL =
-      Setting.ofDuration(
-          "log.batch.interval", "0ms", "The least time between two entries of a shard.");
   public static final Setting<Boolean> BULK_COMPRESSION =
       Setting.ofBoolean(
           "log.bulk.compression",
@@ -69,7 +66,6 @@ public final class ShardSettings {
           ELECTION_TIMEOUT,
           TAIL_SIZE,
           MAX_REPLAY_ENTRIES,
-          BATCH_INTERVAL,
           BULK_COMPRESSION,
           SEGMENT_SIZE,
           WAL_FILE_SIZE,
