@@ -29,6 +29,10 @@ final class WalFileWriter implements AutoCloseable {
     this.preallocatedSize = file.getSize();
   }
 
+  FileSystem getFileSystem() {
+    return fileSystem;
+  }
+
   long getIncarnation() {
     return incarnation;
   }

@@ -42,6 +42,11 @@ public final class WriteAheadLog implements AutoCloseable {
 
   record Submission(WalAppender appender, List<WalRecord> records, long position) {}
 
+  /** Runs first on each thread of {@link ShardWalWriters}. */
+  @SuppressWarnings("NonFinalStaticField")
+  public static volatile Runnable writerThreadInitializer = () -> {};
+
+  private final ShardWalWriters shardWriters;
   private final Environment environment;
   private final WalFilePool pool;
   private final WalFileWriter writer;
@@ -63,6 +68,8 @@ public final class WriteAheadLog implements AutoCloseable {
     this.pool = pool;
     this.writer = writer;
     this.witness = witness;
+    this.shardWriters =
+        new ShardWalWriters(writer.getFileSystem(), syncCount::incrementAndGet, this::fail);
     this.reuseThresholdBytes = environment.reuseIntervalBytes();
   }
 
@@ -99,6 +106,10 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   void submit(Submission submission) {
+    if (ShardWalWriters.IS_ENABLED) {
+      shardWriters.submit(submission);
+      return;
+    }
     submissions.add(submission);
     if (!stalled) {
       environment.wakeWriter().run();
