@@ -1,6 +1,6 @@
 package io.raftgraph.server;
 
-import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.raftgraph.server.loop.Pacer;
@@ -27,7 +27,7 @@ final class WalThread {
   private static final long TIME_SLICE_US = 200;
 
   private final Pacer pacer;
-  private final MeterRegistry registry;
+  private final Counter fsyncCounter;
   private final Timer fsyncTimer;
   private volatile @Nullable Thread thread;
 
@@ -39,12 +39,7 @@ final class WalThread {
 
   WalThread(MeterRegistry registry, Pacer pacer) {
     this.pacer = pacer;
-    this.registry = registry;
-    WriteAheadLog.writerThreadInitializer =
-        () -> {
-          ThreadScheduling.unbind();
-          ThreadScheduling.setTimeSlice(TIME_SLICE_US);
-        };
+    fsyncCounter = registry.counter("raftgraph.wal.fsyncs");
     fsyncTimer =
         Timer.builder("raftgraph.wal.fsync.duration")
             .serviceLevelObjectives(
@@ -56,8 +51,6 @@ final class WalThread {
   }
 
   void start(WriteAheadLog wal) {
-    FunctionCounter.builder("raftgraph.wal.fsyncs", wal, WriteAheadLog::getSyncCount)
-        .register(registry);
     Thread writer = Thread.ofPlatform().name("wal").daemon().unstarted(() -> commitBatches(wal));
     thread = writer;
     writer.start();
@@ -79,6 +72,7 @@ final class WalThread {
       if (wal.writeBatch()) {
         mayPark = false;
         fsyncTimer.record(wal::syncBatch);
+        fsyncCounter.increment();
         pacer.pause(startNs, CYCLES_PER_SYNC);
       } else {
         LockSupport.park();

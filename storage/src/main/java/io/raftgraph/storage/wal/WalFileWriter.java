@@ -29,10 +29,6 @@ final class WalFileWriter implements AutoCloseable {
     this.preallocatedSize = file.getSize();
   }
 
-  FileSystem getFileSystem() {
-    return fileSystem;
-  }
-
   long getIncarnation() {
     return incarnation;
   }

@@ -42,11 +42,6 @@ public final class WriteAheadLog implements AutoCloseable {
 
   record Submission(WalAppender appender, List<WalRecord> records, long position) {}
 
-  /** Runs first on each thread of {@link ShardWalWriters}. */
-  @SuppressWarnings("NonFinalStaticField")
-  public static volatile Runnable writerThreadInitializer = () -> {};
-
-  private final ShardWalWriters shardWriters;
   private final Environment environment;
   private final WalFilePool pool;
   private final WalFileWriter writer;
@@ -55,7 +50,6 @@ public final class WriteAheadLog implements AutoCloseable {
   private final List<WalRecord> batch = new ArrayList<>();
   private final Map<WalAppender, Submission> lastSubmissions = new LinkedHashMap<>();
   private final AtomicLong writtenBytes = new AtomicLong();
-  private final AtomicLong syncCount = new AtomicLong();
   private final AtomicBoolean purgeRequested = new AtomicBoolean();
   private volatile LongConsumer reuseListener = sequence -> {};
   private volatile long reuseThresholdBytes;
@@ -68,8 +62,6 @@ public final class WriteAheadLog implements AutoCloseable {
     this.pool = pool;
     this.writer = writer;
     this.witness = witness;
-    this.shardWriters =
-        new ShardWalWriters(writer.getFileSystem(), syncCount::incrementAndGet, this::fail);
     this.reuseThresholdBytes = environment.reuseIntervalBytes();
   }
 
@@ -106,10 +98,6 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   void submit(Submission submission) {
-    if (ShardWalWriters.IS_ENABLED) {
-      shardWriters.submit(submission);
-      return;
-    }
     submissions.add(submission);
     if (!stalled) {
       environment.wakeWriter().run();
@@ -165,7 +153,6 @@ public final class WriteAheadLog implements AutoCloseable {
       fail(e);
       return;
     }
-    syncCount.incrementAndGet();
     lastSubmissions.forEach(
         (appender, submission) -> appender.reportDurable(submission.position()));
     lastSubmissions.clear();
@@ -192,10 +179,6 @@ public final class WriteAheadLog implements AutoCloseable {
 
   public long getWrittenBytes() {
     return writtenBytes.get();
-  }
-
-  public long getSyncCount() {
-    return syncCount.get();
   }
 
   /** Deletes the witness and stops the node, because the disk may have lost data. Any thread. */
