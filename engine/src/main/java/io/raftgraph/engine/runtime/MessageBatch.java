@@ -10,6 +10,10 @@ import io.raftgraph.protocol.wire.WireWriter;
  */
 final class MessageBatch {
   static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  /** A batch that reaches this size is sent before the cycle ends. One message may exceed it. */
+  static final int TARGET_BYTES = 1 << 20;
+
   private static final int MAX_RETAINED_BYTES = 4 << 20;
 
   /** The destination of a batch for the network; the sender of a batch for a local loop. */
@@ -19,9 +23,6 @@ final class MessageBatch {
   final int loopIndex;
 
   final boolean isBulk;
-
-  /** When this batch was last written to the network. */
-  long transmitTimeNs;
 
   private WireWriter writer = new WireWriter();
   private int openMessageOffset = -1;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -17,22 +18,15 @@ import org.jspecify.annotations.Nullable;
  * before the loop's next {@code send}.
  */
 public final class Messenger {
-  /** A batch that reaches this size is sent before the cycle ends. One message may exceed it. */
-  private static final int BATCH_BYTES = 1 << 20;
-
-  /**
-   * Merges the batches of all loops for one node and spaces them, for 3 to 6 times fewer network
-   * writes. It is off by default because it delays messages; turn it on where packets, not bytes,
-   * limit the network. See journal/fleet.md.
-   */
-  public static final Setting<Duration> BATCH_INTERVAL =
-      Setting.ofDuration(
+  /** Empty selects {@link SharedBatches#computeAutomaticIntervalNs}. See journal/fleet.md. */
+  public static final Setting<Optional<Duration>> BATCH_INTERVAL =
+      new Setting<>(
           "peer.batch.interval",
-          "0ms",
-          "If positive, all event loops share one batch per peer, sent at most once per this interval.");
+          "auto",
+          "If positive, all event loops share one batch per peer, and a message waits for up to this long. auto is 0 for up to 8 nodes, and otherwise 100us per peer, at most 3ms.",
+          text -> text.equals("auto") ? Optional.empty() : Optional.of(Setting.parseDuration(text)));
 
-  private final EngineLoop loop;
-  private final long batchIntervalNs;
+  private final SharedBatches sharedBatches;
   private final Node node;
   private final int nodeId;
   private final int loopIndex;
@@ -48,9 +42,8 @@ public final class Messenger {
   private int uncountedMessages;
 
   Messenger(EngineLoop loop) {
-    this.loop = loop;
     this.node = loop.getNode();
-    this.batchIntervalNs = node.getConfig().settings().get(BATCH_INTERVAL).toNanos();
+    this.sharedBatches = new SharedBatches(loop);
     this.nodeId = node.getConfig().nodeId();
     this.loopIndex = loop.getIndex();
     this.localBatch = new MessageBatch(nodeId, loopIndex, false);
@@ -100,12 +93,11 @@ public final class Messenger {
     MessageBatch batch = batches.get(key);
     if (batch == null) {
       batch = new MessageBatch(batchNode, batchLoop, isBulk);
-      batch.transmitTimeNs = loop.getNowNs() - batchIntervalNs;
       batches.put(key, batch);
     }
     if (batch.size() == 0) {
       (batchLoop < 0 ? pendingNodeBatches : pendingLoopBatches).add(batch);
-    } else if (batch.size() >= BATCH_BYTES) {
+    } else if (batch.size() >= MessageBatch.TARGET_BYTES) {
       transmit(batch);
     }
     return batch;
@@ -164,7 +156,7 @@ public final class Messenger {
   void flush() {
     flushToLoops();
     for (int index = 0; index < pendingNodeBatches.size(); index++) {
-      transmitWhenDue(pendingNodeBatches.get(index));
+      transmit(pendingNodeBatches.get(index));
     }
     pendingNodeBatches.clear();
     if (uncountedMessages > 0) {
@@ -173,47 +165,25 @@ public final class Messenger {
     }
   }
 
-  private void transmitWhenDue(MessageBatch batch) {
-    long delayNs = batch.transmitTimeNs + batchIntervalNs - loop.getNowNs();
-    if (delayNs > 0 && !batch.isBulk) {
-      loop.schedule(delayNs, () -> transmit(batch));
-    } else {
-      transmit(batch);
-    }
-  }
-
-  /** Both ends of a pair choose the same loop, so TCP acknowledgements travel with data. */
-  private int getSendingLoop(MessageBatch batch) {
-    return batchIntervalNs == 0 || batch.isBulk
-        ? loopIndex
-        : (nodeId + batch.nodeId) % node.getLoops().size();
-  }
-
   private void transmit(MessageBatch batch) {
     if (batch.loopIndex >= 0) {
       byte[] bytes = batch.takeBytes();
       EngineLoop target = node.getLoops().get(batch.loopIndex);
       target.execute(() -> target.getMessenger().dispatch(batch.nodeId, bytes, 0, bytes.length));
-      return;
+    } else if (batch.isBulk || !sharedBatches.isEnabled()) {
+      WireWriter bytes = batch.finish();
+      writeToPeer(batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
+      batch.clear();
+    } else {
+      // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
+      EngineLoop writer = node.getLoops().get((nodeId + batch.nodeId) % node.getLoops().size());
+      writer.getMessenger().sharedBatches.addBatch(batch);
     }
-    int sendingLoop = getSendingLoop(batch);
-    if (sendingLoop != loopIndex) {
-      byte[] bytes = batch.takeBytes();
-      EngineLoop sender = node.getLoops().get(sendingLoop);
-      sender.execute(
-          () ->
-              sender
-                  .getMessenger()
-                  .getBatch(batch.nodeId, -1, false)
-                  .finish()
-                  .writeRaw(bytes, 0, bytes.length));
-      return;
-    }
-    batch.transmitTimeNs = loop.getNowNs();
-    WireWriter bytes = batch.finish();
+  }
+
+  void writeToPeer(int peerId, boolean isBulk, byte[] batch, int length) {
     batchCounter.increment();
-    byteCounter.increment(bytes.size());
-    node.getRoutes().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
-    batch.clear();
+    byteCounter.increment(length);
+    node.getRoutes().send(loopIndex, peerId, isBulk, batch, length);
   }
 }

@@ -1,0 +1,33 @@
+package io.raftgraph.engine.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.raftgraph.storage.file.FileSystem;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A platform with a manual clock and no disk, which records the batches that a node sends. */
+final class RecordingPlatform implements Platform {
+  @SuppressWarnings("ArrayRecordComponent")
+  record SentBatch(int nodeId, byte[] bytes) {}
+
+  final List<SentBatch> sentBatches = new ArrayList<>();
+  long nowNs;
+  private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
+
+  @Override public long getMonotonicTimeNs() { return nowNs; }
+  @Override public long getWallTimeMs() { return 0; }
+  @Override public RandomGenerator createRandom() { return new SplittableRandom(1); }
+  @Override public FileSystem getFileSystem() { throw new UnsupportedOperationException(); }
+  @Override public FileSystem getWitnessFileSystem() { throw new UnsupportedOperationException(); }
+  @Override public MeterRegistry getMeterRegistry() { return meterRegistry; }
+  @Override public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) { sentBatches.add(new SentBatch(nodeId, Arrays.copyOf(batch, length))); }
+  @Override public void wakeLoop(int loopIndex) {}
+  @Override public void wakeWalWriter() {}
+  @Override public void runInBackground(Pool pool, Runnable task) { task.run(); }
+  @Override public void pauseBackgroundTask(long durationNs) {}
+  @Override public void halt(Throwable cause) { throw new AssertionError(cause); }
+}
