@@ -1,5 +1,6 @@
 package io.raftgraph.bench.cluster;
 
+import java.util.Arrays;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
@@ -31,11 +32,18 @@ public final class BulkLoader {
   private static final int REQUEST_BYTES = 256 << 10;
   private static final int MAX_REQUESTS_PER_NODE = 32;
 
+  /**
+   * Keeps a shard below {@code write.uncommitted.size}. Otherwise all requests in flight are soon
+   * for the slowest shard, which refuses most of them until some time out.
+   */
+  private static final int MAX_REQUESTS_PER_SHARD = 16;
+
   private final RaftGraphClient client;
   private final Partition partition;
   private final int threadCount;
   private final int maxRequests;
   private final Semaphore requestPermits;
+  private final Semaphore[] permitsByShard;
   private final AtomicReference<@Nullable ErrorDetail> firstError = new AtomicReference<>();
 
   /** Loads the share {@code partition} of all items, with {@code threadCount} encoding threads. */
@@ -47,6 +55,8 @@ public final class BulkLoader {
         Math.ceilDiv(
             MAX_REQUESTS_PER_NODE * client.getTopology().getNodes().size(), partition.count());
     requestPermits = new Semaphore(maxRequests);
+    permitsByShard = new Semaphore[client.getTopology().getShardCount()];
+    Arrays.setAll(permitsByShard, _ -> new Semaphore(Math.ceilDiv(MAX_REQUESTS_PER_SHARD, partition.count())));
   }
 
   public void loadDataSet(DataSet dataSet) {
@@ -114,6 +124,8 @@ public final class BulkLoader {
 
   private void sendRequest(WireWriter request, long routingHash) {
     throwFirstError();
+    Semaphore shardPermits = permitsByShard[ShardRouting.getShard(routingHash, permitsByShard.length)];
+    shardPermits.acquireUninterruptibly();
     requestPermits.acquireUninterruptibly();
     client.sendEncoded(
         CallType.WRITE,
@@ -121,14 +133,12 @@ public final class BulkLoader {
         request,
         new ResponseHandler() {
           @Override
-          public void onResponse(byte[] bytes, int offset, int length) {
-            requestPermits.release();
+          public void onResponse(byte[] bytes, int offset, int length) { shardPermits.release(); requestPermits.release();
           }
 
           @Override
           public void onError(ErrorDetail error) {
-            firstError.compareAndSet(null, error);
-            requestPermits.release();
+            firstError.compareAndSet(null, error); shardPermits.release(); requestPermits.release();
           }
         });
     request.clear();
