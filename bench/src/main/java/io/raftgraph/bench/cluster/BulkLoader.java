@@ -1,6 +1,5 @@
 package io.raftgraph.bench.cluster;
 
-import java.util.Arrays;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
@@ -13,6 +12,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -56,7 +56,9 @@ public final class BulkLoader {
             MAX_REQUESTS_PER_NODE * client.getTopology().getNodes().size(), partition.count());
     requestPermits = new Semaphore(maxRequests);
     permitsByShard = new Semaphore[client.getTopology().getShardCount()];
-    Arrays.setAll(permitsByShard, _ -> new Semaphore(Math.ceilDiv(MAX_REQUESTS_PER_SHARD, partition.count())));
+    Arrays.setAll(
+        permitsByShard,
+        _ -> new Semaphore(Math.ceilDiv(MAX_REQUESTS_PER_SHARD, partition.count())));
   }
 
   public void loadDataSet(DataSet dataSet) {
@@ -124,7 +126,8 @@ public final class BulkLoader {
 
   private void sendRequest(WireWriter request, long routingHash) {
     throwFirstError();
-    Semaphore shardPermits = permitsByShard[ShardRouting.getShard(routingHash, permitsByShard.length)];
+    Semaphore shardPermits =
+        permitsByShard[ShardRouting.getShard(routingHash, permitsByShard.length)];
     shardPermits.acquireUninterruptibly();
     requestPermits.acquireUninterruptibly();
     client.sendEncoded(
@@ -133,12 +136,16 @@ public final class BulkLoader {
         request,
         new ResponseHandler() {
           @Override
-          public void onResponse(byte[] bytes, int offset, int length) { shardPermits.release(); requestPermits.release();
+          public void onResponse(byte[] bytes, int offset, int length) {
+            shardPermits.release();
+            requestPermits.release();
           }
 
           @Override
           public void onError(ErrorDetail error) {
-            firstError.compareAndSet(null, error); shardPermits.release(); requestPermits.release();
+            firstError.compareAndSet(null, error);
+            shardPermits.release();
+            requestPermits.release();
           }
         });
     request.clear();

@@ -23,6 +23,14 @@ public final class EngineLoop implements Executor {
   /** A longer cycle would hold back its output while the loops that wait for it are idle. */
   private static final long MAX_TASK_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /**
+   * While a backlog of tasks lasts, their time per cycle grows by this per cycle. Otherwise a
+   * saturated loop would accept new requests while forwarded Raft messages queue without limit.
+   */
+  private static final long TASK_TIME_INCREMENT_NS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  private static final long MAX_EXTRA_TASK_TIME_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long MAX_TIME_AFTER_OUTPUT_NS = TimeUnit.MICROSECONDS.toNanos(700);
 
   private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
@@ -44,6 +52,7 @@ public final class EngineLoop implements Executor {
   private final ShardCalls calls;
   private long nowNs;
   private long wallTimeMs;
+  private long extraTaskTimeNs;
 
   EngineLoop(Node node, int index, Topology topology) {
     this.node = node;
@@ -247,12 +256,14 @@ public final class EngineLoop implements Executor {
     do {
       Runnable task = submittedTasks.poll();
       if (task == null) {
+        extraTaskTimeNs = 0;
         return;
       }
       task.run();
       messenger.flushToLoops();
     } while (++taskCount < MAX_TASKS_PER_CYCLE
-        && platform.getMonotonicTimeNs() - nowNs < MAX_TASK_TIME_PER_CYCLE_NS);
+        && platform.getMonotonicTimeNs() - nowNs < MAX_TASK_TIME_PER_CYCLE_NS + extraTaskTimeNs);
+    extraTaskTimeNs = Math.min(extraTaskTimeNs + TASK_TIME_INCREMENT_NS, MAX_EXTRA_TASK_TIME_NS);
     runNextCycle(() -> {});
   }
 

@@ -1,12 +1,12 @@
 package io.raftgraph.engine.runtime;
 
-import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public final class Messenger {
           "peer.batch.interval",
           "auto",
           "If positive, all event loops share one batch per peer, and a message waits for up to this long. auto is 0 for up to 8 nodes, and otherwise 100us per peer, at most 3ms.",
-          text -> text.equals("auto") ? Optional.empty() : Optional.of(Setting.parseDuration(text)));
+          text ->
+              text.equals("auto") ? Optional.empty() : Optional.of(Setting.parseDuration(text)));
 
   private final SharedBatches sharedBatches;
   private final Node node;

@@ -1,9 +1,9 @@
 package io.raftgraph.engine.runtime;
 
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -29,19 +29,30 @@ final class SharedBatches {
   SharedBatches(EngineLoop loop) {
     this.loop = loop;
     updateInterval();
-    loop.getTopology().addListener(new Topology.Listener() {
-      @Override
-      public void onMapChanged() { updateInterval(); }
-    });
+    loop.getTopology()
+        .addListener(
+            new Topology.Listener() {
+              @Override
+              public void onMapChanged() {
+                updateInterval();
+              }
+            });
   }
 
-  /** Returns an interval that allows a node about 10,000 writes per second. With few peers it is 0, because the delay would cost more than the writes. */
+  /**
+   * Returns an interval that allows a node about 10,000 writes per second. With few peers it is 0,
+   * because the delay would cost more than the writes.
+   */
   static long computeAutomaticIntervalNs(int peerCount) {
-    return peerCount < MIN_AUTOMATIC_PEER_COUNT ? 0 : Math.min(peerCount * AUTOMATIC_INTERVAL_PER_PEER_NS, MAX_AUTOMATIC_INTERVAL_NS);
+    return peerCount < MIN_AUTOMATIC_PEER_COUNT
+        ? 0
+        : Math.min(peerCount * AUTOMATIC_INTERVAL_PER_PEER_NS, MAX_AUTOMATIC_INTERVAL_NS);
   }
 
   /** Returns whether the loop shares its batches. Called on that loop. */
-  boolean isEnabled() { return intervalNs > 0; }
+  boolean isEnabled() {
+    return intervalNs > 0;
+  }
 
   /** Moves the messages of {@code batch} to the shared batch for its peer. */
   void addBatch(MessageBatch batch) {
@@ -53,7 +64,11 @@ final class SharedBatches {
 
   private void updateInterval() {
     peerCount = Math.max(1, loop.getTopology().getClusterMap().getNodesCount() - 1);
-    intervalNs = loop.getSettings().get(Messenger.BATCH_INTERVAL).map(Duration::toNanos).orElse(computeAutomaticIntervalNs(peerCount));
+    intervalNs =
+        loop.getSettings()
+            .get(Messenger.BATCH_INTERVAL)
+            .map(Duration::toNanos)
+            .orElse(computeAutomaticIntervalNs(peerCount));
   }
 
   /** Returns whether the caller must schedule a write. */

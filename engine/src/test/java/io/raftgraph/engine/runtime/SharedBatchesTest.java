@@ -1,16 +1,12 @@
 package io.raftgraph.engine.runtime;
 
-import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.runtime.RecordingPlatform.SentBatch;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +19,7 @@ final class SharedBatchesTest {
 
   @Test
   void smallClusterWritesInTheSendingCycle() {
-    for (EngineLoop loop : createLoops(6)) {
+    for (EngineLoop loop : platform.createLoops(6, LOOP_COUNT)) {
       sendValue(loop, 2, 7);
       loop.runCycle();
     }
@@ -33,7 +29,7 @@ final class SharedBatchesTest {
 
   @Test
   void largeClusterLimitsItsWritesAndKeepsTheOrderOfMessages() {
-    List<EngineLoop> loops = createLoops(30);
+    List<EngineLoop> loops = platform.createLoops(30, LOOP_COUNT);
     int stepCount = 290;
     int value = 0;
     for (int step = 0; step < stepCount; step++) {
@@ -57,7 +53,7 @@ final class SharedBatchesTest {
 
   @Test
   void sparseTrafficWaitsForOnlyAShareOfTheInterval() {
-    List<EngineLoop> loops = createLoops(30);
+    List<EngineLoop> loops = platform.createLoops(30, LOOP_COUNT);
     sendValue(loops.getFirst(), 2, 1);
     runSteps(loops, 1);
     assertThat(readValues(2)).containsExactly(1);
@@ -69,7 +65,7 @@ final class SharedBatchesTest {
 
   @Test
   void fullBatchIsFollowedByANewOne() {
-    List<EngineLoop> loops = createLoops(30);
+    List<EngineLoop> loops = platform.createLoops(30, LOOP_COUNT);
     byte[] padding = new byte[MessageBatch.TARGET_BYTES];
     for (int value = 0; value < 3; value++) {
       sendValue(loops.getFirst(), 2, value).writeRaw(padding);
@@ -78,11 +74,6 @@ final class SharedBatchesTest {
 
     assertThat(readValues(2)).containsExactly(0, 1, 2);
     assertThat(platform.sentBatches).hasSize(3);
-  }
-
-  private List<EngineLoop> createLoops(int nodeCount) {
-    List<NodeInfo> nodes = IntStream.rangeClosed(1, nodeCount).mapToObj(id -> NodeInfo.newBuilder().setId(id).build()).toList();
-    return new Node(new NodeConfig(1, LOOP_COUNT, new Settings(Map.of(), List.of())), platform, Placement.createMap(nodes, 4, 3, new SplittableRandom(1))).getLoops();
   }
 
   private static WireWriter sendValue(EngineLoop loop, int peerId, int value) {

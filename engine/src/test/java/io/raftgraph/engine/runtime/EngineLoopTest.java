@@ -1,0 +1,42 @@
+package io.raftgraph.engine.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class EngineLoopTest {
+  private static final long TASK_TIME_NS = 100_000;
+
+  private final RecordingPlatform platform = new RecordingPlatform();
+  private final EngineLoop loop = platform.createLoops(3, 1).getFirst();
+  private int pendingTaskCount;
+
+  @Test
+  void burstOfTasksSpansSeveralCycles() {
+    submitTasks(15);
+
+    assertThat(loop.runCycle()).isZero();
+    assertThat(pendingTaskCount).isEqualTo(10);
+  }
+
+  @Test
+  void backlogOfTasksStaysBoundedWhenEveryCycleAddsABurst() {
+    for (int cycle = 0; cycle < 100; cycle++) {
+      submitTasks(15);
+      loop.runCycle();
+
+      assertThat(pendingTaskCount).isLessThan(45);
+    }
+  }
+
+  private void submitTasks(int taskCount) {
+    for (int index = 0; index < taskCount; index++) {
+      pendingTaskCount++;
+      loop.execute(
+          () -> {
+            platform.nowNs += TASK_TIME_NS;
+            pendingTaskCount--;
+          });
+    }
+  }
+}
