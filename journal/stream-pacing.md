@@ -60,7 +60,7 @@ from 25 ms steady and 65 ms in the storm to 14 and 20 ms (one run each). Further
 from 3 to 10 ms between similar runs, and the ratio from 1.5 to 3.3. So the rest is from `box`, with 300 consumers at
 2,000 payments/s. Each row is one run, and later rows also contain unrelated work on the server.
 
-`bench reconnect --scale 0.01 --warm-up 20s --duration 50s`, except for the first row (scale 0.02, default times):
+`bench reconnect --scale 0.01 --warm-up 20s --duration 50s`, except for the first row (scale 0.02, default times) and the last. No run had a violation.
 
 | Build | Resume, ms | Check p99 steady, storm (ms) | Ratio |
 |---|--:|---|--:|
@@ -69,8 +69,9 @@ from 3 to 10 ms between similar runs, and the ratio from 1.5 to 3.3. So the rest
 | The same, with compiler threads as `SCHED_IDLE` | 1,364 | 5.7, 11.4 | 1.99 |
 | First-use stalls removed; long cycles logged, profiler attached | 1,282 | 5.6, 8.8 | 1.57 |
 | The same without that log and the profiler | 1,335 | 4.6, 5.5 | 1.19 |
+| `bench reconnect` with all defaults (scale 0.05, 60 s) | 1,262 | 5.8, 6.8 | 1.17 |
 
-The steady period has slow seconds of its own. In the last row write p99 was 8 ms in the storm's first second, and 4 to 5 ms in the
+The steady period has slow seconds of its own. In the last two rows write p99 was 8 and 10 ms in the storm's first second, and about 4 and 6 ms in the
 seconds before it.
 
 **The generator.** Its consumers stand for other machines, so the threads that measure latency now have half of its CPUs to
