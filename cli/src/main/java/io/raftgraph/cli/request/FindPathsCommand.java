@@ -21,10 +21,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Windows, filters and until need --json or --file."
     })
-public final class FindPathsCommand extends ReadCommand {
-  @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
-  @Nullable VertexId start;
-
+public final class FindPathsCommand extends SearchCommand {
   @Option(
       names = "--target",
       paramLabel = "LABEL:KEY",
@@ -33,19 +30,6 @@ public final class FindPathsCommand extends ReadCommand {
 
   @Option(names = "--cycle", description = "Find paths that return to the start.")
   boolean isCycle;
-
-  @Option(
-      names = "--step",
-      paramLabel = "STEP",
-      converter = StepConverter.class,
-      description = StepConverter.DESCRIPTION)
-  Step step = Step.getDefaultInstance();
-
-  @Option(
-      names = "--max-hops",
-      paramLabel = "N",
-      description = "The maximum length of a path. Required.")
-  int maxHops;
 
   @Option(
       names = "--max-paths",
@@ -74,10 +58,7 @@ public final class FindPathsCommand extends ReadCommand {
     if (target != null) {
       request.setTarget(target);
     }
-    if (!request.hasStart() || request.getMaxHops() < 1) {
-      throw output.createUsageError(
-          "give LABEL:KEY and --max-hops, or a request with --json or --file");
-    }
+    requireStartAndMaxHops(request.hasStart(), request.getMaxHops());
     consistency.applyTo(request);
     try (RaftGraphClient client = connection.connect()) {
       output.printMessage(client.findPaths(request.build()));

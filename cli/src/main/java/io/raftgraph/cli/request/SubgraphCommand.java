@@ -19,23 +19,7 @@ import picocli.CommandLine.Parameters;
       "Example:",
       "  raftgraph subgraph account:a1 --step both::50 --max-hops 2 --max-vertices 200"
     })
-public final class SubgraphCommand extends ReadCommand {
-  @Parameters(arity = "0..1", paramLabel = "LABEL:KEY", description = "The start vertex.")
-  @Nullable VertexId start;
-
-  @Option(
-      names = "--step",
-      paramLabel = "STEP",
-      converter = StepConverter.class,
-      description = StepConverter.DESCRIPTION)
-  Step step = Step.getDefaultInstance();
-
-  @Option(
-      names = "--max-hops",
-      paramLabel = "N",
-      description = "The maximum distance from the start. Required.")
-  int maxHops;
-
+public final class SubgraphCommand extends SearchCommand {
   @Option(
       names = "--max-vertices",
       paramLabel = "N",
@@ -52,10 +36,7 @@ public final class SubgraphCommand extends ReadCommand {
     if (maxVertices != null) {
       request.setMaxVertices(maxVertices);
     }
-    if (!request.hasStart() || request.getMaxHops() < 1) {
-      throw output.createUsageError(
-          "give LABEL:KEY and --max-hops, or a request with --json or --file");
-    }
+    requireStartAndMaxHops(request.hasStart(), request.getMaxHops());
     consistency.applyTo(request);
     try (RaftGraphClient client = connection.connect()) {
       output.printMessage(client.getSubgraph(request.build()));
