@@ -153,13 +153,6 @@ public final class RaftNode {
     }
   }
 
-  /** Starts to recover under a new incarnation, with the present log. */
-  public void enterRecovery() {
-    state.renewIncarnation();
-    roles.startIncarnation(true);
-    notifier.notifyHost();
-  }
-
   /** Starts a pre-vote without waiting for the election timeout, unless a leader is known. */
   public void campaign() {
     if (!notifier.isStopped() && !roles.election.isCampaigning()) {

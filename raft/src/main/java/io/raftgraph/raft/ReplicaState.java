@@ -16,7 +16,7 @@ final class ReplicaState {
 
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
   private final long startTimeNs;
-  private long incarnation;
+  private final long incarnation;
   private HardState hardState;
   private long hardStatePosition;
   private long durablePosition;
@@ -38,7 +38,7 @@ final class ReplicaState {
           new HardState(
               log.lastTerm(), Configuration.NO_NODE, hardState.recovering(), hardState.stage());
     }
-    renewIncarnation();
+    incarnation = random.nextLong() | 1;
   }
 
   long term() {
@@ -96,10 +96,6 @@ final class ReplicaState {
   void onDurable(long walPosition) {
     durablePosition = Math.max(durablePosition, walPosition);
     log.onDurable(durablePosition);
-  }
-
-  void renewIncarnation() {
-    incarnation = random.nextLong() | 1;
   }
 
   /** Records the incarnation of a message's sender, and returns whether it changed. */

@@ -68,15 +68,6 @@ class RecoveryTest {
   }
 
   @Test
-  void leaderThatEntersRecoveryStepsDownAndRecovers() {
-    cluster.getNode(1).enterRecovery();
-    assertThat(cluster.getNode(1).role()).isEqualTo(Role.RECOVERING);
-
-    cluster.runFor(2000);
-    assertThat(cluster.getNode(1).isCurrent()).isTrue();
-  }
-
-  @Test
   void overrideRestoresServiceAndDiscardsOldHistory() {
     cluster.isolateReplica(3);
     cluster.proposeEntries(1, 5);
