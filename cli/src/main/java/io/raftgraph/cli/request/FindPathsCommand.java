@@ -2,13 +2,11 @@ package io.raftgraph.cli.request;
 
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.FindPathsRequest;
-import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code raftgraph find-paths}. */
 @Command(

@@ -18,7 +18,12 @@ public record PeerHello(
     int loopIndex,
     String senderAddress) {
   private static final int MAGIC = 0x50_47_46_52;
-  private static final int PROTOCOL_VERSION = 1;
+
+  /**
+   * Must rise whenever a node can send a message, log entry or snapshot that older nodes cannot
+   * read.
+   */
+  private static final int PROTOCOL_VERSION = 2;
 
   /** What a connection carries. The ordinals are part of the protocol. */
   public enum Purpose {
