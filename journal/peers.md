@@ -1,53 +1,104 @@
-# First full-size runs against the peers
+# Full-size runs against the peers
 
-Commit `f4b9608`, before the speed work, on an otherwise idle 32-vCPU AMD EPYC VM: 24 server cores, 8 for the
-generator, scale 0.05. **Each script ran once.** `docs/internals/benchmarks.md` has the method. Latencies are in ms.
+Measured on otherwise idle 32-vCPU AMD EPYC VMs: 24 server cores, 8 for the generator, scale 0.05, a new seed for each
+run. The two sides of a comparison ran alternately on one VM, three times each. Figures are medians with ranges, and
+latencies are in ms. `docs/internals/benchmarks.md` has the method.
 
-| Comparison | Peer | raftgraph | Target | Result |
-|---|--:|--:|---|---|
-| Steady payments/s, PostgreSQL 18 | 14,671 | 24,674 | 5x | 1.7x: missed |
-| Vertex writes/s, SOFAJRaft 1.4.1 | 616,883 | 872,405 | 2x | 1.4x: missed |
-| Delivery p99 at 10,000 writes/s, etcd 3.4.23 | 9.3 | 13.1 | half | 1.4 times as long: missed |
-| Median write outage, etcd | 610 | 108 | half | 0.18: met |
+| Comparison | Commit | Peer | raftgraph | Target | Result |
+|---|---|--:|--:|---|---|
+| Steady payments/s, PostgreSQL 18.6 | `1ed8b31` | 14,000 (all three) | 58,423 (58,423-70,108) | 5x | 4.2x: missed |
+| Vertex writes/s, SOFAJRaft 1.4.1 | `052ce8e` | 657,267 (547,722-657,267) | 1,095,445 (1,095,445-1,200,000) | 2x | 1.7x: missed |
+| Delivery p99 at 10,000 writes/s, etcd 3.4.23 | `2fef6ad` | 11.3 (9.0-18.4) | 4.7 (4.6-6.1) | half | 0.42: met |
+| Delivery p99 at 1,000 writes/s, etcd | `2fef6ad` | 2.8 (2.6-3.5) | 2.2 (1.9-3.0) | half | 0.79: missed |
+| Write outage, nine kills, etcd | `2fef6ad` | 766 (498-1,024) | 66 (7-79) | half | 0.09: met |
+
+A search has a resolution of 10%, which is why runs give identical rates. A rate counts if one of two short trials
+passes, so both sides would sustain less over minutes.
 
 ## PostgreSQL
 
-Trials of 6 s as rate (write p99, check p99.9), seed 1203094825. The script took 309 s.
+```
+comparisons/postgresql --side peer --rate 14000 --step 1.2 --duration 10s
+comparisons/postgresql --side raftgraph --rate 16000 --step 1.2 --duration 10s
+```
 
-- PostgreSQL: 8,000 (4.4, 3.7); 16,000 (91.6, 12.5) and (48.4, 13.4); 11,313 (21.4, 25.6); 13,453 (8.3, 6.8); 14,671
-  (13.1, 6.1).
-- raftgraph: 32,000 (32.4, 59.9) and (28.0, 69.1); 16,000 (15.6, 29.1); 22,627 (21.5, 47.4); 26,908 (34.3, 95.7) and
-  (77.3, 116.7); 24,674 (23.4, 55.0) and (23.4, 49.4).
+Trials as thousands of payments/s (write p99/check p99.9), after a warm-up of 30 s:
+
+| System | Seed | Trials | Highest |
+|---|--:|---|--:|
+| PostgreSQL | 521576487 | 14 (17/11); 16.8 (100/9, 118/11); 15.3 (38/12, 307/8) | 14,000 |
+| | 946606818 | 14 (18/21); 16.8 (66/13, 51/18); 15.3 (39/10, 93/57) | 14,000 |
+| | 402545469 | 14 (22/44); 16.8 (77/16, 54/24); 15.3 (84/22, 50/7) | 14,000 |
+| raftgraph, 6 nodes | 1741471759 | 64 (33/51, 30/43); 53.3 (18/20); 58.4 (21/29) | 58,423 |
+| | 2042148700 | 64 (24/65, 21/217); 53.3 (15/25); 58.4 (16/19) | 58,423 |
+| | 583067746 | 64 (17/42); 76.8 (251/602, 24/247); 70.1 (19/60, 18/28) | 70,108 |
+
+The host was contended during the first run of each side: the vCPUs waited 20 s and 70 s, against 2-5 s in the others.
 
 PostgreSQL fails on writes while its reads are still fast. Only one configuration was tried, with 192 write
 connections, so further tuning of its commit path may raise its figure.
 
+Commit `1b9de79`, before the second period of speed work, reached 46,265 in two runs on another VM, with its own
+generator (`--side raftgraph --rate 7500 --warm-up 30s --duration 10s`). A third search exceeded its timeout of 200 s and
+gave no figure. So `1ed8b31` gains 1.26x (1.26-1.52x) in steady load.
+
 ## SOFAJRaft
 
-Trials of 5 s as thousands of writes/s (p99), seed 930927388. The script took 272 s.
+```
+comparisons/jraft --side peer --groups 3 --rate 500000 --step 1.2 --warm-up 20s --duration 5s
+comparisons/jraft --side raftgraph --rate 1000000 --step 1.2 --warm-up 20s --duration 5s
+```
 
-| System | Trials | Highest |
-|---|---|--:|
-| 1 group, a separate run | not kept | 237,841 |
-| 2 groups, a separate run | not kept | 400,000 |
-| 3 groups | 200 (5.9); 400 (7.2); 800 (96.8, 48.4); 566 (19.8); 673 (36.9, 34.6); 617 (16.5) | 616,883 |
-| 6 groups | 200 (10.8); 400 (30.5, 29.3); 283 (15.7); 336 (12.5); 367 (28.5, 14.0) | 366,801 |
-| 12 groups | 200 (10.8); 400 (55.8, 56.3); 283 (21.1); 336 (63.2, 40.2); 308 (31.2, 55.3) | 282,842 |
-| raftgraph, 64 shards | 200 (6.7); 400 (15.2); 800 (272, 19.7); 1,600 (414, 553); 1,131 (457, 475); 951 (28.9, 26.4); 872 (20.5) | 872,405 |
+Trials as thousands of writes/s (p99):
+
+| System | Seed | Trials | Highest |
+|---|--:|---|--:|
+| SOFAJRaft, 3 groups | 1572227224 | 500 (11.5); 600 (91.1, 35.6); 548 (34.6, 17.3) | 547,722 |
+| | 124055670 | 500 (8.1); 600 (10.6); 720 (49.7, 38.9); 657 (13.2) | 657,267 |
+| | 1786822084 | 500 (17.7); 600 (24.8); 720 (36.6, 45.8); 657 (21.0) | 657,267 |
+| raftgraph, 64 shards | 1689233379 | 1,000 (18.6); 1,200 (29.6, 33.8); 1,095 (18.7) | 1,095,445 |
+| | 338206912 | 1,000 (10.4); 1,200 (18.6); 1,440 (67.1, 78.8); 1,315 (709, 205) | 1,200,000 |
+| | 220017912 | 1,000 (10.6); 1,200 (133, 39.2); 1,095 (15.8) | 1,095,445 |
+
+Three groups are the best count tried. Four gave 547,722 (500,000-547,722) in three runs on another VM. Earlier single
+runs gave 237,841 with 1 group, 400,000 with 2, 366,801 with 6 and 282,842 with 12.
 
 Wrong guess: SOFAJRaft was expected near 200,000. With one log entry per client batch and one leader per node it does
 three times that.
 
+Not examined: whether the generator's four request threads limit raftgraph's figure.
+
 ## etcd
 
-Election timeout 500 ms, half its default; seed 1203919052. The script took 202 s.
+```
+comparisons/etcd --side peer --warm-up 5s --rates 1000,10000 --failovers 3
+comparisons/etcd --side raftgraph --warm-up 25s --rates 1000,10000 --failovers 3
+```
 
-| Writes/s | etcd delivery p50, p99, max | raftgraph |
-|--:|--:|--:|
-| 1,000 | 1.2, 2.6, 9.3 | 1.2, 8.4, 13.2 |
-| 5,000 | 2.8, 8.5, 18.0 | 3.0, 12.3, 20.6 |
-| 10,000 | 3.1, 9.3, 19.3 | 6.1, 13.1, 25.1 |
+etcd's election timeout is 500 ms, half its default. Its warm-up is shorter because it has no JIT compiler.
 
-Write outages after a leader's SIGKILL: etcd 565, 610, 672, 930, 496; raftgraph 98, 59, 108, 112, 109.
+| System | Seed | Delivery p50, p99, max at 1,000 writes/s | At 10,000 | Outages |
+|---|--:|--:|--:|--:|
+| etcd | 642832991 | 1.4, 3.5, 18.4 | 3.4, 18.4, 50.7 | 782, 498, 770 |
+| | 472549041 | 1.3, 2.8, 9.2 | 3.0, 9.0, 37.9 | 827, 557, 553 |
+| | 2100911000 | 1.3, 2.6, 10.3 | 3.3, 11.3, 32.8 | 1,024, 553, 766 |
+| raftgraph | 374813953 | 1.1, 1.9, 7.5 | 2.0, 6.1, 18.6 | 7, 55, 79 |
+| | 1102163995 | 1.3, 3.0, 7.4 | 2.0, 4.7, 17.9 | 8, 68, 67 |
+| | 222484535 | 1.1, 2.2, 6.1 | 2.0, 4.6, 12.4 | 66, 13, 78 |
 
-These comparisons were not repeated after the speed work.
+At 10,000 writes/s the medians meet the target, but no raftgraph run is below half of etcd's best run.
+
+SIGKILL goes to the node's JVM only, so `async-teardown` lets its sockets close at once. A kill that includes that helper
+process takes at least 100 ms to detect (`docs/internals/consensus.md`), and was not measured here.
+
+## Before the speed work
+
+Single runs at commit `f4b9608`, with a warm-up of 15 s:
+
+| Comparison | Peer | raftgraph |
+|---|--:|--:|
+| Steady payments/s, PostgreSQL, trials of 6 s | 14,671 | 24,674 |
+| Vertex writes/s, SOFAJRaft with 3 groups | 616,883 | 872,405 |
+| Delivery p99 at 10,000 writes/s, etcd | 9.3 | 13.1 |
+| Delivery p99 at 1,000 writes/s, etcd | 2.6 | 8.4 |
+| Write outage, median of five, etcd | 610 | 108 |
