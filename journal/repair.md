@@ -140,3 +140,45 @@ two nodes on another, without live load, alternating; the link carried 160 to 19
 
 It saved no time there. It is on between hosts all the same, because a loaded source sends at its lowest rate, which counts
 compressed bytes. That case was not measured.
+
+## Tried without a gain
+
+Six replicas that missed 1.5 GB, on 4 cores, one run each without and with a profiler; launch to current in s:
+
+| Variant | Time |
+|---|--:|
+| As built | 8.3, 11.0 |
+| Normal priority for the compiler, since 30% of the first 12 s ran interpreted | 9.4, 10.4 |
+| Reusing the buffers of prepared entries | 9.1, 11.9 |
+
+## Results of the second design
+
+`raftgraph bench repair --nodes 3 --shards 1 --cores 2 --rate 1000 --consumers 5 --scenario replica`, three runs on VMs. The first had
+an earlier build, no leader-only trial, and a replay that competed with its backlog; the other two included the buffer reuse above.
+No run had a violation or a divergent digest.
+
+| Method | Open to current, s | Launch to current, s | Then backlog, s | Leader's bytes | Live p99 ratio |
+|---|--:|--:|--:|--:|--:|
+| All peers | 2.5, 2.0, 3.2 | 8.6, 6.5, 10.3 | 5.8, 4.3, 6.0 | 7 to 11% | 1.14, 1.72, 1.48 |
+| Leader only | 2.7, 4.9 | 7.2, 10.6 | 3.4, 4.0 | 100% | 1.54, 1.17 |
+| Replay | 5.8, 3.3, 6.0 | 19.0, 8.2, 14.0 | 3.2, 1.9, 2.2 | 100% | 1.41, 1.32, 1.23 |
+
+The first design took 24.0 s from the launch on the same VM, and its replay 21.8 s. `speedup` now compares the time from the
+open, because the restart has its own target; `speedup_from_launch` is the earlier definition.
+
+On the 32-core machine, once each:
+
+| Run | Result |
+|---|---|
+| `bench repair --nodes 3 --shards 6 --scenario node --method peers`: six full replicas on 4 cores | 11.1 s from the first open, 13.6 s from the launch, then 5.3 s of backlog. Leader's bytes 6%, live p99 1.45 times |
+| `bench payments --profile box --rate 50000`: a rack of 64 small replicas | 24.3 s from the launch. The sources' loops went from about 78% to 84% busy |
+
+A rack of full replicas did not fit that machine's disk.
+
+**The limit is the receiver's CPU, not the transfer:** decoding, first touches of memory and compilation, in a flat profile. Repair is
+1.6 to 2.4 times faster than replay, and 5 times is missed; replay also gained from the faster store. The node misses
+its 10 s, and the replica's 3 s and the p99 were each missed in one run of three.
+
+The timeouts after a rack's return on 15 machines (`fleet.md`) began when the nodes became ready, not during the transfer. The
+delay of leadership applied only above 2,000 changes per second on a loop, and those loops had about 950. That is an inference from
+the code and the timeline; it was not reproduced.
