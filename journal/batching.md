@@ -58,7 +58,7 @@ Median write in ms at 30,000 payments/s, four one-second samples each:
 Spinning is a little faster, and takes the CPU that the compiler and checkpoints need. At 23,000/s through
 a rack restart, 250 µs gave a median of 9.0 ms and 400 µs gave 13.8 ms, for the same CPU (374 and 377 µs);
 that pair also differs by two read fixes. At low load nothing is timed: pacing starts at 24 unanswered
-requests. `log.batch.interval` times only the log entries; it was not measured.
+requests. [timed-batching.md](timed-batching.md) has a later comparison.
 
 Binding left spikes of 50-200 ms without any long cycle or slow fsync. A bound loop cannot leave a CPU
 that a collector thread has taken, and then waits a whole time slice on every hop. Write p99 in ms over

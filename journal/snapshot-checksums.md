@@ -40,3 +40,22 @@ cache removes two.
 Units of 512 B would keep the file under the target of 128 B per edge. They stay at 128 B: vertex
 lookups and shards that outgrow the location cache would read 1 KiB per lookup, and a running replica
 misses the target anyway because of its delta.
+
+## Recovering the bytes
+
+Format 4 takes the bytes from the indexes instead, whose fields were wider than most lists need. Bytes per edge, with vertex
+properties and without sections; the full shard is `StoreBenchmark` with one shard at scale 1/64.
+
+| Version, cumulative | 470,000 edges | 9.4M edges |
+|---|--:|--:|
+| Format 2 | 129.9 | 131.9 |
+| Bit-packed block offsets; identity entries with 8 hash bits | 126.5 | 128.5 |
+| 6 hash bits; vertex slots of 8 B instead of 12 below 4 GiB | 125.8 | 127.8 |
+
+The small shard misled: a full one takes 2 B more, which fits versions that need a fourth varint byte. By arithmetic,
+6 hash bits make one in five lookups of an absent edge in a long list scan 16 records.
+
+There is no format 3. Opening does not verify the version field, and one flipped bit would turn 2 into 3.
+
+In three simultaneous runs each, reads took 1.60, 1.61 and 1.63 times the reference with format 2 (36-41 µs), and 1.60, 1.62
+and 1.69 times with format 4 (35-46 µs). That is within the noise of 0.1. The output hashes were equal.

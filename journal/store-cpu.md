@@ -59,3 +59,4 @@ memory per leader to save about 5% of server CPU, and it is empty after a failov
 A snapshot of the workload takes 130 B per edge with vertex properties and checksums, and a delta that
 holds a whole shard 225 B. A replica that has grown by a seventh since its checkpoint takes 154 B,
 without outcomes and the location cache (4 B per edge at this size, 0.2 B for a full shard).
+[Packed indexes](snapshot-checksums.md#recovering-the-bytes) later saved 4 B per edge.

@@ -36,3 +36,26 @@ read while the node runs, so its pages would only displace snapshot pages.
   leave it half updated.
 - **The witness names only the WAL position.** The WAL names each shard's commit point, so a missing or old segment or
   snapshot shows as a gap. No list of files has to be kept current.
+
+## Shared WAL against one fsync per shard
+
+Commit `02b8d4c` has the other design, and `a50db51` removes it. With `-Draftgraph.experiment.wal_per_shard=true`, each
+replica has a pre-written file and a thread of its own, which does unpaced group commits with direct I/O. Only the write path
+exists: no recovery and no witness. A loop still learns of durability in the order of its submissions. The commit
+has one Error Prone warning, so build it without `-Werror`.
+
+The method is in [timed-batching.md](timed-batching.md): 32 replicas per node, one disk, three alternating windows.
+Costs are per offered payment, so they are understated under overload.
+
+| Payments/s | WAL | Write p50, ms | Write p99, ms | CPU, µs | Fsyncs | KiB written |
+|--:|---|---|---|---|---|---|
+| 1,000 | Shared | 8.0, 3.8, 3.0 | 26, 10, 8 | 3,268, 3,000, 2,960 | 2.6-4.8 | 13-23 |
+| | Per shard | 7.3, 3.6, 3.0 | 34, 10, 8 | 3,078, 3,378, 2,999 | 5.6-5.9 | 38-40 |
+| 9,000 | Shared | 10.9, 10.5, 10.2 | 22, 20, 21 | 556, 501, 494 | 0.22-0.24 | 2.7-3.5 |
+| | Per shard | 73, 59, 53 | 1,810, 2,507, timeout | 624, 645, 635 | 1.9 | 11-12 |
+| 14,000 | Shared | 12.9, 18.0, 13.9 | 31, 2,134, 29 | 383, 387, 376 | 0.14 | 2.6-3.0 |
+| | Per shard | 719, 149, 74 | Timeouts | Overloaded | 1.0-1.4 | 6-9 |
+
+The shared WAL stays. At 9,000/s the 16,700 fsyncs a second of separate files saturate the cores. Their one possible
+advantage, that a write never waits for another shard's sync, was not measurable at low load. Several disks per node,
+paced syncs per shard and `io_uring` were not tried.
