@@ -27,7 +27,7 @@ backlog, and consumers subscribe again.
 |---|--:|--:|--:|
 | 1b9de79 | 236 | 141 | 189 |
 | Just before 176a54e | 82 | 83 | 93 |
-| The same with `node.async_teardown: false` | 203 | 200 | |
+| The same with `node.async_teardown: false` | 203 | 200 | 205 |
 
 The last row also applies when the helper dies with the node, as under the kernel's OOM killer. The goal of 50 ms is missed.
 
