@@ -25,6 +25,7 @@
 | Override runs, 1 of 300 | **Data loss.** A move had finished in the old history while its source was overridden. The other replicas discarded their data, and the new map then deleted the only copy | Keep a replica that an override made an indispensable voter |
 | Override runs, 2 or more of 6,000 | **Divergence.** Two replicas had copied the log only up to the configuration before the override, and elected one another under it | Campaign only with an entry of the present epoch |
 | Simulator, 4 of 8,000 | With a small `repair.rate` a repair took over a minute. Each request reserved a whole chunk, and replies that ended with their segment were far smaller | Reserve the size of recent replies |
+| Override runs, seed 17500 | That first fix still deleted the replica once its group had three voters. After a power loss, recovery waited for it forever | Delete it only when a peer's applied configuration shows its removal |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 

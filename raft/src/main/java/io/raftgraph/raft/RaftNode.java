@@ -263,10 +263,6 @@ public final class RaftNode {
     return log.appliedIndex();
   }
 
-  public long lastTerm() {
-    return log.lastTerm();
-  }
-
   public long lastIndex() {
     return log.lastIndex();
   }

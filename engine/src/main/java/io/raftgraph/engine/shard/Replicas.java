@@ -8,7 +8,6 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HardState;
 import io.raftgraph.raft.HistoryEpochs;
-import io.raftgraph.raft.RaftNode;
 import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +36,7 @@ public final class Replicas implements Topology.Listener {
   private final Topology topology;
   private final Platform platform;
   private final LoopStorage storage;
+  private final RemovalCheck removalCheck;
   private final @Nullable Replica[] replicasByShard;
   private final List<ReplicaListener> listeners = new ArrayList<>();
 
@@ -58,6 +57,7 @@ public final class Replicas implements Topology.Listener {
     this.topology = loop.getTopology();
     this.platform = loop.getNode().getPlatform();
     this.storage = storage;
+    this.removalCheck = new RemovalCheck(loop, this, this::deleteIfUnassigned);
     this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
     loop.getMessenger()
         .register(
@@ -212,24 +212,17 @@ public final class Replicas implements Topology.Listener {
         && topology.getReplicaNodes(shard).contains(loop.getNodeId());
   }
 
-  /**
-   * A move that finished in the overridden history says nothing about the new one, whose only copy
-   * may be here.
-   */
-  private static boolean isNeededAfterOverride(Replica replica) {
-    RaftNode raft = replica.getRaft();
-    return HistoryEpochs.getEpoch(raft.lastTerm()) > 0
-        && Stream.of(raft.configuration(), raft.committedConfiguration())
-            .anyMatch(
-                members ->
-                    members.isVoter(replica.getLoop().getNodeId())
-                        && members.voters().size() == members.quorumSize());
+  private void deleteIfUnassigned(Replica replica) {
+    if (!isAssigned(replica.getShard())) {
+      delete(replica);
+    }
   }
 
   private void reconcile(int shard) {
     Replica replica = get(shard);
     if (replica != null && !isAssigned(shard)) {
-      if (isNeededAfterOverride(replica)) {
+      if (RemovalCheck.isRequired(replica)) {
+        removalCheck.queryPeers(shard);
         hasPostponedDeletion = true;
       } else {
         delete(replica);

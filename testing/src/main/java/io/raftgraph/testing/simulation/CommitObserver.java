@@ -96,7 +96,7 @@ final class CommitObserver implements ReplicaListener {
   public void onEntryApplied(Replica replica, Entry entry) {
     Group group = groups.get(replica.getShard());
     int epoch = HistoryEpochs.getEpoch(replica.getTerm());
-    group.appliedEpoch = Math.max(group.appliedEpoch, epoch);
+    group.appliedEpoch = Math.max(group.appliedEpoch, HistoryEpochs.getEpoch(entry.term()));
     List<Entry> entries = group.logs.get(epoch);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
