@@ -22,13 +22,23 @@ abandoned with a probability of 20%. The graph was rebuilt from the delivered ch
 | P9 | Each id appears once per half, and a repeated request returns `duplicate` with the same results |
 | Docs | Conditions, atomicity in a shard, snapshot handover, and no key or value in a log, metric or error |
 
-The read check is sensitive: 27-44% of the recorded reads fail it if they are dated 500 ms later.
+From `d0ec6e5` on, nodes had three or four event loops, and the check also covered these:
+
+| Feature | Check |
+|---|---|
+| Reads from any loop | No read of a vertex or its out edges shows a part of a request. A leader read is no older than any earlier read or delivery |
+| Cached plans | Traversals vary in label, limit, window, filter and result. Order and `truncated` must be exact |
+| Compressed entries | One write in 16 has 9 to 64 mutations, which move the timestamps of edges |
+| `SubscribeMany` | Three consumers of all shards, with their own protobuf code, use credit and filters, and cancel and resume inside batches |
+| Backlog, snapshots | A second node is killed as soon as the first has restarted. Bits flip in the snapshots of a running node |
+
+The read check is sensitive: 27-53% of the recorded reads fail it if they are dated 500 ms later.
 
 ## Runs
 
 Faults: SIGKILL of one, two and all nodes; SIGSTOP of one and two; SIGTERM; loss of all witnesses; wiped and restored
 disks; flipped bits in each file type; truncated and deleted files; drain and rebalance during those. The machine was
-shared, and the load was 150-350 acknowledged writes/s including outages. Network cuts and power loss were not tested.
+shared, and the load was about 50-350 acknowledged writes/s including outages. Network cuts and power loss were not tested.
 
 | Build | Cluster | Scenarios | Acknowledged writes | Checked reads | Changes | Violations |
 |---|---|--:|--:|--:|--:|---|
@@ -45,13 +55,28 @@ shared, and the load was 150-350 acknowledged writes/s including outages. Networ
 | `9e916ee` | as above, ports below the ephemeral range | 8 | 41,338 | 67,686 | 103,518 | none |
 | `9e916ee` | as above | 8 | 32,531 | 61,620 | 81,032 | none |
 | `65f3798` | as above, with fix 9 | 8 | 36,485 | 62,187 | 91,776 | none |
+| `d0ec6e5` | the five clusters of `9e83dc4`, in total | 30 | 127,907 | 300,573 | 808,126 | none |
+| `d0ec6e5` | rolling upgrade from `1b9de79` | 1 | 26,564 | 50,957 | 165,329 | finding 10: an old node stopped, so P7 failed |
+| `9e83dc4` | 64 shards | 8 | 22,105 | 55,935 | 137,083 | none |
+| `9e83dc4` | 8 shards, a checkpoint per 128 KiB | 8 | 26,963 | 63,012 | 169,983 | none |
+| `9e83dc4` | as above; `1b9de79` ran first, until all nodes were killed | 5 | 12,163 | 32,815 | 73,683 | none |
+| `9e83dc4` | 4 shards, long outages | 6 | 39,858 | 81,898 | 246,895 | none |
+| `9e83dc4` | 5 nodes, moves, 1 MiB retention | 3 | 22,805 | 49,967 | 140,182 | none |
 
-Four membership commands in the runs with moves exited with `UNAVAILABLE` while all five nodes were killed. Two earlier
+Eight membership commands in the runs with moves exited with `UNAVAILABLE` while all five nodes were killed. Two earlier
 runs were discarded, because the recorder used a stale pid and so did not kill the intended node.
 
 The interface check sent about 200 boundary and malformed requests, 4,000 randomly altered ones, and about 110 commands.
 On AMLSim, the known answers and 1,500 traversals, aggregates, shortest paths and cycle searches equalled a computation
 from the CSV file. A backup, restored into another shard count, gave an equal export.
+
+The recorder is too slow to hit a narrow race between threads, so a second check used the Java client. Each request
+rewrote all 24 edges of one of 8 vertices with a new generation number. 128 readers required 24 edges of one generation,
+and from a leader no older one than any response or delivery had shown. Each node was paused, given leaderships and killed.
+On `9e83dc4`, 3,438,265 traversals beside 84,861 writes gave no violation and no error; so did 2,604,525 on `d0ec6e5`.
+
+A data directory of `1b9de79` with 50,000 vertices and 400,000 edges gave an equal export and equal streams in a build
+shortly before `e2339da`. Its resume tokens and its backup worked there too.
 
 ## Fixed findings
 
@@ -66,13 +91,16 @@ from the CSV file. A backup, restored into another shard count, gave an equal ex
 | 7 | A flipped bit in the identity file could stop a node's start (found by reading the code) | The file had no checksum |
 | 8 | `HEAD /health/live` got 404. Unclear errors for an HTTP port in `--address`, too few addresses in `admin init`, and a deleted node directory | |
 | 9 | A restarted node could not bind its peer port, which was in the kernel's ephemeral range | Another node's dial got that port as its source, connected to itself, and took its own hello for the reply. A reply that is not empty now resets the connection |
+| 10 | In a rolling upgrade, an old node stopped at a compressed log entry | The peer protocol had kept its version. Now the builds refuse each other, the upgraded node stays unready, and the old majority goes on serving. Such an upgrade must stop all nodes |
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.
 
 ## Open findings
 
-- A Neptune edge file needs its vertex file in the same import, or `--vertex-label`, even if the vertices are in the cluster.
+- `LinkMonitor` can warn that a node "answers only through" another one just after that node has restarted.
+- On a saturated cluster, three `admin transfer-leader` commands to a node that had been paused once took about 27 s
+  together. No request failed, and the cause is unknown.
 - An HTTP client that half-closes its connection gets no response. An oversized body without `Expect: 100-continue` is
   refused only after it has been read.
 - `delete_vertex` of a vertex with edges, and `delete_edges`, return version 0.
