@@ -1,5 +1,7 @@
 # Thirty machines: packets are the limit
 
+The [second series](#second-series-wake-ups-are-the-limit) supersedes the results and the default described before it.
+
 All figures are single runs with TLS, on virtual machines that share their hosts. Servers have 4 cores, 16 GiB and 24 GB
 of free disk; generators have 8 cores. The network is a user-space tunnel that uses the machine's own cores.
 Between ten pairs, the median round trip was 1.6 to 4.6 ms (p99 3.4 to 9.8), and one connection carried 69 to 216 MB/s.
@@ -114,6 +116,77 @@ writes and the witness. Four checked runs had 0 violations in 2.1M answers, and 
 saturated by retried requests, compilation and the opening of 32 replicas. Normal priority for the compiler did not help,
 nor did normal priority for background threads. Without load, every shard had a leader after 19 s.
 
-## Not run
+## Not run in the first series
 
 The 20-minute outage, `full-fanout`, a search for the highest rate on 30 machines, and repetitions.
+
+## Second series: wake-ups are the limit
+
+These runs came after one read call per node and hop, on the same kind of machines, always with 300 consumers. Latencies are
+p50 / p99 in ms. [Performance](../docs/performance.md) has the 20-minute outage and the steady rates. All five checked runs with
+600M edges had 0 violations, including an overloaded one.
+
+### The loader starved itself
+
+Three of five loaders failed after 2 minutes with `OVERLOADED` or a timeout from shard 0, which holds the largest merchant and
+had 3.5 times the median shard's changes. The loaders' only limit was 960 requests of 256 KiB in total, which far exceeds one shard's
+8 MiB of uncommitted entries. They now have 16 per shard. The two survivors took 301 s, and the other three shares then took 281 s,
+with default retention and 11 to 14 GB of each disk free. Five loaders at once were repeated only with 60M edges (63 s).
+
+### `peer.batch.interval: auto`
+
+The first version passed each batch to the writing loop as a task, which could wake it, and had a timer per peer. Loops now append
+under a lock, and the writing loop serves all its peers in one wake-up. The two versions were not compared.
+
+The default follows the number of peers. The measured round trip was rejected without a trial: it includes the loops' own pacing,
+so it would rise with load, and a distant network is not necessarily short of packets. The price is that small clusters on
+a slow network need the setting:
+
+| 6 nodes, payments/s | Check with 0 | Check with 2 ms | Network writes per payment |
+|--:|--:|--:|--:|
+| 15,000 | 66 / 309 | 50 / 172 | 2.8, 0.7 |
+| 17,500 | 88 / 610 | 67 / 326 | 2.3, 0.6 |
+| 20,000 | 147 / timeout | 72 / 342 | 2.1, 0.5 |
+
+A temporary build switched variants every 8 s in one run on 30 nodes at 30,000/s, with 4 loops. Its base had a 3 ms interval for
+peers and for each client's responses, and lingered at least 20 ms. 77 checkpoints after the import made the run noisy.
+
+| Variant | Check | Write | Packets sent per second by one node |
+|---|--:|--:|--:|
+| Base, twice | 82 / 558, 77 / 373 | 62 / 249, 66 / 293 | 10,900, 11,600 |
+| No interval for responses | 89 / 776 | 58 / 342 | 11,700 |
+| Default linger | 68 / 310 | 57 / 197 | 11,300 |
+| `node.cycle_interval` 0; 1.5 ms | 70 / 486; 62 / 245 | 54 / 260; 63 / 181 | 11,800; 11,700 |
+| Both intervals 1 ms, linger 10 ms | 76 / 263 | 70 / 184 | 17,400 |
+| Both intervals 2 ms; 5 ms | 84 / 835; 62 / 1,536 | 67 / 454; 53 / 1,798 | 13,300; 8,800 |
+| No intervals, default linger | 121 / 493 | 118 / 347 | 21,400 |
+
+Only the last median stands out, so the interval for responses and the minimum linger were dropped.
+`log.batch.interval` of 3 ms against 0, alternated three times in the next run, gave a median write of 52, 51 and 52 ms against
+47, 51 and 52, and 1.16, 1.22 and 1.13 cores against 1.20, 1.30 and 1.16. The setting was removed.
+
+### Fewer loops than cores
+
+With 4 loops, rescheduling interrupts and context switches were the largest items of the profile, and the busiest machines had
+the most stolen time. At 30,000/s a node used about 1.6 cores with 4 loops and 1.15 with 2, and checks took 77 / 373 against
+49 / 157. The first run also had more checkpoints, so the gain is overstated. Later runs used 3. The default stays one per core,
+because an ordinary network has no tunnel thread that preempts the bound loops.
+
+### A saturated loop starved its own Raft messages
+
+In the first run at 50,000/s, a test suite was running on one server by mistake. A shard that it led answered `NO_QUORUM`,
+deliveries were up to 47 s late, and the node promoted 4.8 GB to its old generation. The code allowed exactly that: a loop gave
+tasks from other loops 500 µs per cycle, however long it spent on sockets and reads, and their queue has no bound. With shared
+batches most messages arrive as such tasks. The time now grows by 250 µs per cycle while a backlog lasts.
+
+A unit test checks that the backlog stays bounded. The cause of the 47 s is inferred, not confirmed: the next run at 50,000/s had no failed request,
+but also no competing process. Six nodes overloaded at 25,000/s still delayed some deliveries by over 9 s.
+
+### Open
+
+- One slow machine sets the tail. During the outage one server lost 1.3 cores to other guests, at the times when a second test
+  cluster was under load. It kept its leaderships, and check p99 was above 3 s for about 60 s in total.
+- The rack's repair took 55 s with 0.2 to 0.5 idle cores on the restarted machines. They opened their last replica only after 23 to 34 s,
+  so most repaired in two waves. One generator's worst second came 4 s after the restart, about when they began to listen; it was not traced.
+- While a node starts, `LinkMonitor` can choose a relay to it and warn about the network, although its connections are only incomplete.
+- Not run: a rack outage above 30,000/s, the default number of loops on the final build, and repetitions.
