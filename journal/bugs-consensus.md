@@ -52,3 +52,16 @@ Read by a model that did not write them.
 | Pauses keep event order (c3c6d54) | As strict. A pause lasts as long as before, and no check changed. The lost orderings, a connect notice overtaking its disconnect, cannot occur: `Peer` reports both under one lock. Loops and messages are still reordered by their own random delays |
 | Relayed calls are not duplicated (ba186f3) | Right, and slightly wider than needed. `Platform.send` promises at most one delivery, and `PeerLink` never resends a frame. The change also stops duplicating other messages inside a relayed batch; those are still duplicated on direct links and reach the same handlers |
 | The backfill's timeout (d49c1c6, ba186f3) | Weaker in one intended respect: a backfill that advances may take 5 minutes more. Everything else must still settle in 60 s, except a move whose destination is backfilling. Progress is summed over the cluster, so a stuck backfill is reported only when the others end; it is still reported. Accepted |
+
+A fourth change: seed 54340 waited for the log of an override that a power loss had undone. The observer now takes the epoch
+from the applied entry, not from the replica's term. A model that did not write it found it as strict: the comparison of entries
+is unchanged, and a lasting override still advances the epoch with its first entry.
+
+## Open
+
+| Seed | Commit | Finding | Likely fix |
+|---|---|---|---|
+| 83397 | 9e83dc4 | A shard stalls. The leader's segment is corrupt, and both followers need later entries of that segment. Apparently no repair can use it, and the checkpoint that would supersede it cannot commit. The stall ended the run before the history check | Serve the intact records after the damage, or write a snapshot without a commit |
+| 51550, override run | 9e83dc4 | **Divergence in a replaced history.** A power loss undid one replica's deletion, while the other had deleted its data and forgotten the new epoch. With the overriding replica down, the two elected a leader in the old epoch | Persist the new epoch's term when discarding |
+| 56750, override run | 9e83dc4 | All three replicas wait for a backfill that stops advancing. Not traced | |
+| 28390, override run | b8eb11b | A move and its backfill had not ended at the timeout. Not traced; the seed passes at 9e83dc4, where it is another run | |

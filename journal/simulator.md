@@ -60,9 +60,12 @@ small at this size. The 300-node rack failure took 1,020 ms instead of 20, which
 |---|---|---|
 | Seeds 1 to 100,000: 2.2M faults, 107M requests, 1.5M elections, 215,000 repairs, 22,000 moves | aad5300 | 1 failed |
 | Seeds 1 to 100,000 | 1b9de79 | 0 failed |
+| 50,000 seeds, with override runs; stopped for a fix | b8eb11b | 3 failed, all in override runs |
+| Seeds 1 to 100,000, with 10,000 override runs | 9e83dc4, before its last rebase | 3 failed; see `bugs-consensus.md` |
+| `FaultSoak`, 60 minutes: 2.22M operations, 990 faults | 176a54e | No violation |
 | `FaultSoak`, 2 x 60 minutes: 2.07M operations, 867 faults | d49c1c6 with the relay connected | No violation |
 | `FaultSoak`, 2 x 32 minutes: 707,000 operations, 323 faults | ba186f3 | No violation |
 | `FaultSoak`, 2 x 12 minutes: 589,000 operations | aad5300 | No violation |
 
-The failure is seed 21805, a divergence in a cluster with one replica per shard. A shard moved back to an
+The failure at aad5300 is seed 21805, a divergence in a cluster with one replica per shard. A shard moved back to an
 earlier node, whose repair stopped at an old configuration with itself as the only voter, and it elected itself.
