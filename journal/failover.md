@@ -38,3 +38,17 @@ About 0.1% of checks took 120 ms, only while all three replicas were up. Reading
 `f421c6e` (traps) against `7fc08d8` (none), six nodes at 30,000 payments/s, three runs each. Outages were 1,679, 635 and
 2,507 ms against 360, 457 and 1,253 ms. The host was contended in the runs of 1,679, 2,507 and 1,253 ms. Quiet runs
 cost 535 against 562-565 µs of CPU per payment.
+
+## Writes behind the backlog
+
+Serving a backlog newest first kept the writes of a failover waiting. They now bypass the queue, up to a limit. At 62,000/s in 60 s
+runs, the slowest write took 168 and 243 ms before, and 116 ms after. Clients also send only copies of reads to a cold node.
+
+## Short runs misled again
+
+Three 60 s runs with 12M to 18M edges had 99.87 to 99.92% timely checks at 62,000/s, and yet every full run from 48,000/s up failed.
+A full run examines about 15% more edges per check, and is long enough to meet contention on the host. It also contains a phase that a
+short run ends before. For 20 s or more after catching up, the restarted nodes lead nothing, while the survivors replicate to them again.
+The runs at 50,000 and 52,000/s both collapsed in seconds 213 to 228, with 4 to 5 cores of steal time. I first blamed only the host, but
+equal times suggest that the phase itself causes or invites it. The cause was not separated. Next: return leadership sooner, or let
+the restarted nodes coordinate reads meanwhile.

@@ -43,3 +43,9 @@ Most gains are smaller than the difference between two runs, so they are read fr
 
 Estimated and not built: a cache of encoded list results (5%, for 14 to 28% more memory on leaders), and a second, flat executor
 for the commonest traversals (12%, but the semantics would be written twice).
+
+## The total
+
+Steady searches with 10 s trials gave 46,265 payments/s twice for `1b9de79`, and 58,423, 58,423 and 70,108 for `1ed8b31` on another
+machine: 1.26 times as much. The rated load rose by more, mostly because a failover and a repair now cost less. `1b9de79` passed at
+14,000/s on a host that may have been slower, and was not searched again.
