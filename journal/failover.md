@@ -46,7 +46,7 @@ runs, the slowest write took 168 and 243 ms before, and 116 ms after. Clients al
 
 ## Short runs misled again
 
-Three 60 s runs with 12M to 18M edges had 99.87 to 99.92% timely checks at 62,000/s, and yet every full run from 48,000/s up failed.
+Three 60 s runs with 12M to 18M edges had 99.87 to 99.92% timely checks at 62,000/s, and yet every full run from 45,000/s up failed.
 A full run examines about 15% more edges per check, and is long enough to meet contention on the host. It also contains a phase that a
 short run ends before. For 20 s or more after catching up, the restarted nodes lead nothing, while the survivors replicate to them again.
 The runs at 50,000 and 52,000/s both collapsed in seconds 213 to 228, with 4 to 5 cores of steal time. I first blamed only the host, but
