@@ -291,7 +291,7 @@ public final class ShardState implements AutoCloseable {
         applyHiddenRecord(entry.hiddenKind(), entry.body());
         continue;
       }
-      change.decode(entry.body()).applyTo(graph);
+      change.decode(entry.body()).applyTo(graph.getMutations());
       if (!change.isVertex()) {
         deleteCount += change.isPut() ? 0 : 1;
         updateLink(

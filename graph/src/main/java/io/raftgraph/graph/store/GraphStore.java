@@ -18,23 +18,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Any read or mutation may raise {@link io.raftgraph.storage.file.CorruptFileException}. The
  * store may then lack mutations, and the owner must close it.
  */
-public final class GraphStore extends GraphView implements GraphMutations, AutoCloseable {
+public final class GraphStore extends GraphView implements AutoCloseable {
   /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
   private static final long MAX_BACKLOG_BYTES = 1 << 30;
 
-  private static final Slice NO_PROPERTIES = new Slice();
+  
 
   private final StoreLock lock = new StoreLock();
-  private final MutationQueue queue = new MutationQueue();
+  private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
-  private MutationEncoder encoder;
+  
 
   /** Precedes the queue. Null if empty. While it is not, a read may change the deltas. */
   private volatile @Nullable MutationBacklog backlog;
 
   private Snapshot snapshot;
-  private boolean isClosed;
   private long frozenGeneration;
   private long installedGeneration;
 
@@ -48,8 +47,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     this.snapshot = snapshot.retain();
     resetSnapshotCaches();
     deltas[0] = new Delta(labels);
-    encoder = new MutationEncoder(labels, propertyPrefixes);
-  }
+    queue = new MutationQueue(this); }
 
   @Override
   public Snapshot getSnapshot() {
@@ -64,77 +62,9 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     return rowFinder.findVersion(this, vertex, hash);
   }
 
-  @Override
-  public void putVertex(Slice vertex, long version, Slice properties) {
-    if (version <= 0) {
-      throw new IllegalArgumentException("version must be positive, but is " + version);
-    }
-    encoder.writeVertex(vertex, version, properties, queue.getOutput());
-    finishMutation();
-  }
-
-  @Override
-  public void deleteVertex(Slice vertex) {
-    encoder.writeVertex(vertex, 0, NO_PROPERTIES, queue.getOutput());
-    finishMutation();
-  }
-
-  @Override
-  public void insertEdge(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice properties) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    encoder.writeEdge(
-        MutationEncoder.INSERT_EDGE,
-        vertex,
-        direction,
-        label,
-        neighbor,
-        key,
-        timestampMs,
-        version,
-        properties,
-        queue.getOutput());
-    finishMutation();
-  }
-
-  @Override
-  public void putEdge(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice properties) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    encoder.writeEdge(
-        MutationEncoder.PUT_EDGE,
-        vertex,
-        direction,
-        label,
-        neighbor,
-        key,
-        timestampMs,
-        version,
-        properties,
-        queue.getOutput());
-    finishMutation();
-  }
-
-  @Override
-  public void deleteEdge(
-      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
-    notifyListeners(vertex, direction, label, neighbor, key);
-    encoder.writeEdgeDeletion(vertex, direction, label, neighbor, key, queue.getOutput());
-    finishMutation();
+  /** Returns the receiver of this store's mutations, which is valid until the store is closed. */
+  public GraphMutations getMutations() {
+    return queue;
   }
 
   /**
@@ -203,10 +133,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
   public void applyBacklog(long byteCount) {
     MutationBacklog current = backlog;
     if (current != null) {
-      current.applyBytes(byteCount);
-      if (current.getSizeBytes() == 0) {
-        backlog = null;
-      }
+      current.applyBytes(byteCount); discardEmptyBacklog();
     }
   }
 
@@ -244,7 +171,8 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     propertyPrefixes = propertyPrefixes.copy();
     deltas = new Delta[frozenDeltas.length + 1];
     deltas[0] = new Delta(labels);
-    encoder = new MutationEncoder(labels, propertyPrefixes);
+    queue.labels = labels;
+queue.propertyPrefixes = propertyPrefixes;
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
     return frozen;
   }
@@ -297,9 +225,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
   @Override
   public void close() {
     beginUpdate();
-    isClosed = true;
-    endUpdate();
-    releaseLayers();
+    releaseLayers(); endUpdate();
     freeLocationCache();
     MutationBacklog current = backlog;
     backlog = null;
@@ -317,7 +243,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
         locationCache.free();
         locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
       }
-      queue.applyTo(this);
+      queue.applyMutations();
     }
   }
 
@@ -347,9 +273,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     if (current == null || !current.applyPartition(firstHash, lastHash)) {
       return false;
     }
-    if (current.getSizeBytes() == 0) {
-      backlog = null;
-    }
+    discardEmptyBacklog();
     return true;
   }
 
@@ -376,15 +300,9 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     }
   }
 
-  private void finishMutation() {
-    beginChange();
-    queue.finishMutation();
-    if (queue.isFull()) {
-      applyQueue();
-    }
-  }
+  private void discardEmptyBacklog() { if (getBacklogBytes() == 0) { backlog = null; } }
 
-  private void notifyListeners(
+void notifyListeners(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (!edgeListeners.isEmpty()) {
       for (EdgeListener listener : edgeListeners) {
@@ -393,7 +311,7 @@ public final class GraphStore extends GraphView implements GraphMutations, AutoC
     }
   }
 
-  private void beginChange() {
+  void beginChange() {
     checkOpen();
     modificationCount++;
   }

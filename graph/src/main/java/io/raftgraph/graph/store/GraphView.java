@@ -18,7 +18,7 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
 
   @Nullable DeletedPages deletedPages;
 
-  private boolean closed;
+  boolean isClosed;
 
   GraphView(Delta[] deltas, SymbolTable labels, SymbolTable propertyPrefixes) {
     this.deltas = deltas;
@@ -67,17 +67,13 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   void applyQueueFor(int vertexHash, boolean includesEdges) {}
 
   final void checkOpen() {
-    if (closed) {
-      throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+    if (isClosed) { throw new IllegalStateException(getClass().getSimpleName() + " is closed");
     }
   }
 
   /** Drops this view's references to its layers. Later calls do nothing. */
   final void releaseLayers() {
-    if (closed) {
-      return;
-    }
-    closed = true;
+    if (isClosed) { return; } isClosed = true;
     modificationCount++;
     for (Delta delta : deltas) {
       delta.references.release();

@@ -1,7 +1,6 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
-
 /**
  * Encodes mutations as self-contained bytes for {@link MutationApplier}:
  *
@@ -12,67 +11,90 @@ import io.raftgraph.protocol.wire.WireWriter;
  *
  * This is the only place that adds symbols, so their ids follow log order. Not thread-safe.
  */
-final class MutationEncoder {
+abstract sealed class MutationEncoder implements GraphMutations permits MutationBatch, MutationQueue {
   static final byte SET_VERTEX = 0;
   static final byte INSERT_EDGE = 1;
   static final byte PUT_EDGE = 2;
   static final byte DELETE_EDGE = 3;
 
   private static final Slice ROW_KEY = new Slice();
+  private static final Slice NO_PROPERTIES = new Slice();
 
-  private final SymbolTable labels;
-  private final SymbolTable propertyPrefixes;
+  WireWriter output = new WireWriter(0);
+  SymbolTable labels;
+  SymbolTable propertyPrefixes;
+
   private final Slice neighborLabel = new Slice();
+  private int idOffset;
+  private int bodyOffset;
 
   MutationEncoder(SymbolTable labels, SymbolTable propertyPrefixes) {
     this.labels = labels;
     this.propertyPrefixes = propertyPrefixes;
   }
 
-  /** Returns the hash of the vertex that the mutation at {@code offset} changes. */
-  static int getVertexHash(byte[] array, int offset) {
-    return ShortRanges.getInt(array, offset + 1);
+  @Override
+  public void putVertex(Slice vertex, long version, Slice properties) {
+    if (version <= 0) {
+      throw new IllegalArgumentException("version must be positive, but is " + version);
+    }
+    writeVertex(vertex, version, properties);
   }
 
-  /** A {@code version} of 0 deletes the row. */
-  void writeVertex(Slice vertex, long version, Slice properties, WireWriter output) {
-    ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX));
-    int bodyOffset = output.beginDelimited();
-    PropertyCodec.compress(properties, propertyPrefixes, output.writeVarint(version));
-    output.endDelimited(bodyOffset);
+  @Override
+  public void deleteVertex(Slice vertex) {
+    writeVertex(vertex, 0, NO_PROPERTIES);
   }
 
-  /** {@code kind} is {@link #INSERT_EDGE} or {@link #PUT_EDGE}. */
-  void writeEdge(
-      byte kind,
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      long timestampMs,
-      long version,
-      Slice properties,
-      WireWriter output) {
-    ListId.writeId(vertex, direction, labels.intern(label), label, output.writeByte(kind));
-    int bodyOffset = EdgeRecord.beginRecord(timestampMs, output);
-    int labelId = labels.intern(VertexIds.getLabel(neighbor, neighborLabel));
+  @Override
+  public void insertEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) {
+    beginEdge(INSERT_EDGE, vertex, direction, label, neighbor, key, timestampMs);
+    endPut(INSERT_EDGE, version, properties);
+  }
+
+  @Override
+  public void putEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) {
+    beginEdge(PUT_EDGE, vertex, direction, label, neighbor, key, timestampMs);
+    endPut(PUT_EDGE, version, properties);
+  }
+
+  @Override
+  public void deleteEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    beginEdge(DELETE_EDGE, vertex, direction, label, neighbor, key, 0);
+    endMutation(DELETE_EDGE);
+  }
+
+  /** Runs before a mutation of an edge half is encoded. It may replace {@link #output}. */
+  void beforeEdgeChange(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
+
+  /** Runs after each mutation is appended to {@link #output}. */
+  abstract void finishMutation(byte kind, int vertexHash);
+
+  private void writeVertex(Slice vertex, long version, Slice properties) {
+    idOffset = ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX));
+    bodyOffset = output.beginDelimited();
+    endPut(SET_VERTEX, version, properties);
+  }
+
+  private void beginEdge(byte kind, Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs) {
+    beforeEdgeChange(vertex, direction, label, neighbor, key);
+    idOffset = ListId.writeId(vertex, direction, getLabelId(kind, label), label, output.writeByte(kind));
+    bodyOffset = EdgeRecord.beginRecord(timestampMs, output);
+    int labelId = getLabelId(kind, VertexIds.getLabel(neighbor, neighborLabel));
     EdgeRecord.writeIdentity(labelId, neighborLabel, neighbor, key, output);
-    PropertyCodec.compress(properties, propertyPrefixes, output.writeVarint(version));
-    output.endDelimited(bodyOffset);
   }
 
-  void writeEdgeDeletion(
-      Slice vertex,
-      EdgeDirection direction,
-      Slice label,
-      Slice neighbor,
-      Slice key,
-      WireWriter output) {
-    ListId.writeId(vertex, direction, labels.findId(label), label, output.writeByte(DELETE_EDGE));
-    int bodyOffset = EdgeRecord.beginRecord(0, output);
-    int labelId = labels.findId(VertexIds.getLabel(neighbor, neighborLabel));
-    EdgeRecord.writeIdentity(labelId, neighborLabel, neighbor, key, output);
+  private int getLabelId(byte kind, Slice label) {
+    return kind == DELETE_EDGE ? labels.findId(label) : labels.intern(label);
+  }
+
+  private void endPut(byte kind, long version, Slice properties) {
+    PropertyCodec.compress(properties, propertyPrefixes, output.writeVarint(version));
+    endMutation(kind);
+  }
+
+  private void endMutation(byte kind) {
     output.endDelimited(bodyOffset);
+    finishMutation(kind, ShortRanges.getInt(output.array(), idOffset));
   }
 }

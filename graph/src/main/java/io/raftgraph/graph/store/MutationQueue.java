@@ -3,31 +3,35 @@ package io.raftgraph.graph.store;
 import io.raftgraph.protocol.wire.WireWriter;
 
 /** The mutations that a {@link GraphStore} has encoded and not yet applied to its delta. */
-final class MutationQueue {
+final class MutationQueue extends MutationEncoder {
   private static final int MAX_BYTES = 16 << 10;
 
   /** The vertex hash of each mutation, with the sign bit set if it changes the vertex's row. */
   private final int[] vertexHashes = new int[MutationApplier.BATCH_SIZE];
 
-  private WireWriter buffer = new WireWriter();
+  private final GraphStore store;
   private int count;
   private int sizeBytes;
 
-  /** Returns the output for one mutation. {@link #finishMutation} must follow. */
-  WireWriter getOutput() {
-    return buffer;
-  }
+  MutationQueue(GraphStore store) {
+  super(store.labels, store.propertyPrefixes);
+  this.store = store;
+}
 
-  void finishMutation() {
-    byte[] array = buffer.array();
-    int rowFlag = array[sizeBytes] == MutationEncoder.SET_VERTEX ? Integer.MIN_VALUE : 0;
-    vertexHashes[count++] = MutationEncoder.getVertexHash(array, sizeBytes) | rowFlag;
-    sizeBytes = buffer.size();
-  }
+@Override
+void beforeEdgeChange(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+  store.notifyListeners(vertex, direction, label, neighbor, key);
+}
 
-  boolean isFull() {
-    return count == vertexHashes.length || sizeBytes >= MAX_BYTES;
+@Override
+void finishMutation(byte kind, int vertexHash) {
+  store.beginChange();
+  vertexHashes[count++] = kind == SET_VERTEX ? vertexHash | Integer.MIN_VALUE : vertexHash;
+  sizeBytes = output.size();
+  if (count == vertexHashes.length || sizeBytes >= MAX_BYTES) {
+    store.applyQueue();
   }
+}
 
   int getSizeBytes() {
     return sizeBytes;
@@ -43,13 +47,12 @@ final class MutationQueue {
     return false;
   }
 
-  void applyTo(GraphStore store) {
-    byte[] array = buffer.clear().array();
+  void applyMutations() { byte[] array = output.clear().array();
     int length = sizeBytes;
     count = 0;
     sizeBytes = 0;
     if (array.length > 2 * MAX_BYTES) {
-      buffer = new WireWriter();
+      output = new WireWriter();
     }
     store.applyMutations(array, length);
   }

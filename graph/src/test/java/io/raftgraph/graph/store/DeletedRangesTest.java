@@ -38,10 +38,10 @@ class DeletedRangesTest {
       int stride = isDelete || random.nextBoolean() ? 1 : 400;
       for (long timestampMs = start; timestampMs < start + 1000; timestampMs += stride) {
         if (isDelete) {
-          store.deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
+          store.getMutations().deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
           expected.remove(timestampMs);
         } else {
-          store.putEdge(
+          store.getMutations().putEdge(
               SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
           expected.add(timestampMs);
         }

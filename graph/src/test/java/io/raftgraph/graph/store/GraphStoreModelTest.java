@@ -108,18 +108,18 @@ class GraphStoreModelTest {
           }
         };
     mutateStore(mutation);
-    mutation.accept(storeWithoutCheckpoints);
+    mutation.accept(storeWithoutCheckpoints.getMutations());
   }
 
   private void mutateStore(Consumer<GraphMutations> mutation) {
     if (batch == null || random.nextInt(5) == 0) {
-      mutation.accept(store);
+      mutation.accept(store.getMutations());
       return;
     }
     int startOffset = batch.getSizeBytes();
     mutation.accept(batch);
     if (!store.addToBacklog(batch, startOffset, batch.getSizeBytes())) {
-      mutation.accept(store);
+      mutation.accept(store.getMutations());
       batch = new MutationBatch(store);
     }
   }
@@ -132,7 +132,7 @@ class GraphStoreModelTest {
     Slice key = identity.encodeKey();
     Half previous = model.getList(list).remove(identity);
     if (previous != null) {
-      storeWithoutCheckpoints.deleteEdge(vertex, list.direction(), label, neighbor, key);
+      storeWithoutCheckpoints.getMutations().deleteEdge(vertex, list.direction(), label, neighbor, key);
     }
     if (deletes) {
       mutateStore(target -> target.deleteEdge(vertex, list.direction(), label, neighbor, key));
@@ -149,7 +149,7 @@ class GraphStoreModelTest {
         target ->
             target.putEdge(
                 vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties));
-    storeWithoutCheckpoints.insertEdge(
+    storeWithoutCheckpoints.getMutations().insertEdge(
         vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties);
   }
 

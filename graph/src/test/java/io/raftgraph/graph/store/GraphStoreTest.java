@@ -39,7 +39,7 @@ class GraphStoreTest {
   void namesBeyondTheDictionaryLimitAreStored() {
     int nameCount = SymbolTable.MAX_ENTRY_COUNT + 100;
     for (int index = 0; index < nameCount; index++) {
-      store.putEdge(
+      store.getMutations().putEdge(
           encodeAccount(index),
           OUT,
           Slice.of("label" + index),
@@ -61,11 +61,11 @@ class GraphStoreTest {
 
   @Test
   void repeatedUpdatesDoNotGrowTheDelta() {
-    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 0, 1, EMPTY);
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 0, 1, EMPTY);
     takeCheckpoint(store);
     for (int version = 2; version < 20_000; version++) {
-      store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, version, version, EMPTY);
-      store.putVertex(SOURCE, version, encodeProperty("risk", "r" + version));
+      store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, version, version, EMPTY);
+      store.getMutations().putVertex(SOURCE, version, encodeProperty("risk", "r" + version));
     }
     assertThat(edges.open(store, SOURCE, OUT, LABEL).degree()).isEqualTo(1);
     assertThat(store.getDeltaBytes()).isLessThan(8 << 10);
@@ -75,7 +75,7 @@ class GraphStoreTest {
   void everyEdgeOfASupernodeWithEqualTimestampsIsFound() {
     int edgeCount = 60_000;
     for (int index = 0; index < edgeCount; index++) {
-      store.insertEdge(TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY, 0, index + 1, EMPTY);
+      store.getMutations().insertEdge(TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY, 0, index + 1, EMPTY);
       if (index == edgeCount / 2) {
         takeCheckpoint(store);
       }
@@ -100,7 +100,7 @@ class GraphStoreTest {
     for (int round = 0; round < 20; round++) {
       long start = round == 0 ? 0 : random.nextLong(40_000);
       for (long timestampMs = start; timestampMs < start + 5000; timestampMs++) {
-        store.deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
+        store.getMutations().deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
         expected.remove(timestampMs);
       }
       putEdgeAt(start + 2500);
@@ -119,7 +119,7 @@ class GraphStoreTest {
   }
 
   private void putEdgeAt(long timestampMs) {
-    store.putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
   }
 
   @ParameterizedTest(name = "keys of {0} bytes")
@@ -131,7 +131,7 @@ class GraphStoreTest {
             .toList();
     for (int index = 0; index < vertices.size(); index++) {
       for (int timestampMs = 0; timestampMs <= index; timestampMs++) {
-        store.insertEdge(
+        store.getMutations().insertEdge(
             vertices.get(index),
             OUT,
             LABEL,
@@ -177,7 +177,7 @@ class GraphStoreTest {
   @Test
   void cursorSeesAListWhoseLabelIsFirstUsedAfterItOpened() {
     edges.open(store, SOURCE, OUT, LABEL);
-    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, Long.MAX_VALUE, 1, EMPTY);
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, Long.MAX_VALUE, 1, EMPTY);
     assertThat(edges.next()).isTrue();
     assertThat(edges.neighbor()).isEqualTo(TARGET);
   }
@@ -185,17 +185,17 @@ class GraphStoreTest {
   @Test
   void deletedKeysAndValuesAreAbsentFromTheNextSnapshot() {
     Slice vertex = encodeAccount("secret");
-    store.putVertex(vertex, 1, encodeProperty("card", "secret"));
-    store.putEdge(SOURCE, OUT, LABEL, vertex, EMPTY, 5, 2, encodeProperty("note", "secret"));
+    store.getMutations().putVertex(vertex, 1, encodeProperty("card", "secret"));
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, vertex, EMPTY, 5, 2, encodeProperty("note", "secret"));
     assertThat(new String(takeCheckpoint(store), UTF_8)).contains("secret");
-    store.deleteVertex(vertex);
-    store.deleteEdge(SOURCE, OUT, LABEL, vertex, EMPTY);
+    store.getMutations().deleteVertex(vertex);
+    store.getMutations().deleteEdge(SOURCE, OUT, LABEL, vertex, EMPTY);
     assertThat(new String(takeCheckpoint(store), UTF_8)).doesNotContain("secret");
   }
 
   @Test
   void frozenGraphOutlivesItsStore() {
-    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
     try (FrozenGraph frozen = store.freeze()) {
       edges.open(store, SOURCE, OUT, LABEL);
       store.close();
@@ -210,11 +210,11 @@ class GraphStoreTest {
 
   @Test
   void digestsOfTwoHalvesAreEqualOnlyIfTheHalvesAgree() {
-    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
-    store.putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    store.getMutations().putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
     long outEdgeHash = GraphDigest.compute(store).outEdgeHash();
     assertThat(GraphDigest.compute(store).inEdgeHash()).isEqualTo(outEdgeHash);
-    store.putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "USD"));
+    store.getMutations().putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "USD"));
     assertThat(GraphDigest.compute(store).inEdgeHash()).isNotEqualTo(outEdgeHash);
   }
 
@@ -224,8 +224,8 @@ class GraphStoreTest {
     store.addEdgeListener(
         (vertex, direction, label, _, _) ->
             degrees.add(edges.open(store, vertex, direction, label).degree()));
-    store.putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
-    store.deleteEdge(SOURCE, OUT, LABEL, TARGET, EMPTY);
+    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);
+    store.getMutations().deleteEdge(SOURCE, OUT, LABEL, TARGET, EMPTY);
     assertThat(degrees).containsExactly(0L, 1L);
   }
 }

@@ -171,8 +171,8 @@ class SnapshotTest {
     try (GraphStore store = new GraphStore()) {
       for (int index = 0; index < 80; index++) {
         Slice vertex = encodeAccount(index < 70 ? 0 : index);
-        store.putVertex(vertex, 1, encodeProperty("name", "n"));
-        store.insertEdge(
+        store.getMutations().putVertex(vertex, 1, encodeProperty("name", "n"));
+        store.getMutations().insertEdge(
             vertex,
             OUT,
             LABEL,

@@ -64,7 +64,7 @@ final class LocalReadTest {
     Slice label = Slice.of("paid");
     Slice empty = new Slice();
     for (int index = 0; index < 1_000_000; index++) {
-      store.insertEdge(
+      store.getMutations().insertEdge(
           HUB, EdgeDirection.IN, label, createVertex(index), empty, index, ++version, empty);
     }
     for (int previousIndex : new int[] {1_000_000, 500_000, 21}) {
@@ -144,7 +144,7 @@ final class LocalReadTest {
               .setStringValue("v".repeat(random.nextInt(140)));
       default -> {}
     }
-    store.putEdge(
+    store.getMutations().putEdge(
         HUB,
         random.nextBoolean() ? EdgeDirection.OUT : EdgeDirection.IN,
         Slice.of("paid"),
@@ -190,13 +190,13 @@ final class LocalReadTest {
     Slice neighbor = createVertex(random.nextInt(20));
     Slice key = Slice.of(random.nextBoolean() ? "" : "k");
     if (random.nextInt(5) == 0) {
-      store.deleteEdge(vertex, direction, label, neighbor, key);
+      store.getMutations().deleteEdge(vertex, direction, label, neighbor, key);
       return;
     }
     Property.Builder amount = Property.newBuilder().setName("amount").setIntegerValue(++version);
     Slice properties =
         Slice.of(PropertyMap.newBuilder().addProperties(amount).build().toByteArray());
-    store.putEdge(vertex, direction, label, neighbor, key, random.nextInt(20), version, properties);
+    store.getMutations().putEdge(vertex, direction, label, neighbor, key, random.nextInt(20), version, properties);
   }
 
   private static Slice createVertex(int index) {

@@ -141,7 +141,7 @@ final class ReadConsistencyTest {
       cluster.runUntil(() -> follower.getRaft().leaderId() == leader && follower.getLagMs() < 50);
 
       // Only this replica lacks the marker, which shows who answers.
-      follower.getState().getGraph().deleteVertex(Slice.of(marker.toByteArray()));
+      follower.getState().getGraph().getMutations().deleteVertex(Slice.of(marker.toByteArray()));
       GetRequest markerRead = GetRequest.newBuilder().setVertex(marker).build();
       assertThat(cluster.call(preferred, markerRead, GetResponse.parser()).getFound()).isFalse();
       for (int risk = 0; risk < 10; risk++) {
