@@ -4,14 +4,14 @@ package io.raftgraph.bench.workload;
  * A Zipf distribution over the ranks 0 to {@code size - 1}, from the density x^-s on [0.5, size +
  * 0.5]. Results are the same on every JVM.
  */
-final class Zipf {
+public final class Zipf {
   private final int size;
   private final int quantileExponent;
   private final double lowerBound;
   private final double range;
 
   /** Requires 1 / (1 - {@code exponent}) to be an integer, which makes the quantile a power. */
-  Zipf(int size, double exponent) {
+  public Zipf(int size, double exponent) {
     this.size = size;
     quantileExponent = (int) Math.round(1 / (1 - exponent));
     lowerBound = integrate(0);
@@ -24,7 +24,7 @@ final class Zipf {
   }
 
   /** Maps {@code uniform} in [0, 1) to a rank. */
-  int getRank(double uniform) {
+  public int getRank(double uniform) {
     double base = lowerBound + uniform * range;
     double power = 1;
     for (int bits = quantileExponent; bits != 0; bits >>= 1) {

@@ -22,13 +22,10 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
   private static final long MAX_BACKLOG_BYTES = 1 << 30;
 
-  
-
   private final StoreLock lock = new StoreLock();
   private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
-  
 
   /** Precedes the queue. Null if empty. While it is not, a read may change the deltas. */
   private volatile @Nullable MutationBacklog backlog;
@@ -47,7 +44,8 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     this.snapshot = snapshot.retain();
     resetSnapshotCaches();
     deltas[0] = new Delta(labels);
-    queue = new MutationQueue(this); }
+    queue = new MutationQueue(this);
+  }
 
   @Override
   public Snapshot getSnapshot() {
@@ -133,7 +131,8 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   public void applyBacklog(long byteCount) {
     MutationBacklog current = backlog;
     if (current != null) {
-      current.applyBytes(byteCount); discardEmptyBacklog();
+      current.applyBytes(byteCount);
+      discardEmptyBacklog();
     }
   }
 
@@ -172,7 +171,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     deltas = new Delta[frozenDeltas.length + 1];
     deltas[0] = new Delta(labels);
     queue.labels = labels;
-queue.propertyPrefixes = propertyPrefixes;
+    queue.propertyPrefixes = propertyPrefixes;
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
     return frozen;
   }
@@ -225,7 +224,8 @@ queue.propertyPrefixes = propertyPrefixes;
   @Override
   public void close() {
     beginUpdate();
-    releaseLayers(); endUpdate();
+    releaseLayers();
+    endUpdate();
     freeLocationCache();
     MutationBacklog current = backlog;
     backlog = null;
@@ -300,9 +300,13 @@ queue.propertyPrefixes = propertyPrefixes;
     }
   }
 
-  private void discardEmptyBacklog() { if (getBacklogBytes() == 0) { backlog = null; } }
+  private void discardEmptyBacklog() {
+    if (getBacklogBytes() == 0) {
+      backlog = null;
+    }
+  }
 
-void notifyListeners(
+  void notifyListeners(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (!edgeListeners.isEmpty()) {
       for (EdgeListener listener : edgeListeners) {

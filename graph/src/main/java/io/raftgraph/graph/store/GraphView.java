@@ -67,13 +67,17 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   void applyQueueFor(int vertexHash, boolean includesEdges) {}
 
   final void checkOpen() {
-    if (isClosed) { throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+    if (isClosed) {
+      throw new IllegalStateException(getClass().getSimpleName() + " is closed");
     }
   }
 
   /** Drops this view's references to its layers. Later calls do nothing. */
   final void releaseLayers() {
-    if (isClosed) { return; } isClosed = true;
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     modificationCount++;
     for (Delta delta : deltas) {
       delta.references.release();

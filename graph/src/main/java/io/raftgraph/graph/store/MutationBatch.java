@@ -1,14 +1,12 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.wire.WireWriter;
-
 /**
  * Mutations that another thread encodes for {@link GraphStore#addToBacklog}, with copies of the
  * store's dictionaries. One thread at a time may use it.
  */
 public final class MutationBatch extends MutationEncoder {
   private final int initialLabelCount;
-  
+
   private boolean hasEdgeDeletion;
 
   /** The size of the batch when its symbols were last found to equal those of the store. */

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Encodes mutations as self-contained bytes for {@link MutationApplier}:
  *
@@ -11,7 +12,8 @@ import io.raftgraph.protocol.wire.WireWriter;
  *
  * This is the only place that adds symbols, so their ids follow log order. Not thread-safe.
  */
-abstract sealed class MutationEncoder implements GraphMutations permits MutationBatch, MutationQueue {
+abstract sealed class MutationEncoder implements GraphMutations
+    permits MutationBatch, MutationQueue {
   static final byte SET_VERTEX = 0;
   static final byte INSERT_EDGE = 1;
   static final byte PUT_EDGE = 2;
@@ -47,25 +49,43 @@ abstract sealed class MutationEncoder implements GraphMutations permits Mutation
   }
 
   @Override
-  public void insertEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) {
+  public void insertEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
     beginEdge(INSERT_EDGE, vertex, direction, label, neighbor, key, timestampMs);
     endPut(INSERT_EDGE, version, properties);
   }
 
   @Override
-  public void putEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs, long version, Slice properties) {
+  public void putEdge(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs,
+      long version,
+      Slice properties) {
     beginEdge(PUT_EDGE, vertex, direction, label, neighbor, key, timestampMs);
     endPut(PUT_EDGE, version, properties);
   }
 
   @Override
-  public void deleteEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+  public void deleteEdge(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     beginEdge(DELETE_EDGE, vertex, direction, label, neighbor, key, 0);
     endMutation(DELETE_EDGE);
   }
 
   /** Runs before a mutation of an edge half is encoded. It may replace {@link #output}. */
-  void beforeEdgeChange(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
+  void beforeEdgeChange(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
 
   /** Runs after each mutation is appended to {@link #output}. */
   abstract void finishMutation(byte kind, int vertexHash);
@@ -76,9 +96,17 @@ abstract sealed class MutationEncoder implements GraphMutations permits Mutation
     endPut(SET_VERTEX, version, properties);
   }
 
-  private void beginEdge(byte kind, Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key, long timestampMs) {
+  private void beginEdge(
+      byte kind,
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      Slice neighbor,
+      Slice key,
+      long timestampMs) {
     beforeEdgeChange(vertex, direction, label, neighbor, key);
-    idOffset = ListId.writeId(vertex, direction, getLabelId(kind, label), label, output.writeByte(kind));
+    idOffset =
+        ListId.writeId(vertex, direction, getLabelId(kind, label), label, output.writeByte(kind));
     bodyOffset = EdgeRecord.beginRecord(timestampMs, output);
     int labelId = getLabelId(kind, VertexIds.getLabel(neighbor, neighborLabel));
     EdgeRecord.writeIdentity(labelId, neighborLabel, neighbor, key, output);

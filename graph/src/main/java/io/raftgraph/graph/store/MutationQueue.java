@@ -14,24 +14,25 @@ final class MutationQueue extends MutationEncoder {
   private int sizeBytes;
 
   MutationQueue(GraphStore store) {
-  super(store.labels, store.propertyPrefixes);
-  this.store = store;
-}
-
-@Override
-void beforeEdgeChange(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
-  store.notifyListeners(vertex, direction, label, neighbor, key);
-}
-
-@Override
-void finishMutation(byte kind, int vertexHash) {
-  store.beginChange();
-  vertexHashes[count++] = kind == SET_VERTEX ? vertexHash | Integer.MIN_VALUE : vertexHash;
-  sizeBytes = output.size();
-  if (count == vertexHashes.length || sizeBytes >= MAX_BYTES) {
-    store.applyQueue();
+    super(store.labels, store.propertyPrefixes);
+    this.store = store;
   }
-}
+
+  @Override
+  void beforeEdgeChange(
+      Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    store.notifyListeners(vertex, direction, label, neighbor, key);
+  }
+
+  @Override
+  void finishMutation(byte kind, int vertexHash) {
+    store.beginChange();
+    vertexHashes[count++] = kind == SET_VERTEX ? vertexHash | Integer.MIN_VALUE : vertexHash;
+    sizeBytes = output.size();
+    if (count == vertexHashes.length || sizeBytes >= MAX_BYTES) {
+      store.applyQueue();
+    }
+  }
 
   int getSizeBytes() {
     return sizeBytes;
@@ -47,7 +48,8 @@ void finishMutation(byte kind, int vertexHash) {
     return false;
   }
 
-  void applyMutations() { byte[] array = output.clear().array();
+  void applyMutations() {
+    byte[] array = output.clear().array();
     int length = sizeBytes;
     count = 0;
     sizeBytes = 0;

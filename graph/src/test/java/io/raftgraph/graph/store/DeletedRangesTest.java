@@ -41,8 +41,10 @@ class DeletedRangesTest {
           store.getMutations().deleteEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY);
           expected.remove(timestampMs);
         } else {
-          store.getMutations().putEdge(
-              SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
+          store
+              .getMutations()
+              .putEdge(
+                  SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
           expected.add(timestampMs);
         }
       }

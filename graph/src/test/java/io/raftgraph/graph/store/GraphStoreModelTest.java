@@ -132,7 +132,9 @@ class GraphStoreModelTest {
     Slice key = identity.encodeKey();
     Half previous = model.getList(list).remove(identity);
     if (previous != null) {
-      storeWithoutCheckpoints.getMutations().deleteEdge(vertex, list.direction(), label, neighbor, key);
+      storeWithoutCheckpoints
+          .getMutations()
+          .deleteEdge(vertex, list.direction(), label, neighbor, key);
     }
     if (deletes) {
       mutateStore(target -> target.deleteEdge(vertex, list.direction(), label, neighbor, key));
@@ -149,8 +151,10 @@ class GraphStoreModelTest {
         target ->
             target.putEdge(
                 vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties));
-    storeWithoutCheckpoints.getMutations().insertEdge(
-        vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties);
+    storeWithoutCheckpoints
+        .getMutations()
+        .insertEdge(
+            vertex, list.direction(), label, neighbor, key, timestampMs, sequence, properties);
   }
 
   private Identity pickIdentity(ListName list, int existingPercent) {

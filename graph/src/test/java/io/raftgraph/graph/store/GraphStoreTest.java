@@ -39,15 +39,17 @@ class GraphStoreTest {
   void namesBeyondTheDictionaryLimitAreStored() {
     int nameCount = SymbolTable.MAX_ENTRY_COUNT + 100;
     for (int index = 0; index < nameCount; index++) {
-      store.getMutations().putEdge(
-          encodeAccount(index),
-          OUT,
-          Slice.of("label" + index),
-          TARGET,
-          EMPTY,
-          0,
-          1,
-          encodeProperty("name" + index, "value"));
+      store
+          .getMutations()
+          .putEdge(
+              encodeAccount(index),
+              OUT,
+              Slice.of("label" + index),
+              TARGET,
+              EMPTY,
+              0,
+              1,
+              encodeProperty("name" + index, "value"));
     }
     takeCheckpoint(store);
     for (int index = 0; index < nameCount; index++) {
@@ -75,7 +77,9 @@ class GraphStoreTest {
   void everyEdgeOfASupernodeWithEqualTimestampsIsFound() {
     int edgeCount = 60_000;
     for (int index = 0; index < edgeCount; index++) {
-      store.getMutations().insertEdge(TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY, 0, index + 1, EMPTY);
+      store
+          .getMutations()
+          .insertEdge(TARGET, IN, LABEL, encodeAccount(index * 7919), EMPTY, 0, index + 1, EMPTY);
       if (index == edgeCount / 2) {
         takeCheckpoint(store);
       }
@@ -119,7 +123,9 @@ class GraphStoreTest {
   }
 
   private void putEdgeAt(long timestampMs) {
-    store.getMutations().putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
+    store
+        .getMutations()
+        .putEdge(SOURCE, OUT, LABEL, encodeAccount(timestampMs), EMPTY, timestampMs, 1, EMPTY);
   }
 
   @ParameterizedTest(name = "keys of {0} bytes")
@@ -131,15 +137,17 @@ class GraphStoreTest {
             .toList();
     for (int index = 0; index < vertices.size(); index++) {
       for (int timestampMs = 0; timestampMs <= index; timestampMs++) {
-        store.getMutations().insertEdge(
-            vertices.get(index),
-            OUT,
-            LABEL,
-            encodeAccount(timestampMs),
-            EMPTY,
-            timestampMs,
-            1,
-            EMPTY);
+        store
+            .getMutations()
+            .insertEdge(
+                vertices.get(index),
+                OUT,
+                LABEL,
+                encodeAccount(timestampMs),
+                EMPTY,
+                timestampMs,
+                1,
+                EMPTY);
       }
     }
     takeCheckpoint(store);
@@ -186,7 +194,9 @@ class GraphStoreTest {
   void deletedKeysAndValuesAreAbsentFromTheNextSnapshot() {
     Slice vertex = encodeAccount("secret");
     store.getMutations().putVertex(vertex, 1, encodeProperty("card", "secret"));
-    store.getMutations().putEdge(SOURCE, OUT, LABEL, vertex, EMPTY, 5, 2, encodeProperty("note", "secret"));
+    store
+        .getMutations()
+        .putEdge(SOURCE, OUT, LABEL, vertex, EMPTY, 5, 2, encodeProperty("note", "secret"));
     assertThat(new String(takeCheckpoint(store), UTF_8)).contains("secret");
     store.getMutations().deleteVertex(vertex);
     store.getMutations().deleteEdge(SOURCE, OUT, LABEL, vertex, EMPTY);
@@ -210,11 +220,17 @@ class GraphStoreTest {
 
   @Test
   void digestsOfTwoHalvesAreEqualOnlyIfTheHalvesAgree() {
-    store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
-    store.getMutations().putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    store
+        .getMutations()
+        .putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
+    store
+        .getMutations()
+        .putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "EUR"));
     long outEdgeHash = GraphDigest.compute(store).outEdgeHash();
     assertThat(GraphDigest.compute(store).inEdgeHash()).isEqualTo(outEdgeHash);
-    store.getMutations().putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "USD"));
+    store
+        .getMutations()
+        .putEdge(TARGET, IN, LABEL, SOURCE, EMPTY, 5, 1, encodeProperty("currency", "USD"));
     assertThat(GraphDigest.compute(store).inEdgeHash()).isNotEqualTo(outEdgeHash);
   }
 

@@ -172,15 +172,17 @@ class SnapshotTest {
       for (int index = 0; index < 80; index++) {
         Slice vertex = encodeAccount(index < 70 ? 0 : index);
         store.getMutations().putVertex(vertex, 1, encodeProperty("name", "n"));
-        store.getMutations().insertEdge(
-            vertex,
-            OUT,
-            LABEL,
-            encodeAccount(index),
-            new Slice(),
-            index,
-            1,
-            encodeProperty("currency", "EUR"));
+        store
+            .getMutations()
+            .insertEdge(
+                vertex,
+                OUT,
+                LABEL,
+                encodeAccount(index),
+                new Slice(),
+                index,
+                1,
+                encodeProperty("currency", "EUR"));
       }
       try (FrozenGraph frozen = store.freeze()) {
         return StoreFixtures.writeSnapshot(frozen, sections, Long.MAX_VALUE);

@@ -64,8 +64,10 @@ final class LocalReadTest {
     Slice label = Slice.of("paid");
     Slice empty = new Slice();
     for (int index = 0; index < 1_000_000; index++) {
-      store.getMutations().insertEdge(
-          HUB, EdgeDirection.IN, label, createVertex(index), empty, index, ++version, empty);
+      store
+          .getMutations()
+          .insertEdge(
+              HUB, EdgeDirection.IN, label, createVertex(index), empty, index, ++version, empty);
     }
     for (int previousIndex : new int[] {1_000_000, 500_000, 21}) {
       EdgePosition after =
@@ -144,15 +146,17 @@ final class LocalReadTest {
               .setStringValue("v".repeat(random.nextInt(140)));
       default -> {}
     }
-    store.getMutations().putEdge(
-        HUB,
-        random.nextBoolean() ? EdgeDirection.OUT : EdgeDirection.IN,
-        Slice.of("paid"),
-        Slice.of(neighbor.build().toByteArray()),
-        Slice.of("k".repeat(random.nextInt(40))),
-        ++version - random.nextInt(3),
-        version,
-        Slice.of(properties.addProperties(amount).build().toByteArray()));
+    store
+        .getMutations()
+        .putEdge(
+            HUB,
+            random.nextBoolean() ? EdgeDirection.OUT : EdgeDirection.IN,
+            Slice.of("paid"),
+            Slice.of(neighbor.build().toByteArray()),
+            Slice.of("k".repeat(random.nextInt(40))),
+            ++version - random.nextInt(3),
+            version,
+            Slice.of(properties.addProperties(amount).build().toByteArray()));
   }
 
   @Test
@@ -196,7 +200,9 @@ final class LocalReadTest {
     Property.Builder amount = Property.newBuilder().setName("amount").setIntegerValue(++version);
     Slice properties =
         Slice.of(PropertyMap.newBuilder().addProperties(amount).build().toByteArray());
-    store.getMutations().putEdge(vertex, direction, label, neighbor, key, random.nextInt(20), version, properties);
+    store
+        .getMutations()
+        .putEdge(vertex, direction, label, neighbor, key, random.nextInt(20), version, properties);
   }
 
   private static Slice createVertex(int index) {

@@ -24,7 +24,12 @@ final class DigestMismatchTest {
       String expected = digests.getFirst();
       assertThat(digests).containsExactly(expected, expected, expected);
 
-      cluster.getReplica(2, 0).getState().getGraph().getMutations().deleteVertex(Slice.of(vertex.toByteArray()));
+      cluster
+          .getReplica(2, 0)
+          .getState()
+          .getGraph()
+          .getMutations()
+          .deleteVertex(Slice.of(vertex.toByteArray()));
 
       digests = computeDigests(cluster);
       assertThat(digests).doesNotContain("");
