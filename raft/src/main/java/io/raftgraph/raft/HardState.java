@@ -22,7 +22,12 @@ public record HardState(long term, int votedFor, boolean recovering, Stage stage
      * It started empty and has not yet been current. Its log may end in an old configuration with
      * itself as the only voter, so it never trusts such a configuration.
      */
-    JOINING
+    JOINING,
+    /**
+     * The host must finish deleting its files, which may hold a replaced history, before it starts
+     * a node.
+     */
+    DISCARDED
   }
 
   /** The state of a founding voter. Valid only in the one-time creation of a group. */

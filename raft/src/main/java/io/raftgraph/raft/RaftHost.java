@@ -78,8 +78,9 @@ public interface RaftHost {
 
   /**
    * Reports that {@link RaftNode#forceLeadership} ran on another replica, so that even committed
-   * entries here may conflict with the group's log. The node has stopped. The host discards the
-   * replica's data and starts a new node from {@link HardState#EMPTY_DISK}.
+   * entries here may conflict with the group's log. The node has stopped. The host durably records
+   * {@code term}, discards the replica's data, and starts an empty, {@link HardState.Stage#JOINING}
+   * node in that term. No crash may leave the old log with the new term.
    */
-  void onHistoryReplaced();
+  void onHistoryReplaced(long term);
 }

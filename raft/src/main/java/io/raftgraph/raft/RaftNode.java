@@ -44,7 +44,9 @@ public final class RaftNode {
     }
     if (envelope.receiverIncarnation() != state.incarnation()) {
       state.sendMessage(envelope.senderId(), new Message.Hello());
-    } else if (!stopIfHistoryReplaced(envelope.term())) {
+    } else if (HistoryEpochs.getEpoch(envelope.term()) > HistoryEpochs.getEpoch(term())) {
+      onLaterEpoch(envelope);
+    } else if (!state.isSuperseded()) {
       roles.receive(envelope);
       notifier.notifyHost();
     }
@@ -136,8 +138,12 @@ public final class RaftNode {
    *     If false, the WAL must keep its entries after {@code index}: they may be acknowledged
    */
   public boolean installCommittedPrefix(long index, long term, Configuration configuration) {
-    if (notifier.isStopped() || index <= log.appliedIndex() || stopIfHistoryReplaced(term)) {
+    if (notifier.isStopped() || index <= log.appliedIndex()) {
       return false;
+    }
+    if (HistoryEpochs.getEpoch(term) > HistoryEpochs.getEpoch(term())) {
+      throw new IllegalArgumentException(
+          "term " + term + " is of a later epoch than term " + term());
     }
     roles.observeTerm(term);
     boolean discardedTail = log.installPrefix(index, term, configuration);
@@ -192,13 +198,15 @@ public final class RaftNode {
    * becomes the only voter and starts a new {@link HistoryEpochs history epoch}. Saved writes that
    * it lacks are lost. The other members become learners, and discard their data if they return.
    *
+   * @param knownTerm the group's highest term according to other sources, or 0. The new epoch
+   *     follows it
    * @return false, with no effect, during a repair
    */
-  public boolean forceLeadership() {
+  public boolean forceLeadership(long knownTerm) {
     if (notifier.isStopped() || roles.isRepairing()) {
       return false;
     }
-    roles.forceLeadership();
+    roles.forceLeadership(knownTerm);
     notifier.notifyHost();
     return true;
   }
@@ -222,6 +230,11 @@ public final class RaftNode {
    */
   public long term() {
     return state.term();
+  }
+
+  /** Returns {@link #term}, or a higher term of an epoch that has superseded this replica. */
+  public long getHighestSeenTerm() {
+    return state.getHighestSeenTerm();
   }
 
   /** Returns the leader's id, or {@link Configuration#NO_NODE}. */
@@ -306,14 +319,13 @@ public final class RaftNode {
     return notifier.isStopped() ? null : roles.leader();
   }
 
-  private boolean stopIfHistoryReplaced(long observedTerm) {
-    boolean replaced =
-        HistoryEpochs.getEpoch(observedTerm) > HistoryEpochs.getEpoch(term())
-            && (log.lastIndex() > 0 || roles.isRepairing());
-    if (replaced) {
+  private void onLaterEpoch(Envelope envelope) {
+    if (HistoryEpochs.provesEntryOfEpoch(envelope.message())) {
       stop();
-      state.host.onHistoryReplaced();
+      state.host.onHistoryReplaced(envelope.term());
+    } else {
+      roles.markSuperseded(envelope.term());
+      notifier.notifyHost();
     }
-    return replaced;
   }
 }

@@ -31,7 +31,7 @@ final class Recovery {
 
   /** Returns whether this replica may vote; if it is recovering, only toward unanimity. */
   boolean canVote() {
-    return state.isCurrent() || termQueryFinished;
+    return state.isCurrent() || (termQueryFinished && !state.isSuperseded());
   }
 
   void startRecovery() {
@@ -39,17 +39,16 @@ final class Recovery {
     termQueryFinished = false;
     onLeaderLost();
     state.persistRecovering(true);
-    sendQueries(Configuration.NO_NODE);
+    sendQueries();
   }
 
-  /** Asks all voters, again, and the leader, which a stale configuration may not name. */
-  void sendQueries(int leaderId) {
+  /** Asks all voters, again, and each known peer, which a stale configuration may not name. */
+  void sendQueries() {
     if (canVote()) {
       return;
     }
     Set<Integer> targets = getRequiredVoters();
-    targets.add(leaderId);
-    targets.remove(Configuration.NO_NODE);
+    targets.addAll(state.getKnownPeers());
     targets.remove(state.nodeId);
     targets.forEach(this::sendQuery);
     checkTermQuery();
@@ -121,7 +120,11 @@ final class Recovery {
     if (state.isJoining()) {
       voters.remove(state.nodeId);
     }
-    if (!voters.isEmpty() && getAwaitedVoters().isEmpty()) {
+    // The voters from before an override need not overlap with those after it.
+    boolean knowsVotersOfEpoch =
+        state.hasEntryOfEpoch()
+            || replies.values().stream().anyMatch(HistoryEpochs::provesEntryOfEpoch);
+    if (knowsVotersOfEpoch && !voters.isEmpty() && getAwaitedVoters().isEmpty()) {
       termQueryFinished = true;
       spendVote();
     }

@@ -2,6 +2,7 @@ package io.raftgraph.raft;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The state that all roles share: identity, term, vote, log and the peers' incarnations. */
@@ -21,6 +22,10 @@ final class ReplicaState {
   private long hardStatePosition;
   private long durablePosition;
   private long withheldUntilPosition;
+
+  /** The highest term seen of a later epoch, or 0. */
+  private long supersedingTerm;
+
   private boolean flushRequested;
 
   ReplicaState(
@@ -50,7 +55,35 @@ final class ReplicaState {
   }
 
   boolean isCurrent() {
-    return !hardState.recovering();
+    return !hardState.recovering() && !isSuperseded();
+  }
+
+  /**
+   * Returns whether a later epoch exists. The replica then only queries its peers. It keeps its
+   * log, which may be the last copy, until one of them proves that it holds the new history.
+   */
+  boolean isSuperseded() {
+    return supersedingTerm > term();
+  }
+
+  void markSuperseded(long observedTerm) {
+    supersedingTerm = Math.max(supersedingTerm, observedTerm);
+  }
+
+  long getHighestSeenTerm() {
+    return Math.max(supersedingTerm, term());
+  }
+
+  /**
+   * Returns false if the log ends before the last override, which has replaced its configuration.
+   */
+  boolean hasEntryOfEpoch() {
+    return HistoryEpochs.getEpoch(log.lastTerm()) == HistoryEpochs.getEpoch(term());
+  }
+
+  /** Returns the nodes from which a message has arrived. */
+  Set<Integer> getKnownPeers() {
+    return peerIncarnations.keySet();
   }
 
   long incarnation() {

@@ -104,7 +104,9 @@ final class RoleMachine {
       case Message.TermQuery _ ->
           state.sendMessage(
               senderId,
-              new Message.TermReply(state.log.committedConfiguration(), state.configuration()));
+              state.hasEntryOfEpoch()
+                  ? new Message.TermReply(state.log.committedConfiguration(), state.configuration())
+                  : new Message.TermReply(Configuration.EMPTY, Configuration.EMPTY));
       case Message.TermReply reply -> recovery.onTermReply(senderId, reply);
       case Message.Hello _ -> {}
     }
@@ -142,7 +144,7 @@ final class RoleMachine {
         follower.retransmitReadRequest();
       }
       election.sendRequests();
-      recovery.sendQueries(getLeaderId());
+      recovery.sendQueries();
     }
   }
 
@@ -172,9 +174,14 @@ final class RoleMachine {
     }
   }
 
-  void forceLeadership() {
+  void markSuperseded(long observedTerm) {
     clearRole();
-    HistoryEpochs.startNextEpoch(state);
+    state.markSuperseded(observedTerm);
+  }
+
+  void forceLeadership(long knownTerm) {
+    clearRole();
+    HistoryEpochs.startNextEpoch(state, Math.max(knownTerm, state.getHighestSeenTerm()));
     election.startVote();
   }
 
@@ -293,12 +300,9 @@ final class RoleMachine {
             && state.uptimeNs() - leaderContactTimeNs < state.options.electionTimeoutNs());
   }
 
-  /**
-   * A log that ends before the last override holds a configuration that the override has replaced.
-   */
   private boolean canCampaign() {
     return state.configuration().isVoter(state.nodeId)
-        && HistoryEpochs.getEpoch(state.log.lastTerm()) == HistoryEpochs.getEpoch(state.term())
+        && state.hasEntryOfEpoch()
         && (state.log.lastIndex() > 0 || state.isFounding())
         && (state.configuration().voters().size() > 1 || !state.isJoining())
         && recovery.canVote()

@@ -68,60 +68,6 @@ class RecoveryTest {
   }
 
   @Test
-  void overrideRestoresServiceAndDiscardsOldHistory() {
-    cluster.isolateReplica(3);
-    cluster.proposeEntries(1, 5);
-    cluster.crashReplica(1);
-    cluster.crashReplica(2);
-    cluster.healNetwork();
-    cluster.committedEntries.retainAll(cluster.disks.get(3).appliedEntries);
-
-    assertThat(cluster.getNode(3).forceLeadership()).isTrue();
-    cluster.runUntilIdle();
-    Entry entry = cluster.proposeEntries(3, 1);
-    assertThat(HistoryEpochs.getEpoch(entry.term())).isOne();
-    assertThat(cluster.committedEntries).endsWith(entry);
-
-    cluster.restartReplica(1);
-    cluster.runUntilIdle();
-    assertThat(cluster.replicas.get(1).historyReplaced).isTrue();
-    cluster.startWithEmptyDisk(1);
-    cluster.runFor(500);
-    assertThat(cluster.getNode(1).role()).isEqualTo(Role.LEARNER);
-    assertThat(cluster.disks.get(1).appliedEntries).endsWith(entry);
-  }
-
-  @Test
-  void overrideThatIsNotDurableMakesNoReplicaDiscardItsData() {
-    cluster.replicas.get(3).diskStalled = true;
-    cluster.getNode(3).forceLeadership();
-    cluster.runFor(300);
-    cluster.restartReplica(3);
-    cluster.runFor(300);
-
-    assertThat(cluster.replicas.values()).noneMatch(replica -> replica.historyReplaced);
-  }
-
-  @Test
-  void replicasThatCopiedOnlyTheOverriddenConfigurationElectNobody() {
-    List<Entry> oldEntries = List.copyOf(cluster.committedEntries);
-    cluster.isolateReplica(3);
-    cluster.getNode(3).forceLeadership();
-    cluster.runUntilIdle();
-    for (int nodeId = 1; nodeId <= 2; nodeId++) {
-      TestDisk partlyRepaired =
-          new TestDisk(
-              new HardState(cluster.getNode(3).term(), nodeId, false, HardState.Stage.ESTABLISHED),
-              Configuration.EMPTY);
-      partlyRepaired.appliedEntries.addAll(oldEntries);
-      cluster.startReplica(nodeId, partlyRepaired);
-    }
-    cluster.runFor(3000);
-
-    assertThat(cluster.getLeaderIds()).containsExactly(3);
-  }
-
-  @Test
   void groupThatLostEveryDiskDoesNotRestartEmpty() {
     List.of(1, 2, 3).forEach(cluster::startWithEmptyDisk);
     cluster.runFor(10_000);

@@ -148,8 +148,10 @@ final class TestReplica implements RaftHost {
   }
 
   @Override
-  public void onHistoryReplaced() {
+  public void onHistoryReplaced(long term) {
     historyReplaced = true;
+    HardState joining = new HardState(term, Configuration.NO_NODE, true, HardState.Stage.JOINING);
+    cluster.disks.put(nodeId, new TestDisk(joining, disk.initialConfiguration));
   }
 
   private void installPrefix(int index) {

@@ -139,9 +139,15 @@ public final class ShardLog {
     }
   }
 
-  /** Deletes the directory of a log after {@link LoopStorage#removeShard}. Blocks; any thread. */
+  /**
+   * Durably deletes the directory of a log after {@link LoopStorage#removeShard}. Blocks; any
+   * thread.
+   */
   public void deleteFiles() {
     segments.deleteDirectory();
+    if (fileSystem.exists(ROOT_DIRECTORY)) {
+      fileSystem.syncDirectory(ROOT_DIRECTORY);
+    }
   }
 
   /** Appends again everything that only the WAL holds. */

@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -45,6 +46,22 @@ final class MapEditor {
     return placement.getNodesList().stream()
         .map(nodeId -> nodeId == placement.getLeavingNode() ? placement.getJoiningNode() : nodeId)
         .toList();
+  }
+
+  /**
+   * Raises the versions in {@code map} into {@code epoch} of the metadata group, like terms. The
+   * map then supersedes those of replaced histories, which returning nodes may hold with equal or
+   * higher versions.
+   */
+  static ClusterMap advanceToEpoch(ClusterMap map, int epoch) {
+    long version = HistoryEpochs.getFirstTerm(epoch);
+    if (map.getVersion() >= version) {
+      return map;
+    }
+    ClusterMap.Builder builder = map.toBuilder().setVersion(version);
+    builder.getShardsBuilderList().forEach(placement -> placement.setVersion(version));
+    builder.getMetadataGroupBuilder().setVersion(version);
+    return builder.build();
   }
 
   Collection<NodeInfo> getNodes() {

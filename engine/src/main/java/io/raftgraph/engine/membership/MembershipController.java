@@ -15,6 +15,7 @@ import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -56,6 +57,10 @@ final class MembershipController {
     replica.awaitWritable(
         Waiter.of(
             () -> {
+              if (isReplaced(replica)) {
+                caller.redirect();
+                return;
+              }
               try {
                 ClusterMap map =
                     editMap(replica, editor -> MembershipChanges.applyChange(editor, change));
@@ -93,9 +98,15 @@ final class MembershipController {
 
   private void editIfLeading(Consumer<MapEditor> edit) {
     Replica replica = monitor.getLeaderReplica();
-    if (replica != null && replica.getRaft().canPropose()) {
+    if (replica != null && replica.getRaft().canPropose() && !isReplaced(replica)) {
       editMap(replica, edit);
     }
+  }
+
+  /** Returns whether the node's map comes from an override that {@code replica} has not seen. */
+  private boolean isReplaced(Replica replica) {
+    return HistoryEpochs.getEpoch(loop.getTopology().getClusterMap().getVersion())
+        > HistoryEpochs.getEpoch(replica.getTerm());
   }
 
   private ClusterMap editMap(Replica replica, Consumer<MapEditor> edit) {
@@ -104,7 +115,8 @@ final class MembershipController {
         MetadataImage.decodeMap(
             evaluator.getSystemValue(MetadataImage.CLUSTER_MAP_KEY),
             loop.getTopology().getClusterMap());
-    MapEditor editor = new MapEditor(current);
+    MapEditor editor =
+        new MapEditor(MapEditor.advanceToEpoch(current, HistoryEpochs.getEpoch(replica.getTerm())));
     edit.accept(editor);
     ClusterMap edited = editor.build();
     if (edited.getVersion() != current.getVersion()) {

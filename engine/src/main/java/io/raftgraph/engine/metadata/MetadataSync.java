@@ -105,7 +105,11 @@ final class MetadataSync {
     Replica replica = loop.getServices().get(Replicas.class).get(caller.getShard());
     long version = image.version();
     Map<String, SystemValue> values = image.values();
-    if (replica != null && getVersion(replica) > version) {
+    // A replica that is copying a new history can hold entries that the old one replaced at the
+    // same version.
+    if (replica != null
+        && getVersion(replica) > version
+        && getVersion(replica) >>> EPOCH_SHIFT == HistoryEpochs.getEpoch(replica.getTerm())) {
       version = getVersion(replica);
       values = replica.getState().listSystemValues("");
     }

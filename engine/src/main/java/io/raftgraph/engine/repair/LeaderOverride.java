@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
@@ -15,6 +16,7 @@ import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -34,8 +36,7 @@ final class LeaderOverride {
         .register(ForceLeaderRequest.class, (request, context) -> forward(loop, request, context));
     loop.getServices()
         .get(Replicas.class)
-        .registerCallHandler(
-            FORCE_LEADER, (replica, caller, _) -> forceLeadership(replica, caller));
+        .registerCallHandler(FORCE_LEADER, LeaderOverride::forceLeadership);
   }
 
   private static void forward(EngineLoop loop, ForceLeaderRequest request, RequestContext context) {
@@ -70,7 +71,9 @@ final class LeaderOverride {
             deadlineNs,
             new ShardCall() {
               @Override
-              protected void writeRequest(WireWriter output) {}
+              protected void writeRequest(WireWriter output) {
+                output.writeVarint(loop.getTopology().getLeaderTerm(request.getShard()));
+              }
 
               @Override
               protected void onReply(WireReader reply) {
@@ -92,20 +95,42 @@ final class LeaderOverride {
             });
   }
 
-  private static void forceLeadership(Replica replica, Caller caller) {
+  private static void forceLeadership(Replica replica, Caller caller, WireReader request) {
+    EngineLoop loop = replica.getLoop();
     RaftNode raft = replica.getRaft();
+    // Either node may know of an earlier override that the replica has missed. Earlier releases
+    // send no term.
+    long knownTerm =
+        Math.max(
+            request.hasRemaining() ? request.readVarint() : 0,
+            Math.max(
+                loop.getTopology().getLeaderTerm(replica.getShard()), raft.getHighestSeenTerm()));
     long lastIndex = raft.lastIndex();
     if (raft.leaderId() != Configuration.NO_NODE) {
       caller.fail(
           ErrorCode.CONDITION_FAILED,
           "node %d leads shard %d, so it needs no override"
               .formatted(raft.leaderId(), replica.getShard()));
-    } else if (raft.forceLeadership()) {
+    } else if (!HistoryEpochs.hasNextEpoch(knownTerm)) {
+      caller.fail(
+          ErrorCode.LIMIT_EXCEEDED,
+          "shard %d has reached its limit of overrides; restore a backup"
+              .formatted(replica.getShard()));
+    } else if (raft.forceLeadership(knownTerm)) {
       LOG.warn(
           "An operator made this replica the only voter of shard {}; entries after {} are lost",
           replica.getShard(),
           lastIndex);
-      caller.reply().writeVarint(lastIndex);
+      // Until its entry is applied, a crash can undo the override.
+      replica.awaitApplied(
+          lastIndex + 1,
+          loop.getNowNs() + TIMEOUT_NS,
+          Waiter.of(
+              () -> caller.reply().writeVarint(lastIndex),
+              () ->
+                  caller.fail(
+                      ErrorCode.OUTCOME_UNKNOWN,
+                      "the override has not become durable; check the shard's status")));
     } else {
       caller.fail(
           ErrorCode.UNAVAILABLE, "the replica is being repaired; retry when that has ended");

@@ -84,15 +84,24 @@ public final class RepairSource implements ReplicaListener {
     }
   }
 
+  /**
+   * The term decides, because an override also commits entries that have terms of the previous
+   * epoch.
+   */
+  private static int getEpoch(Replica replica) {
+    return HistoryEpochs.getEpoch(replica.getTerm());
+  }
+
   /** Committed entries from before and after an operator's override may conflict. */
   private static void checkEpoch(Replica replica, WireReader request) {
-    if (request.readVarint() != HistoryEpochs.getEpoch(replica.getAppliedState().getTerm())) {
+    if (request.readVarint() != getEpoch(replica)) {
       throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica has another history");
     }
   }
 
   private void sendManifest(Replica replica, Caller caller, WireReader request) {
     checkEpoch(replica, request);
+    int epoch = getEpoch(replica);
     long index = request.readVarint();
     long nowNs = loop.getNowNs();
     boolean isLeader = replica.getRaft().isLeader();
@@ -127,7 +136,13 @@ public final class RepairSource implements ReplicaListener {
                   snapshot,
                   nextSequence);
             },
-            manifest -> manifest.write(caller.reply()),
+            manifest -> {
+              if (getEpoch(replica) == epoch) {
+                manifest.write(caller.reply());
+              } else {
+                caller.redirect();
+              }
+            },
             _ -> {
               loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
               caller.redirect();
@@ -202,6 +217,7 @@ public final class RepairSource implements ReplicaListener {
       int expectedBytes,
       Callable<byte[]> read) {
     boolean mayCompress = request.hasRemaining() && request.readBoolean();
+    int epoch = getEpoch(replica);
     sendQueue.add(
         expectedBytes,
         () ->
@@ -210,6 +226,10 @@ public final class RepairSource implements ReplicaListener {
                 .run(
                     () -> ChunkReply.of(read.call(), mayCompress),
                     reply -> {
+                      if (getEpoch(replica) != epoch) {
+                        caller.redirect();
+                        return;
+                      }
                       byte[] content = reply.bytes();
                       budgets.addSentBytes(content.length);
                       budgets.sending.reserve(

@@ -133,6 +133,11 @@ public final class Topology {
     return !disconnectedNodes.get(nodeId);
   }
 
+  /** Returns the term of the last known leader of {@code shard}, or 0. */
+  public long getLeaderTerm(int shard) {
+    return leaderTerms[shard];
+  }
+
   public void updateMap(ClusterMap newMap) {
     if (newMap.getVersion() > clusterMap.getVersion()) {
       clusterMap = newMap;

@@ -36,8 +36,10 @@ final class RemovalCheck {
             });
   }
 
-  static boolean isRequired(Replica replica) {
-    return HistoryEpochs.getEpoch(replica.getTerm()) > 0;
+  /** An override of the metadata group can return to a map from before a finished move. */
+  boolean isRequired(long replicaTerm) {
+    return HistoryEpochs.getEpoch(replicaTerm) > 0
+        || HistoryEpochs.getEpoch(loop.getTopology().getClusterMap().getVersion()) > 0;
   }
 
   void queryPeers(int shard) {

@@ -38,12 +38,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   /** Returns what the replica's files hold, or the state of an empty disk. */
   StoredState readStoredState() {
-    byte[] encoded = log.getHardState();
-    HardState hardState = HardState.EMPTY_DISK;
-    if (encoded != null) {
-      hardState =
-          log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();
-    }
+
     AppliedState applied = replica.getAppliedState();
     List<Integer> voters = loop.getTopology().getPlacement(replica.getShard()).getNodesList();
     Configuration configuration =
@@ -51,11 +46,19 @@ final class ReplicaRaftHost implements RaftHost {
             ? Configuration.ofVoters(voters)
             : applied.getConfiguration();
     return new StoredState(
-        hardState,
+        readHardState(log),
         applied.getIndex(),
         applied.getTerm(),
         configuration,
         toEntries(log.getUncommittedEntries()));
+  }
+
+  static HardState readHardState(ShardLog log) {
+    byte[] encoded = log.getHardState();
+    if (encoded == null) {
+      return HardState.EMPTY_DISK;
+    }
+    return log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();
   }
 
   void onDurable(long position) {
@@ -150,8 +153,8 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   @Override
-  public void onHistoryReplaced() {
-    replicas.delete(replica);
+  public void onHistoryReplaced(long term) {
+    replicas.delete(replica, term);
   }
 
   static LogEntry toLogEntry(Entry entry) {

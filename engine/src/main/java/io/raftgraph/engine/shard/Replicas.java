@@ -7,7 +7,6 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HardState;
-import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.storage.LoopStorage;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -37,6 +36,7 @@ public final class Replicas implements Topology.Listener {
   private final Platform platform;
   private final LoopStorage storage;
   private final RemovalCheck removalCheck;
+  private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
   private final List<ReplicaListener> listeners = new ArrayList<>();
 
@@ -46,7 +46,6 @@ public final class Replicas implements Topology.Listener {
   /** Replaced on each change, so that a callback may close a replica during an iteration. */
   private List<Replica> openReplicas = List.of();
 
-  private final WaiterQueue durabilityWaiters = new WaiterQueue();
   private final CommitLatency commitLatency = new CommitLatency();
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
@@ -58,6 +57,7 @@ public final class Replicas implements Topology.Listener {
     this.platform = loop.getNode().getPlatform();
     this.storage = storage;
     this.removalCheck = new RemovalCheck(loop, this, this::deleteIfUnassigned);
+    this.deletion = new ReplicaDeletion(loop, storage, this::requestWalFlush);
     this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
     loop.getMessenger()
         .register(
@@ -175,11 +175,12 @@ public final class Replicas implements Topology.Listener {
       if (isAssigned(shard)) {
         continue;
       }
-      byte[] hardState = storage.getShard(shard).getHardState();
-      if (hardState != null && HistoryEpochs.getEpoch(HardState.decode(hardState).term()) > 0) {
+      HardState hardState = ReplicaRaftHost.readHardState(storage.getShard(shard));
+      if (hardState.stage() != HardState.Stage.DISCARDED
+          && removalCheck.isRequired(hardState.term())) {
         load(shard);
       } else {
-        deleteFiles(shard);
+        deleteFiles(shard, hardState.term());
       }
     }
   }
@@ -189,7 +190,7 @@ public final class Replicas implements Topology.Listener {
   }
 
   void onDurable(long position) {
-    durabilityWaiters.releaseThrough(position);
+    deletion.onDurable(position);
     for (Replica replica : openReplicas) {
       replica.onDurable(position);
     }
@@ -200,11 +201,11 @@ public final class Replicas implements Topology.Listener {
   }
 
   /**
-   * Deletes all data of {@code replica}. An empty replica follows if the map still assigns the
-   * shard here.
+   * Deletes all data of {@code replica}, and remembers the epoch of {@code term}. An empty replica
+   * follows if the map still assigns the shard here.
    */
-  void delete(Replica replica) {
-    close(replica, () -> deleteFiles(replica.getShard()));
+  void delete(Replica replica, long term) {
+    close(replica, () -> deleteFiles(replica.getShard(), term));
   }
 
   private boolean isAssigned(int shard) {
@@ -214,18 +215,18 @@ public final class Replicas implements Topology.Listener {
 
   private void deleteIfUnassigned(Replica replica) {
     if (!isAssigned(replica.getShard())) {
-      delete(replica);
+      delete(replica, replica.getTerm());
     }
   }
 
   private void reconcile(int shard) {
     Replica replica = get(shard);
     if (replica != null && !isAssigned(shard)) {
-      if (RemovalCheck.isRequired(replica)) {
+      if (removalCheck.isRequired(replica.getTerm())) {
         removalCheck.queryPeers(shard);
         hasPostponedDeletion = true;
       } else {
-        delete(replica);
+        delete(replica, replica.getTerm());
       }
     } else if (replica == null && !busyShards.get(shard) && isAssigned(shard)) {
       load(shard);
@@ -235,6 +236,15 @@ public final class Replicas implements Topology.Listener {
   private void load(int shard) {
     busyShards.set(shard);
     ShardLog log = storage.getShard(shard);
+    HardState hardState = ReplicaRaftHost.readHardState(log);
+    if (hardState.stage() == HardState.Stage.DISCARDED) {
+      // A crash may have interrupted the deletion.
+      deletion.deleteShard(
+          shard,
+          hardState.term(),
+          () -> deletion.markJoining(shard, hardState.term(), () -> load(shard)));
+      return;
+    }
 
     loop.runInBackground(
         Platform.Pool.BULK,
@@ -294,40 +304,21 @@ public final class Replicas implements Topology.Listener {
         cause.getMessage());
     loop.getMeterRegistry().counter("raftgraph.replicas.quarantined").increment();
     ShardLog log = storage.getShard(shard);
-    modifyFiles(
-        shard,
-        log::quarantineFiles,
-        () -> {
-          log.clear();
-          requestWalFlush();
-        });
-  }
-
-  private void deleteFiles(int shard) {
-    LOG.info("Deleting the replica of shard {}", shard);
-    long clearPosition = storage.getShard(shard).clear();
-    ShardLog log = storage.removeShard(shard);
-    Runnable deletion = () -> modifyFiles(shard, log::deleteFiles, () -> {});
-    if (topology.getClusterMap().getReplicaCount() == 1) {
-      // Without replicas, a node refuses to start if its WAL names files that are missing.
-      busyShards.set(shard);
-      durabilityWaiters.add(clearPosition, Long.MAX_VALUE, Waiter.of(deletion, () -> {}));
-    } else {
-      deletion.run();
-    }
-    requestWalFlush();
-  }
-
-  private void modifyFiles(int shard, Runnable modification, Runnable onModified) {
-    busyShards.set(shard);
     loop.runInBackground(
         Platform.Pool.BULK,
-        Executors.callable(modification, shard),
+        Executors.callable(log::quarantineFiles, shard),
         _ -> {
-          onModified.run();
-          finishBackgroundWork(shard);
+          log.clear();
+          requestWalFlush();
+          // Also without an assignment: after an override, the group may need this voter.
+          load(shard);
         },
         platform::halt);
+  }
+
+  private void deleteFiles(int shard, long term) {
+    busyShards.set(shard);
+    deletion.deleteShard(shard, term, () -> finishBackgroundWork(shard));
   }
 
   private void finishBackgroundWork(int shard) {

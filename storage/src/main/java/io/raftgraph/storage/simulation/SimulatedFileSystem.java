@@ -53,6 +53,10 @@ public final class SimulatedFileSystem implements FileSystem {
   private final TreeMap<String, SimulatedInode> durableFiles = new TreeMap<>();
   private final TreeSet<String> directories = new TreeSet<>(Set.of(""));
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+
+  /** Deleted directories, which a power loss can bring back with some of their files. */
+  private final TreeSet<String> unsyncedRemovals = new TreeSet<>();
+
   private final Map<String, Object> lockOwners = new HashMap<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long mutationsUntilCrash = Long.MAX_VALUE;
@@ -89,6 +93,9 @@ public final class SimulatedFileSystem implements FileSystem {
   public synchronized void createDirectories(String directory) {
     if (directories.add(directory)) {
       createDirectories(FileSystem.getParent(directory));
+      if (unsyncedRemovals.remove(directory)) {
+        persistEntries(directory);
+      }
     }
   }
 
@@ -105,14 +112,24 @@ public final class SimulatedFileSystem implements FileSystem {
       if (!list(path).isEmpty()) {
         throw createFailure("directory " + path + " is not empty");
       }
-      syncDirectory(path);
+      beginMutation();
       directories.remove(path);
+      unsyncedRemovals.add(path);
     }
   }
 
   @Override
   public synchronized void syncDirectory(String directory) {
     beginMutation();
+    persistEntries(directory);
+  }
+
+  private void persistEntries(String directory) {
+    for (String removed : List.copyOf(unsyncedRemovals)) {
+      if (FileSystem.getParent(removed).equals(directory) && unsyncedRemovals.remove(removed)) {
+        persistEntries(removed);
+      }
+    }
     for (DirectoryChange change : unsyncedChanges) {
       if (change.isIn(directory)) {
         change.applyTo(durableFiles);
@@ -190,6 +207,8 @@ public final class SimulatedFileSystem implements FileSystem {
     unsyncedChanges.clear();
     files.clear();
     files.putAll(durableFiles);
+    unsyncedRemovals.clear();
+    files.keySet().forEach(path -> createDirectories(FileSystem.getParent(path)));
     files.values().forEach(inode -> inode.losePower(random));
   }
 
@@ -214,6 +233,7 @@ public final class SimulatedFileSystem implements FileSystem {
   public synchronized void restoreImage(Image image) {
     crashProcess();
     unsyncedChanges.clear();
+    unsyncedRemovals.clear();
     directories.clear();
     directories.addAll(image.directories());
     files.clear();

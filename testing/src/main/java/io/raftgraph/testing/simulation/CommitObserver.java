@@ -1,5 +1,7 @@
 package io.raftgraph.testing.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
@@ -25,7 +27,13 @@ final class CommitObserver implements ReplicaListener {
 
   private static final class Group {
     /** The log of each history epoch. The replicas of an old epoch may continue to commit. */
-    final List<List<Entry>> logs = new ArrayList<>(List.of(new ArrayList<>()));
+    final Map<Integer, List<Entry>> logs = new HashMap<>(Map.of(0, new ArrayList<>()));
+
+    /**
+     * The epoch of each node's replica, which only an override of that replica changes while it is
+     * open.
+     */
+    final Map<Integer, Integer> epochsByNode = new HashMap<>();
 
     /** Meaningless after an override. */
     final List<Change> changes = new ArrayList<>();
@@ -34,6 +42,10 @@ final class CommitObserver implements ReplicaListener {
 
     /** A crash can undo an override before its epoch has applied an entry. */
     int appliedEpoch;
+
+    List<Entry> getLog(int epoch) {
+      return requireNonNull(logs.get(epoch), "no override started this epoch");
+    }
   }
 
   /** The last group is the metadata group. */
@@ -52,9 +64,14 @@ final class CommitObserver implements ReplicaListener {
     return groups.stream().limit(groups.size() - 1L).map(group -> group.changes).toList();
   }
 
-  long getLastIndex(int shard) {
+  /** Returns the committed entries of the latest history. */
+  List<Entry> getEntries(int shard) {
     Group group = groups.get(shard);
-    return group.logs.get(group.appliedEpoch).size();
+    return group.getLog(group.appliedEpoch);
+  }
+
+  long getLastIndex(int shard) {
+    return getEntries(shard).size();
   }
 
   long getLastSequence(int shard) {
@@ -67,14 +84,16 @@ final class CommitObserver implements ReplicaListener {
   }
 
   @Override
+  public void onOpened(Replica replica) {
+    groups.get(replica.getShard()).epochsByNode.remove(replica.getLoop().getNodeId());
+  }
+
+  @Override
   public void onRoleChanged(Replica replica) {
     if (LOG.isInfoEnabled()) {
       LOG.info("{}", Convergence.describeReplica(replica));
     }
-    List<List<Entry>> logs = groups.get(replica.getShard()).logs;
-    if (HistoryEpochs.getEpoch(replica.getTerm()) == logs.size()) {
-      logs.add(new ArrayList<>(logs.getLast().subList(0, (int) replica.getAppliedIndex())));
-    }
+    forkLogIfOverridden(replica);
     if (replica.getRaft().isLeader()) {
       int nodeId = replica.getLoop().getNodeId();
       Integer other = groups.get(replica.getShard()).leadersByTerm.put(replica.getTerm(), nodeId);
@@ -97,7 +116,7 @@ final class CommitObserver implements ReplicaListener {
     Group group = groups.get(replica.getShard());
     int epoch = HistoryEpochs.getEpoch(replica.getTerm());
     group.appliedEpoch = Math.max(group.appliedEpoch, HistoryEpochs.getEpoch(entry.term()));
-    List<Entry> entries = group.logs.get(epoch);
+    List<Entry> entries = group.getLog(epoch);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
       if (entry.type() == Entry.COMMAND) {
@@ -112,6 +131,22 @@ final class CommitObserver implements ReplicaListener {
           "P1",
           "another entry was committed at the index of",
           Convergence.describeReplica(replica));
+    }
+  }
+
+  private void forkLogIfOverridden(Replica replica) {
+    Group group = groups.get(replica.getShard());
+    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
+    Integer previousEpoch = group.epochsByNode.put(replica.getLoop().getNodeId(), epoch);
+    if (previousEpoch == null || previousEpoch == epoch) {
+      return;
+    }
+    List<Entry> prefix = group.getLog(previousEpoch).subList(0, (int) replica.getAppliedIndex());
+    List<Entry> undoneLog = group.logs.put(epoch, new ArrayList<>(prefix));
+    if (undoneLog != null
+        && undoneLog.stream().anyMatch(entry -> HistoryEpochs.getEpoch(entry.term()) == epoch)) {
+      throw new PromiseViolation(
+          "P1", "a second history has the epoch of", Convergence.describeReplica(replica));
     }
   }
 

@@ -6,9 +6,14 @@ import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.GraphDigest;
+import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -125,6 +130,42 @@ final class Convergence {
       if (Set.copyOf(digests.values()).size() > 1) {
         throw new PromiseViolation("P7", "the replicas of shard", shard, "differ:", digests);
       }
+    }
+  }
+
+  /**
+   * Compares each replica's retained log with the committed entries. Requires that no obstacle
+   * remains.
+   */
+  static void checkSegments(SimulatedCluster cluster) {
+    Topology topology = cluster.findNewestTopology().orElseThrow();
+    for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
+      for (int nodeId : topology.getReplicaNodes(shard)) {
+        Replica replica = requireNonNull(findReplica(cluster, nodeId, shard));
+        try {
+          compareEntries(replica, cluster.observer.getEntries(shard));
+        } catch (CorruptFileException e) {
+          if (!cluster.getMachine(nodeId).hasFlippedBit) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  private static void compareEntries(Replica replica, List<Entry> committedEntries) {
+    SegmentLog log = replica.getLog();
+    for (long index = log.getFirstIndex(); index <= log.getLastIndex(); ) {
+      List<LogEntry> entries = log.readEntries(index, Integer.MAX_VALUE);
+      for (LogEntry entry : entries) {
+        Entry committed = committedEntries.get((int) entry.index() - 1);
+        if (committed.term() != entry.term()
+            || !Arrays.equals(committed.payload(), entry.payload())) {
+          throw new PromiseViolation(
+              "P7", "entry", entry.index(), "differs in the segments of", describeReplica(replica));
+        }
+      }
+      index = entries.getLast().index() + 1;
     }
   }
 

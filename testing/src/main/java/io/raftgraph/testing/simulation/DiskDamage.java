@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * a saved write, which no protocol survives.
  */
 final class DiskDamage {
+  static final List<Fault> FAULTS =
+      List.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Map<Integer, SimulatedFileSystem.Image> backups = new HashMap<>();
@@ -30,12 +33,19 @@ final class DiskDamage {
     return damagedMachine != null;
   }
 
+  /** Excludes every other machine from damage. */
+  void restrictToMachine(Machine machine) {
+    damagedMachine = machine;
+    hasLatentDamage = true;
+  }
+
   boolean flipBit(Machine machine) {
     List<String> paths = machine.disk.getFilePaths();
     if (paths.isEmpty() || !reserveDamage(machine)) {
       return false;
     }
     hasLatentDamage = true;
+    machine.hasFlippedBit = true;
     for (int count = scheduler.getRandom().nextInt(1, 4); count > 0; count--) {
       String path = scheduler.drawElement(paths);
       cluster.logEvent("flipping a bit of " + path + " on " + machine);

@@ -19,6 +19,9 @@ final class Machine {
   /** Whether an injected disk fault explains a halt with an I/O error. */
   boolean expectsIoFailure;
 
+  /** Whether a file may hold damage that the node has not found yet. */
+  boolean hasFlippedBit;
+
   Machine(int nodeId, long diskDelayNs) {
     this.nodeId = nodeId;
     this.diskDelayNs = diskDelayNs;

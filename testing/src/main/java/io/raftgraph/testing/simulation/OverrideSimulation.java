@@ -2,14 +2,11 @@ package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorLink;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.raft.Configuration;
-import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -20,27 +17,28 @@ import java.util.SplittableRandom;
 final class OverrideSimulation {
   private static final long MEAN_ATTEMPT_INTERVAL_NS = 150 * Scheduler.MILLISECOND_NS;
 
-  /** After an override one disk holds the only copy. */
-  private static final Set<Fault> DISK_DAMAGE =
-      Set.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
-
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
 
-  /** By shard, the overrides that were sent and not refused. */
-  private final int[] overrideCounts;
+  /**
+   * The only machine whose disk is damaged. It is never overridden, since it would then hold the
+   * only copy.
+   */
+  private final Machine damagedMachine;
+
+  private final boolean overridesMetadataGroup;
 
   private OverrideSimulation(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
-    overrideCounts = new int[cluster.profile.shardCount()];
+    damagedMachine = scheduler.drawElement(cluster.getMachines());
+    overridesMetadataGroup = scheduler.drawChance(0.5);
   }
 
   static void runSeed(long seed, Coverage coverage) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     try (SimulatedCluster cluster =
-        new SimulatedCluster(
-            scheduler, Profile.draw(scheduler).withoutFaults(DISK_DAMAGE), coverage)) {
+        new SimulatedCluster(scheduler, Profile.draw(scheduler), coverage)) {
       cluster.logEvent("with overrides: " + cluster.profile);
       new OverrideSimulation(cluster).runPhases();
     }
@@ -49,34 +47,37 @@ final class OverrideSimulation {
   private void runPhases() {
     Clients clients = new Clients(cluster);
     FaultInjector faults = new FaultInjector(cluster);
+    faults.damage.restrictToMachine(damagedMachine);
     clients.startLoad();
     faults.startRandomFaults();
     while (scheduler.getNowNs() < Simulation.FAULT_PHASE_NS) {
       scheduler.runFor(scheduler.drawDelayNs(MEAN_ATTEMPT_INTERVAL_NS));
       attemptOverride(
           scheduler.drawElement(cluster.getMachines()),
-          scheduler.getRandom().nextInt(overrideCounts.length));
+          scheduler
+              .getRandom()
+              .nextInt(cluster.profile.shardCount() + (overridesMetadataGroup ? 1 : 0)));
     }
     faults.healCluster();
     clients.stopLoad();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
     Convergence.awaitSettlement(cluster, clients, this::findUndeliveredOutboxes);
     Convergence.checkDigests(cluster);
+    Convergence.checkSegments(cluster);
   }
 
-  /** The operator overrides a shard again only on a replica that has seen the last override. */
+  /** The replica need not have seen the previous override. */
   private void attemptOverride(Machine machine, int shard) {
     SimulatedProcess process = machine.process;
     if (process == null
+        || (machine.equals(damagedMachine)
+            && cluster.profile.faults().stream().anyMatch(DiskDamage.FAULTS::contains))
         || !process.hasReplicaMatching(
-            shard,
-            replica ->
-                replica.getRaft().leaderId() == Configuration.NO_NODE
-                    && HistoryEpochs.getEpoch(replica.getTerm()) == overrideCounts[shard])) {
+            shard, replica -> replica.getRaft().leaderId() == Configuration.NO_NODE)) {
       return;
     }
     cluster.logEvent("overriding shard " + shard + " on " + machine);
-    overrideCounts[shard]++;
+
     ClientConnection.sendRequest(
         cluster,
         process,
@@ -86,10 +87,8 @@ final class OverrideSimulation {
             .setAcceptDataLoss(true)
             .build(),
         result -> {
-          if (!(result instanceof ErrorDetail error)) {
+          if (!(result instanceof ErrorDetail)) {
             cluster.coverage.increment("override.accepted");
-          } else if (error.getCode() == ErrorCode.CONDITION_FAILED) {
-            overrideCounts[shard]--;
           }
         });
   }
@@ -97,9 +96,9 @@ final class OverrideSimulation {
   private List<String> findUndeliveredOutboxes() {
     List<String> obstacles = new ArrayList<>();
     for (SimulatedProcess process : cluster.getProcesses()) {
-      for (int shard = 0; shard < overrideCounts.length; shard++) {
+      for (int shard = 0; shard < cluster.profile.shardCount(); shard++) {
         Replica replica = process.findReplica(shard);
-        for (int target = 0; replica != null && target < overrideCounts.length; target++) {
+        for (int target = 0; replica != null && target < cluster.profile.shardCount(); target++) {
           MirrorLink link = replica.getState().findLink(target);
           if (link != null && link.getTrimmedVersion() != link.getTailVersion()) {
             obstacles.add(

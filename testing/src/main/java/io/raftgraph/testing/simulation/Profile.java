@@ -3,10 +3,10 @@ package io.raftgraph.testing.simulation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The shape of one run. Sizes are tiny, so that checkpoints, WAL reuse, retention and repair happen
@@ -71,7 +71,8 @@ record Profile(
         settings);
   }
 
-  Profile withoutFaults(Set<Fault> excluded) {
+  /** Doubles the rate of faults; all the added ones are {@code frequentFault}. */
+  Profile withFrequentFault(Fault frequentFault) {
     return new Profile(
         nodeCount,
         shardCount,
@@ -80,8 +81,8 @@ record Profile(
         clientCount,
         networkDelayNs,
         diskDelayNs,
-        faultIntervalNs,
-        faults.stream().filter(fault -> !excluded.contains(fault)).toList(),
+        faultIntervalNs / 2,
+        faults.stream().flatMap(fault -> Stream.of(fault, frequentFault)).toList(),
         settings);
   }
 }

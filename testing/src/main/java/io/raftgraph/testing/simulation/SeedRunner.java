@@ -5,13 +5,20 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 
 /** Runs a range of seeds on several threads, and collects their failures and coverage. */
 final class SeedRunner {
-  private static final int SEEDS_PER_OVERRIDE_RUN = 10;
-
+  private final Focus focus;
+  private final BiConsumer<Long, Throwable> failureListener;
   private final Coverage coverage = new Coverage();
   private final SortedMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
+
+  /** {@code failureListener} receives each failed seed at once, on the thread that ran it. */
+  SeedRunner(Focus focus, BiConsumer<Long, Throwable> failureListener) {
+    this.focus = focus;
+    this.failureListener = failureListener;
+  }
 
   /** Starts no further seed once {@code maxFailureCount} seeds have failed. */
   void runSeeds(long firstSeed, long seedCount, int threadCount, int maxFailureCount) {
@@ -44,12 +51,10 @@ final class SeedRunner {
   private void runSeed(long seed) {
     Coverage seedCoverage = new Coverage();
     try {
-      Simulation.runSeed(seed, seedCoverage);
-      if (seed % SEEDS_PER_OVERRIDE_RUN == 0) {
-        OverrideSimulation.runSeed(seed, seedCoverage);
-      }
+      focus.runSeed(seed, seedCoverage);
     } catch (RuntimeException | Error e) {
       failures.put(seed, e);
+      failureListener.accept(seed, e);
     }
     seedCoverage.increment("simulator.seeds");
     seedCoverage.getCounts().forEach(coverage::add);

@@ -27,6 +27,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--count", description = "The number of seeds.")
   long seedCount = 1;
 
+  @Option(names = "--focus", description = "The kind of runs: ${COMPLETION-CANDIDATES}.")
+  Focus focus = Focus.MIXED;
+
   @Option(names = "--threads", description = "The number of seeds that run at once.")
   int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -50,20 +53,21 @@ public final class SimulateCommand implements Callable<Integer> {
       return CommandLine.ExitCode.USAGE;
     }
     System.setProperty("raftgraph.log.level", logLevel.name());
-    SeedRunner runner = new SeedRunner();
+    SeedRunner runner = new SeedRunner(focus, this::printFailure);
     runner.runSeeds(firstSeed, seedCount, threadCount, maxFailureCount);
     if (printsCoverage) {
       runner.getCoverage().forEach((name, count) -> System.out.printf("%,16d %s%n", count, name));
     }
     SortedMap<Long, Throwable> failures = runner.getFailures();
-    failures.forEach(
-        (seed, failure) ->
-            System.out.printf(
-                "seed %d: %s%n",
-                seed,
-                seedCount == 1 ? Throwables.getStackTraceAsString(failure) : failure.getMessage()));
+
     System.out.printf(
         "%d of %d seeds failed%n", failures.size(), runner.getCoverage().get("simulator.seeds"));
     return failures.isEmpty() ? 0 : 1;
+  }
+
+  private void printFailure(long seed, Throwable failure) {
+    System.out.printf(
+        "seed %d: %s%n",
+        seed, seedCount == 1 ? Throwables.getStackTraceAsString(failure) : failure.getMessage());
   }
 }

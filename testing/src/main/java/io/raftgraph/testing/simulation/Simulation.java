@@ -30,9 +30,13 @@ final class Simulation implements AutoCloseable {
   }
 
   /** Runs {@code seed} and returns its {@link Scheduler#getTraceHash}, or throws what it found. */
-  static long runSeed(long seed, Coverage coverage) {
+  static long runSeed(long seed, Coverage coverage, List<Fault> frequentFaultChoices) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-    try (Simulation simulation = new Simulation(scheduler, Profile.draw(scheduler), coverage)) {
+    Profile profile = Profile.draw(scheduler);
+    if (!frequentFaultChoices.isEmpty()) {
+      profile = profile.withFrequentFault(scheduler.drawElement(frequentFaultChoices));
+    }
+    try (Simulation simulation = new Simulation(scheduler, profile, coverage)) {
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
@@ -53,6 +57,7 @@ final class Simulation implements AutoCloseable {
     Convergence.awaitSettlement(cluster, clients, this::findObstacles);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
+    Convergence.checkSegments(cluster);
     if (!faults.damage.hasDamagedDisk()
         && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
       throw new PromiseViolation("P4", "retained changes were lost without disk damage");

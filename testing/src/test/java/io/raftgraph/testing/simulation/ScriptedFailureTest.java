@@ -98,6 +98,7 @@ class ScriptedFailureTest {
 
   @Test
   void bitFlipInAnyFileIsNeverServed() {
+    follower.hasFlippedBit = true;
     for (int fileIndex = 0;
         fileIndex < follower.disk.getFilePaths().size() && fileIndex < 20;
         fileIndex++) {

@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,7 @@ class SimulationTest {
 
   @Test
   void promisesHoldUnderRandomFaultsThatReachEveryPath() {
-    SeedRunner runner = new SeedRunner();
+    SeedRunner runner = new SeedRunner(Focus.MIXED, (_, _) -> {});
     runner.runSeeds(1, SEED_COUNT, Runtime.getRuntime().availableProcessors(), 3);
 
     assertThat(runner.getFailures()).as("replay with bin/simulate --seed SEED").isEmpty();
@@ -34,9 +35,9 @@ class SimulationTest {
   @Test
   void seedDeterminesRun() {
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(Simulation.runSeed(seed, new Coverage()))
+      assertThat(Simulation.runSeed(seed, new Coverage(), List.of()))
           .as("the trace hash of seed %d", seed)
-          .isEqualTo(Simulation.runSeed(seed, new Coverage()));
+          .isEqualTo(Simulation.runSeed(seed, new Coverage(), List.of()));
     }
   }
 }

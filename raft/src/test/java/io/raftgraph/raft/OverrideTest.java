@@ -1,0 +1,137 @@
+package io.raftgraph.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OverrideTest {
+  private final TestCluster cluster = TestCluster.startWithLeader(3);
+
+  @Test
+  void overrideRestoresServiceAndDiscardsOldHistory() {
+    cluster.isolateReplica(3);
+    cluster.proposeEntries(1, 5);
+    cluster.crashReplica(1);
+    cluster.crashReplica(2);
+    cluster.healNetwork();
+    cluster.committedEntries.retainAll(cluster.disks.get(3).appliedEntries);
+
+    assertThat(cluster.getNode(3).forceLeadership(0)).isTrue();
+    cluster.runUntilIdle();
+    Entry entry = cluster.proposeEntries(3, 1);
+    assertThat(HistoryEpochs.getEpoch(entry.term())).isEqualTo(3);
+    assertThat(cluster.committedEntries).endsWith(entry);
+
+    cluster.restartReplica(1);
+    cluster.runUntilIdle();
+    assertThat(cluster.replicas.get(1).historyReplaced).isTrue();
+    cluster.restartReplica(1);
+    cluster.runFor(500);
+    assertThat(cluster.getNode(1).role()).isEqualTo(Role.LEARNER);
+    assertThat(cluster.disks.get(1).appliedEntries).endsWith(entry);
+  }
+
+  @Test
+  void overrideThatIsNotDurableMakesNoReplicaDiscardItsData() {
+    cluster.replicas.get(3).diskStalled = true;
+    cluster.getNode(3).forceLeadership(0);
+    cluster.runFor(300);
+    cluster.restartReplica(3);
+    cluster.runFor(300);
+
+    assertThat(cluster.replicas.values()).noneMatch(replica -> replica.historyReplaced);
+  }
+
+  @Test
+  void replicasThatCopiedOnlyTheOverriddenConfigurationElectNobody() {
+    List<Entry> oldEntries = List.copyOf(cluster.committedEntries);
+    cluster.isolateReplica(3);
+    cluster.getNode(3).forceLeadership(0);
+    cluster.runUntilIdle();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      TestDisk partlyRepaired =
+          new TestDisk(
+              new HardState(cluster.getNode(3).term(), nodeId, false, HardState.Stage.ESTABLISHED),
+              Configuration.EMPTY);
+      partlyRepaired.appliedEntries.addAll(oldEntries);
+      cluster.startReplica(nodeId, partlyRepaired);
+    }
+    cluster.runFor(3000);
+
+    assertThat(cluster.getLeaderIds()).containsExactly(3);
+  }
+
+  @Test
+  void survivorRecoversFromPowerLossWithoutTheReplacedVoters() {
+    cluster.crashReplica(1);
+    cluster.crashReplica(2);
+    TestDisk disk = cluster.disks.get(3);
+    List<Entry> syncedEntries = List.copyOf(disk.appliedEntries);
+    overrideReplica(3);
+
+    disk.appliedEntries.retainAll(syncedEntries);
+    cluster.startWithoutWitness(3, disk);
+    cluster.runFor(3000);
+
+    assertThat(cluster.getLeaderIds()).containsExactly(3);
+  }
+
+  @Test
+  void overridesThatMissEachOtherEndInOneHistory() {
+    cluster.crashReplica(1);
+    cluster.isolateReplica(2);
+    overrideReplica(2);
+    overrideReplica(3);
+    assertThat(cluster.getLeaderIds()).containsExactly(2, 3);
+
+    cluster.healNetwork();
+    cluster.runFor(500);
+
+    assertThat(cluster.getLeaderIds()).containsExactly(3);
+    assertThat(cluster.replicas.get(2).historyReplaced).isTrue();
+  }
+
+  @Test
+  void emptyReplicaOfLaterEpochStopsTheLastCopyWithoutDiscardingIt() {
+    cluster.crashReplica(1);
+    overrideReplica(3);
+    assertThat(cluster.replicas.get(2).historyReplaced).isTrue();
+    cluster.crashReplica(3);
+
+    cluster.restartReplica(2);
+    cluster.restartReplica(1);
+    cluster.runFor(5000);
+    assertThat(cluster.getLeaderIds()).isEmpty();
+    assertThat(cluster.getNode(1).isCurrent()).isFalse();
+    assertThat(cluster.replicas.get(1).historyReplaced).isFalse();
+
+    long lostTerm = cluster.getNode(2).term();
+    overrideReplica(1);
+    cluster.runFor(500);
+    assertThat(cluster.getLeaderIds()).containsExactly(1);
+    assertThat(cluster.getNode(1).term()).isGreaterThan(lostTerm);
+  }
+
+  @Test
+  void termQueryDoesNotTrustVotersFromBeforeTheOverride() {
+    TestCluster pair = TestCluster.startWithLeader(2);
+    HardState joining =
+        new HardState(
+            HistoryEpochs.getFirstTerm(3), Configuration.NO_NODE, true, HardState.Stage.JOINING);
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      pair.disks.get(nodeId).hardState = joining;
+      pair.restartReplica(nodeId);
+    }
+    pair.runFor(3000);
+
+    // A finished query spends the vote.
+    assertThat(pair.disks.values()).allMatch(disk -> disk.hardState.equals(joining));
+  }
+
+  private void overrideReplica(int nodeId) {
+    cluster.committedEntries.retainAll(cluster.disks.get(nodeId).appliedEntries);
+    assertThat(cluster.getNode(nodeId).forceLeadership(0)).isTrue();
+    cluster.runFor(200);
+  }
+}
