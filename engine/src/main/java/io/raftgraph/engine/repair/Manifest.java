@@ -7,6 +7,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChunkTable;
+import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param segmentStart the start of the source's segment that holds the requested index, if any
  * @param writeRate the log bytes per second on the source's node
  * @param nextSequence the sequence of the source's next change, or 0 if its release sends none
+ * @param hasQuarantinedEntry whether the source's backfill will restore the requested index from a
+ *     quarantined segment
  */
 record Manifest(
     int nodeId,
@@ -27,7 +30,8 @@ record Manifest(
     @Nullable LogPosition requested,
     @Nullable LogPosition segmentStart,
     @Nullable SnapshotOffer snapshot,
-    long nextSequence) {
+    long nextSequence,
+    boolean hasQuarantinedEntry) {
   private static final String SOURCE = "manifest";
 
   /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
@@ -35,6 +39,21 @@ record Manifest(
     SnapshotId getId() {
       return new SnapshotId(position.index(), position.term());
     }
+  }
+
+  /** {@code requestedIndex} is the index that the manifest was requested for. */
+  boolean offersLogAfter(long requestedIndex) {
+    return requested != null && end.index() > requestedIndex;
+  }
+
+  /** An entry is committed if the same or a later entry of its term is. */
+  boolean provesCommitted(LogEntry entry) {
+    return precedesInTerm(entry, end)
+        || (snapshot != null && precedesInTerm(entry, snapshot.position()));
+  }
+
+  private static boolean precedesInTerm(LogEntry entry, LogPosition position) {
+    return entry.term() == position.term() && entry.index() <= position.index();
   }
 
   void write(WireWriter output) {
@@ -46,7 +65,7 @@ record Manifest(
     if (snapshot != null) {
       output.writeBytes(snapshot.table().getEncoded());
     }
-    output.writeVarint(nextSequence);
+    output.writeVarint(nextSequence).writeBoolean(hasQuarantinedEntry);
   }
 
   static Manifest read(WireReader input) {
@@ -58,7 +77,8 @@ record Manifest(
         readPosition(input),
         readPosition(input),
         readSnapshot(input),
-        input.hasRemaining() ? input.readVarint() : 0);
+        input.hasRemaining() ? input.readVarint() : 0,
+        input.hasRemaining() && input.readBoolean());
   }
 
   private static @Nullable SnapshotOffer readSnapshot(WireReader input) {

@@ -6,6 +6,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.protocol.v1.RepairProgress;
+import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -80,6 +81,10 @@ final class RepairSession {
   }
 
   private void executePlan(List<Manifest> manifests) {
+    if (!replica.isClosed() && applyCommittedTail(manifests)) {
+      syncAndFinish();
+      return;
+    }
     RepairPlan plan =
         RepairPlan.choose(
             manifests,
@@ -120,6 +125,31 @@ final class RepairSession {
                   .counter("raftgraph.repair.resumed.bytes")
                   .increment((double) byteCount);
             });
+  }
+
+  /**
+   * Applies the entries of the replica's own WAL that the manifests prove to be committed, if no
+   * peer can send them. They may be the only intact copy, which a snapshot would discard.
+   */
+  private boolean applyCommittedTail(List<Manifest> manifests) {
+    long appliedIndex = replica.getAppliedIndex();
+    if (manifests.stream().anyMatch(manifest -> manifest.offersLogAfter(appliedIndex))) {
+      return false;
+    }
+    List<LogEntry> tail = replica.getShardLog().getUncommittedEntries();
+    long committedIndex =
+        tail.stream()
+            .filter(
+                entry -> manifests.stream().anyMatch(manifest -> manifest.provesCommitted(entry)))
+            .mapToLong(LogEntry::index)
+            .max()
+            .orElse(0);
+    for (LogEntry entry : tail) {
+      if (entry.index() == replica.getAppliedIndex() + 1 && entry.index() <= committedIndex) {
+        replica.applyCopiedEntry(entry, null);
+      }
+    }
+    return replica.getAppliedIndex() > appliedIndex;
   }
 
   private void copyLog(RepairPlan plan) {

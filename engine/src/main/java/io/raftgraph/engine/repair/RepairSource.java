@@ -134,7 +134,8 @@ public final class RepairSource implements ReplicaListener {
                   requested,
                   segmentStart,
                   snapshot,
-                  nextSequence);
+                  nextSequence,
+                  log.hasQuarantinedEntry(index));
             },
             manifest -> {
               if (getEpoch(replica) == epoch) {
@@ -165,7 +166,9 @@ public final class RepairSource implements ReplicaListener {
 
   /** Returns the position after {@code index} if the log from there has no known damage. */
   private static @Nullable LogPosition findIntactSuffix(SegmentLog log, long index) {
-    if (log.getCorruptRanges().stream().anyMatch(range -> range.end().index() > index)) {
+    // An empty segment can have a damaged header, which no read of records uses.
+    if (log.getCorruptRanges().stream()
+        .anyMatch(range -> range.end().index() > index && range.getSizeBytes() > 0)) {
       return null;
     }
     LogPosition position = log.findPosition(candidate -> candidate.index() <= index);

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
-import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.FileTasks;
@@ -51,8 +51,12 @@ final class SegmentRestorer implements ReplicaListener {
    */
   private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
 
-  /** Per shard, the consecutive queries in which no peer had the requested entry. */
-  private final Map<Integer, Integer> missCounts = new HashMap<>();
+  private final Map<Integer, Misses> missesByShard = new HashMap<>();
+
+  /**
+   * The consecutive queries in which no member of one configuration had the entry {@code index}.
+   */
+  private record Misses(long index, long configurationIndex, int count) {}
 
   SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
     this.loop = loop;
@@ -77,6 +81,7 @@ final class SegmentRestorer implements ReplicaListener {
   public void onOpened(Replica replica) {
     shardsToClean.set(replica.getShard());
     checkpointIndexes.remove(replica.getShard());
+    missesByShard.remove(replica.getShard());
   }
 
   @Override
@@ -171,12 +176,21 @@ final class SegmentRestorer implements ReplicaListener {
                 }));
   }
 
-  /** No peer has the entries, but their effects are in memory: a snapshot saves those. */
+  /**
+   * No peer sent the entries, but their effects are in memory: a snapshot saves those. It needs no
+   * commit, because the peers may need it to form a majority.
+   */
   private void supersedeSegment(Replica replica, SegmentRange range) {
-    if (replica.isLeader()
-        && checkpointIndexes.getOrDefault(replica.getShard(), 0L) < range.end().index()) {
-      replica.requestCheckpoint();
-      checkpointIndexes.put(replica.getShard(), replica.getLastEvaluatedIndex());
+    long savedIndex =
+        Math.max(
+            checkpointIndexes.getOrDefault(replica.getShard(), 0L),
+            replica.getAppliedState().getSnapshotId().index());
+    if (replica.isCurrent()
+        && !replica.getRaft().isRepairing()
+        && savedIndex < range.end().index()) {
+      replica.requestLocalCheckpoint();
+      checkpointIndexes.put(replica.getShard(), replica.getAppliedIndex());
+      loop.getMeterRegistry().counter("raftgraph.repair.superseded.segments").increment();
     }
   }
 
@@ -227,23 +241,31 @@ final class SegmentRestorer implements ReplicaListener {
               replica,
               index,
               manifests.size() == peers.size()
-                  && manifests.stream().allMatch(manifest -> manifest.segmentStart() == null));
+                  && manifests.stream()
+                      .allMatch(
+                          manifest ->
+                              manifest.segmentStart() == null && !manifest.hasQuarantinedEntry()));
           onResult.accept(manifests);
         });
   }
 
   /** Gives up an entry that every peer has repeatedly answered that it lacks. */
   private void countMiss(Replica replica, long index, boolean isMissingEverywhere) {
-    if (!isMissingEverywhere || !replica.isLeader()) {
-      missCounts.remove(replica.getShard());
-    } else if (missCounts.merge(replica.getShard(), 1, Integer::sum) == MAX_MISS_COUNT) {
-      missCounts.remove(replica.getShard());
-      LOG.warn(
-          "No replica of shard {} holds entry {}; tokens before it expire",
-          replica.getShard(),
-          index);
-      loop.getMeterRegistry().counter("raftgraph.retention.history.losses").increment();
-      loop.getServices().get(RetentionService.class).expireLostEntries(replica, index);
+    Misses previous = missesByShard.remove(replica.getShard());
+    if (!isMissingEverywhere) {
+      return;
+    }
+    long configurationIndex = replica.getRaft().configuration().index();
+    int earlierCount =
+        previous != null
+                && previous.index() == index
+                && previous.configurationIndex() == configurationIndex
+            ? previous.count()
+            : 0;
+    Misses misses = new Misses(index, configurationIndex, earlierCount + 1);
+    missesByShard.put(replica.getShard(), misses);
+    if (misses.count() >= MAX_MISS_COUNT) {
+      loop.getServices().get(HistoryLosses.class).reportLostEntry(replica, index);
     }
   }
 

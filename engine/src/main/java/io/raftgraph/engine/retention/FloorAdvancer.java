@@ -8,6 +8,7 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
@@ -20,9 +21,6 @@ final class FloorAdvancer {
   private boolean isSearching;
   private long sampledOffset;
   private long sampledSequence;
-
-  /** The last entry that no replica holds any more. */
-  private long lostIndex;
 
   FloorAdvancer(Replica replica) {
     this.replica = replica;
@@ -38,10 +36,6 @@ final class FloorAdvancer {
     sampledOffset = offset;
     sampledSequence = sequence;
     return writtenBytes;
-  }
-
-  void markLost(long index) {
-    lostIndex = Math.max(lostIndex, index);
   }
 
   /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
@@ -67,35 +61,49 @@ final class FloorAdvancer {
     }
     isSearching = true;
     LogPosition end = log.getEnd();
-    RetentionFloor highestFloor =
-        new RetentionFloor(end.index() + 1, replica.getState().getNextSequence());
-    long indexLimit = Math.min(highestFloor.index(), getPinnedIndex(timeMs));
-    long lostIndex = this.lostIndex;
-    Predicate<LogPosition> isExpired =
+    long indexLimit = getPinnedIndex(timeMs);
+    searchFloor(
+        replica,
         position ->
-            position.index() <= lostIndex
-                || (position.index() < indexLimit
-                    && (timeMs - position.timeMs() >= retentionMs
-                        || end.offset() - position.offset() >= sizeBytes));
-    RetentionFloor currentFloor = RetentionFloor.read(replica.getState());
-    replica
-        .getFileTasks()
-        .run(
-            () -> findFloor(isExpired, currentFloor, highestFloor),
-            floor -> {
-              isSearching = false;
-              if (replica.isWritable()
-                  && floor.index() <= Math.max(lostIndex + 1, getPinnedIndex(timeMs))
-                  && isWorthLogging(floor)) {
-                replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
-              }
-            },
-            _ -> isSearching = false);
+            position.index() < indexLimit
+                && (timeMs - position.timeMs() >= retentionMs
+                    || end.offset() - position.offset() >= sizeBytes),
+        floor -> {
+          isSearching = false;
+          if (replica.isWritable()
+              && floor.index() <= getPinnedIndex(timeMs)
+              && isWorthLogging(floor)) {
+            replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
+          }
+        },
+        _ -> isSearching = false);
   }
 
-  private RetentionFloor findFloor(
-      Predicate<LogPosition> isExpired, RetentionFloor lowest, RetentionFloor highest) {
-    LogPosition lastExpired = log.findPosition(isExpired);
+  /**
+   * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired}.
+   */
+  static void searchFloor(
+      Replica replica,
+      Predicate<LogPosition> isExpired,
+      Consumer<RetentionFloor> onFound,
+      Consumer<Exception> onFailure) {
+    SegmentLog log = replica.getLog();
+    RetentionFloor lowest = RetentionFloor.read(replica.getState());
+    RetentionFloor highest =
+        new RetentionFloor(log.getLastIndex() + 1, replica.getState().getNextSequence());
+    replica
+        .getFileTasks()
+        .run(() -> findFloor(log, isExpired, lowest, highest), onFound, onFailure);
+  }
+
+  private static RetentionFloor findFloor(
+      SegmentLog log,
+      Predicate<LogPosition> isExpired,
+      RetentionFloor lowest,
+      RetentionFloor highest) {
+    LogPosition lastExpired =
+        log.findPosition(
+            position -> position.index() < highest.index() && isExpired.test(position));
     if (lastExpired == null || lastExpired.index() < lowest.index()) {
       return lowest;
     }

@@ -1,7 +1,5 @@
 package io.raftgraph.engine.retention;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.repair.RepairSource;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -41,19 +39,11 @@ public final class RetentionService implements ReplicaListener {
     for (EngineLoop loop : node.getLoops()) {
       RetentionService service = new RetentionService(loop, diskSpace);
       loop.getServices().add(ClusterDisks.class, service.disks);
-      loop.getServices().add(RetentionService.class, service);
+      loop.getServices().add(HistoryLosses.class, new HistoryLosses(loop));
       loop.getServices().add(RetentionPolicies.class, service.policies);
       loop.getServices().get(Replicas.class).addListener(service);
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
-  }
-
-  /**
-   * Raises the floor past {@code index}, an entry that no replica holds, so that streams from
-   * before it get {@code TOKEN_EXPIRED} instead of retrying forever.
-   */
-  public void expireLostEntries(Replica leader, long index) {
-    requireNonNull(retentionByShard.get(leader.getShard())).advancer().markLost(index);
   }
 
   @Override

@@ -183,7 +183,8 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
-  private void freeze() {
+  /** Makes the present state the pending checkpoint. */
+  void freeze() {
     discardPendingCheckpoint();
     pendingCheckpoint =
         new Checkpoint(new SnapshotId(index, term), configuration, state.freezeBehindBacklog());

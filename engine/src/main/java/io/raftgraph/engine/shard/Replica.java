@@ -236,6 +236,11 @@ public final class Replica {
     checkpointer.request();
   }
 
+  /** Makes only this replica write a snapshot, at its applied index. Not during an apply. */
+  public void requestLocalCheckpoint() {
+    applied.freeze();
+  }
+
   /**
    * Abandons a checkpoint in progress and then runs {@code onStopped}. None starts during a repair.
    */

@@ -58,7 +58,15 @@ class RepairPlanTest {
   void compressedLogWithManyChangesYieldsToTheSnapshot() {
     Manifest manifest =
         new Manifest(
-            2, false, 0, createPosition(1000), createPosition(990), null, createOffer(995), 500);
+            2,
+            false,
+            0,
+            createPosition(1000),
+            createPosition(990),
+            null,
+            createOffer(995),
+            500,
+            false);
 
     assertThat(RepairPlan.choose(List.of(manifest), 990, 1, false).snapshot()).isNotNull();
   }
@@ -77,7 +85,15 @@ class RepairPlanTest {
   private static Manifest createManifest(
       boolean isLeader, long lastIndex, LogPosition requested, Manifest.SnapshotOffer snapshot) {
     return new Manifest(
-        isLeader ? 1 : 2, isLeader, 0, createPosition(lastIndex), requested, null, snapshot, 0);
+        isLeader ? 1 : 2,
+        isLeader,
+        0,
+        createPosition(lastIndex),
+        requested,
+        null,
+        snapshot,
+        0,
+        false);
   }
 
   private static LogPosition createPosition(long index) {

@@ -20,25 +20,13 @@ final class QuarantinedSegments {
    */
   static @Nullable Segment findPredecessor(
       FileSystem fileSystem, String directory, LogPosition end) {
-    String path =
-        fileSystem.list(directory).stream()
-            .filter(name -> name.endsWith(SUFFIX))
-            .map(name -> directory + "/" + name)
-            .collect(Collectors.toCollection(TreeSet::new))
-            .lower(Segment.formatPath(directory, end.index() + 1));
+    String path = findPath(fileSystem, directory, end.index());
     if (path == null) {
       return null;
     }
     try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
-      Segment segment =
-          new Segment(
-              directory, LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE)));
-      SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
-      boolean hasRecord = true;
-      while (hasRecord && cursor.getPosition().index() < end.index()) {
-        hasRecord = cursor.advance();
-      }
-      LogPosition reached = cursor.getPosition();
+      Segment segment = verifyThrough(directory, path, file, end.index());
+      LogPosition reached = segment.getEnd();
       if (reached.index() != end.index()
           || reached.term() != end.term()
           || !path.startsWith(segment.getPath())) {
@@ -65,5 +53,47 @@ final class QuarantinedSegments {
     } catch (CorruptFileException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether a quarantined segment is intact from its start through the entry {@code index}.
+   */
+  static boolean containsEntry(FileSystem fileSystem, String directory, long index) {
+    String path = findPath(fileSystem, directory, index);
+    if (path == null) {
+      return false;
+    }
+    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+      Segment segment = verifyThrough(directory, path, file, index);
+      return segment.getEnd().index() == index && path.startsWith(segment.getPath());
+    } catch (CorruptFileException e) {
+      return false;
+    }
+  }
+
+  /** Returns the last quarantined segment that starts at or before the entry {@code index}. */
+  private static @Nullable String findPath(FileSystem fileSystem, String directory, long index) {
+    return fileSystem.list(directory).stream()
+        .filter(name -> name.endsWith(SUFFIX))
+        .map(name -> directory + "/" + name)
+        .collect(Collectors.toCollection(TreeSet::new))
+        .lower(Segment.formatPath(directory, index + 1));
+  }
+
+  /**
+   * Returns the segment in {@code file}, which ends at the entry {@code index} or with the file.
+   */
+  private static Segment verifyThrough(
+      String directory, String path, StorageFile file, long index) {
+    Segment segment =
+        new Segment(
+            directory, LogPosition.decode(path, file.readBuffer(0, LogPosition.ENCODED_SIZE)));
+    SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
+    boolean hasRecord = true;
+    while (hasRecord && cursor.getPosition().index() < index) {
+      hasRecord = cursor.advance();
+    }
+    segment.setEnd(cursor.getPosition());
+    return segment;
   }
 }

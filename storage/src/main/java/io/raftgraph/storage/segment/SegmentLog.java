@@ -346,6 +346,15 @@ public final class SegmentLog implements AutoCloseable {
     return adopted.get();
   }
 
+  /**
+   * Returns whether the entry {@code index} is outside the log, but intact in a quarantined
+   * segment.
+   */
+  public boolean hasQuarantinedEntry(long index) {
+    return (index < getFirstIndex() || index > getLastIndex())
+        && QuarantinedSegments.containsEntry(environment.fileSystem(), directory, index);
+  }
+
   /** Prepends the quarantined segment that ends where the log starts, if an intact one exists. */
   public boolean restoreQuarantinedSegment() {
     Segment segment =

@@ -1,0 +1,77 @@
+package io.raftgraph.engine.retention;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.RaftNode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the retention floor past entries that no replica holds, so that streams from before them
+ * get {@code TOKEN_EXPIRED} instead of retrying forever. Any replica reports such an entry, because
+ * the leader's own backfill may be far from it.
+ */
+public final class HistoryLosses {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryLosses.class);
+
+  /** The body is the reporter's term, its configuration's index and the new floor. */
+  private static final MessageType LOSS_REPORT = new MessageType(125);
+
+  private final EngineLoop loop;
+
+  HistoryLosses(EngineLoop loop) {
+    this.loop = loop;
+    loop.getMessenger().register(LOSS_REPORT, (_, _, shard, body) -> raiseFloor(shard, body));
+  }
+
+  /** Tells the leader that no member holds the entry {@code index}. The report may be lost. */
+  public void reportLostEntry(Replica replica, long index) {
+    RaftNode raft = replica.getRaft();
+    int leaderId = raft.leaderId();
+    if (leaderId == Configuration.NO_NODE || raft.isRepairing() || !replica.isCurrent()) {
+      return;
+    }
+    long term = raft.term();
+    long configurationIndex = raft.configuration().index();
+    FloorAdvancer.searchFloor(
+        replica,
+        position -> position.index() <= index,
+        floor ->
+            loop.getMessenger()
+                .sendToShard(leaderId, replica.getShard(), LOSS_REPORT)
+                .writeVarint(term)
+                .writeVarint(configurationIndex)
+                .writeVarint(floor.index())
+                .writeVarint(floor.sequence()),
+        _ -> {});
+  }
+
+  private void raiseFloor(int shard, WireReader report) {
+    long term = report.readVarint();
+    long configurationIndex = report.readVarint();
+    RetentionFloor floor = new RetentionFloor(report.readVarint(), report.readVarint());
+    Replica leader = loop.getServices().get(Replicas.class).get(shard);
+    // A reporter with another configuration has not asked every member.
+    if (leader == null
+        || !leader.isWritable()
+        || leader.getTerm() != term
+        || leader.getRaft().configuration().index() != configurationIndex) {
+      return;
+    }
+    Evaluator evaluator = leader.getEvaluator();
+    if (floor.index()
+        > RetentionFloor.decode(evaluator.getSystemValue(RetentionFloor.KEY)).index()) {
+      LOG.warn(
+          "No replica of shard {} holds entry {}; tokens before it expire",
+          shard,
+          floor.index() - 1);
+      loop.getMeterRegistry().counter("raftgraph.retention.history.losses").increment();
+      evaluator.setSystemValue(RetentionFloor.KEY, floor.encode());
+    }
+  }
+}

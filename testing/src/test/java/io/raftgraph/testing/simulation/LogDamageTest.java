@@ -1,0 +1,62 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentLog;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A new leader whose only segment is damaged, while both followers need entries of it. */
+class LogDamageTest {
+  private final ScriptedShard shard = new ScriptedShard(Map.of());
+  private Machine formerLeader;
+  private Machine damagedLeader;
+
+  @BeforeEach
+  void electDamagedLeader() {
+    formerLeader = shard.findLeader();
+    damagedLeader = shard.cluster.getOtherMachines(formerLeader).getFirst();
+    Machine laggingFollower = shard.cluster.getOtherMachines(formerLeader).getLast();
+    shard.stopNode(laggingFollower);
+    shard.scheduler.runFor(SECOND_NS);
+    // The isolated leader's log ends with entries that conflict with those of the next term.
+    shard.simulation.faults.injectFault(Fault.ISOLATION, formerLeader, SECOND_NS);
+    shard.sendWrite(formerLeader);
+    shard.scheduler.runFor(SECOND_NS / 10);
+    shard.stopNode(formerLeader);
+
+    SegmentLog log = shard.getReplica(damagedLeader).getLog();
+    log.sync();
+    long lastByteOffset = LogPosition.ENCODED_SIZE + log.getEnd().offset() - 1;
+    damagedLeader.disk.flipBit("shards/0/00000000000000000001.segment", lastByteOffset * Byte.SIZE);
+    shard.startNode(laggingFollower);
+    shard.runUntil(() -> shard.getReplica(damagedLeader).getRaft().isLeader());
+  }
+
+  @AfterEach
+  void healAndCheck() {
+    shard.healAndCheck();
+  }
+
+  @Test
+  void leaderWritesSnapshotWithoutCommitForItsOnlyFollower() {
+    shard.runUntil(() -> shard.getReplica(damagedLeader).isLeader());
+
+    assertThat(shard.sumCounters("raftgraph.repair.snapshots")).isEqualTo(1);
+  }
+
+  @Test
+  void uncommittedTailOfFormerLeaderRestoresDamagedEntries() {
+    long committedIndex = shard.getReplica(damagedLeader).getAppliedIndex();
+    shard.startNode(formerLeader);
+    assertThat(shard.getReplica(formerLeader).getAppliedIndex()).isLessThan(committedIndex);
+
+    shard.runUntil(() -> shard.sumCounters("raftgraph.repair.replaced.segments") == 1);
+
+    assertThat(shard.getFloorIndex(damagedLeader)).isEqualTo(1);
+  }
+}

@@ -1,0 +1,86 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.shard.Replica;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** One simulated shard on three nodes under load, whose followers repair after a short lag. */
+final class ScriptedShard {
+  private static final long DELAY_NS = 500 * Scheduler.MICROSECOND_NS;
+  private static final long TIMEOUT_NS = 300 * SECOND_NS;
+
+  final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+  final Simulation simulation;
+  final SimulatedCluster cluster;
+
+  ScriptedShard(Map<String, String> extraSettings) {
+    Map<String, String> settings = new TreeMap<>(extraSettings);
+    settings.putAll(Map.of("raft.tail.size", "1KiB", "raft.replay.entries", "4"));
+    simulation =
+        new Simulation(
+            scheduler,
+            new Profile(3, 1, 3, 4, 3, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), settings),
+            new Coverage());
+    cluster = simulation.cluster;
+    scheduler.runFor(3 * SECOND_NS);
+  }
+
+  Replica getReplica(Machine machine) {
+    return machine.process.findReplica(0);
+  }
+
+  long getFloorIndex(Machine machine) {
+    return RetentionFloor.read(getReplica(machine).getState()).index();
+  }
+
+  Machine findLeader() {
+    return cluster.getMachines().stream()
+        .filter(machine -> getReplica(machine).isLeader())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  void stopNode(Machine machine) {
+    cluster.crashNode(machine, 10 * TIMEOUT_NS);
+  }
+
+  /** Returns as soon as the node's replica is open. */
+  void startNode(Machine machine) {
+    machine.downUntilNs = 0;
+    long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
+    while (machine.process == null || getReplica(machine) == null) {
+      assertThat(scheduler.getNowNs()).isLessThan(deadlineNs);
+      scheduler.runFor(DELAY_NS / 10);
+    }
+  }
+
+  void sendWrite(Machine machine) {
+    simulation.clients.sendOnce(
+        machine.process,
+        simulation.clients.workload.createWritesOfAllVertices().getFirst(),
+        _ -> {});
+  }
+
+  double sumCounters(String name) {
+    return Convergence.sumCounters(cluster, name);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, TIMEOUT_NS))
+        .as("the condition holds before the timeout")
+        .isTrue();
+  }
+
+  void healAndCheck() {
+    try (simulation) {
+      simulation.healAndCheck();
+    }
+  }
+}
