@@ -32,7 +32,7 @@ final class BidirectionalSearch {
 
     Side(QueryExecution execution, VertexId end, Expansion expansion) {
       this.expansion = expansion;
-      this.tree = new PathTree(execution, end);
+      this.tree = new PathTree(execution, Slice.of(end.toByteArray()), true);
       this.frontier = VertexLookup.createTable(execution, end);
     }
   }
@@ -45,7 +45,7 @@ final class BidirectionalSearch {
 
   BidirectionalSearch(QueryExecution execution, FindPathsRequest request) {
     ExpandOutput output =
-        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     this.execution = execution;
     this.forward =
         new Side(execution, request.getStart(), Expansion.of(request.getStep(), output, false));

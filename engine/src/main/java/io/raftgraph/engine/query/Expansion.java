@@ -35,7 +35,7 @@ final class Expansion {
   private final @Nullable EdgePosition after;
   private final ExpandOutput output;
   private final boolean hasLowerBounds;
-  private final Consumer<WireWriter> operatorWriter;
+  private final byte[] parameters;
 
   /**
    * Encodes the operator.
@@ -55,17 +55,24 @@ final class Expansion {
     this.after = after;
     this.output = output;
     this.hasLowerBounds = hasLowerBounds;
-    WireWriter parameters = new WireWriter();
-    ExpandParameters.write(step, limit, after, output, parameters);
-    this.operatorWriter = new Slice().wrap(parameters)::writeTo;
-  }
+    WireWriter encoded = new WireWriter(); ExpandParameters.write(step, limit, after, output, encoded); this.parameters = encoded.toByteArray(); }
+
+private Expansion(Expansion original, byte[] parameters) {
+  this.step = original.step; this.limit = original.limit; this.after = original.after; this.output = original.output; this.hasLowerBounds = original.hasLowerBounds;
+  this.parameters = parameters;
+}
 
   static Expansion of(Step step, ExpandOutput output, boolean hasLowerBounds) {
     long limit = step.hasLimit() ? Integer.toUnsignedLong(step.getLimit()) : NO_LIMIT;
     return new Expansion(step, limit, null, output, hasLowerBounds);
   }
 
-  Step getStep() {
+  /** Returns an expansion that leaves out the selected edges to other neighbors. The step must have no vertex filter. */
+Expansion restrictToNeighbor(Slice neighbor) {
+  return new Expansion(this, ExpandParameters.restrictToNeighbor(parameters, neighbor));
+}
+
+Step getStep() {
     return step;
   }
 
@@ -105,7 +112,7 @@ final class Expansion {
   }
 
   private void startScatter(QueryExecution execution, HopBuilder builder) {
-    new Scatter(execution, builder.vertices, hasLowerBounds, operatorWriter, builder)
+    new Scatter(execution, builder.vertices, hasLowerBounds, parameters, builder)
         .start(Scatter.SHARD_OF_ITEM);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.traversal.ListHeadReader;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -40,11 +41,14 @@ final class NodeReadHandler {
   /** The work of one call is at most this many slices. */
   private static final int MAX_SLICE_COUNT = 3;
 
+private static final int BATCH_ITEM_COUNT = 48;
+
   private final EngineLoop loop;
   private final LeaderViews views;
   private final int sliceCost;
   private final LocalRead read = new LocalRead();
-  private final ReadPrefetcher prefetcher = new ReadPrefetcher();
+  private final ListHeadReader heads;
+private final NodeReadPrefetcher prefetcher;
   private final Runnable batchTask = this::runBatch;
 
   /** A {@link Caller} or a local {@link NodeScatter.Part} for each of {@link #requests}. */
@@ -57,15 +61,14 @@ final class NodeReadHandler {
   private final WireWriter localReply = new WireWriter();
   private final WireReader request = new WireReader();
   private final Slice item = new Slice();
-  private final List<LeaderView> lockedViews = new ArrayList<>();
-
-  /** The shards whose lock was not available in this batch. */
-  private final BitSet busyShards = new BitSet();
+  
 
   NodeReadHandler(EngineLoop loop, int sliceCost) {
     this.loop = loop;
     this.views = loop.getNode().getServices().get(LeaderViews.class);
     this.sliceCost = sliceCost;
+this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
+this.prefetcher = new NodeReadPrefetcher(views);
     loop.getCalls()
         .register(
             READ,
@@ -93,7 +96,6 @@ final class NodeReadHandler {
   }
 
   private void runBatch() {
-    busyShards.clear();
     for (int count = prefetchBatch(); count > 0; count--) {
       nextRequestOffset = openRequest(nextRequestOffset);
       Object caller = callers.remove();
@@ -119,33 +121,18 @@ final class NodeReadHandler {
    * Loads the lists of the next requests into the cache, and returns the number of those requests.
    */
   private int prefetchBatch() {
-    int requestCount = 0;
-    int itemCount = 0;
-    for (int offset = nextRequestOffset;
-        offset < requests.size() && itemCount < EdgePrefetcher.MAX_LIST_COUNT * 3 / 4;
-        requestCount++) {
-      offset = openRequest(offset);
-      request.readVarint32();
-      boolean namesLists = prefetcher.selectLists(request);
-      for (; request.hasRemaining(); itemCount++) {
-        int shard = request.readVarint32();
-        item.readDelimited(request);
-        long argument = LocalRead.readArgument(request);
-        LeaderView view = views.get(shard);
-        if (namesLists && view != null && tryBeginRead(shard, view)) {
-          lockedViews.add(view);
-          prefetcher.addListsOfVertex(view.getGraph(), item, argument);
-        }
-      }
-    }
-    prefetcher.loadLists();
-    while (!lockedViews.isEmpty()) {
-      lockedViews.removeLast().endRead();
-    }
-    return requestCount;
+  int requestCount = 0;
+  int itemCount = 0;
+  for (int offset = nextRequestOffset; offset < requests.size() && itemCount < BATCH_ITEM_COUNT; requestCount++) {
+    offset = openRequest(offset);
+    request.readVarint32();
+    itemCount += prefetcher.addRequest(request);
   }
+  prefetcher.loadBatch(requests.array());
+  return requestCount;
+}
 
-  /**
+/**
    * Points {@link #request} at the request at {@code offset}, and returns the offset of the next.
    */
   private int openRequest(int offset) {
@@ -168,38 +155,52 @@ final class NodeReadHandler {
       LeaderView view = views.get(shard);
       if (view == null) {
         loop.getTopology().writeLeader(shard, reply.writeByte(NOT_LEADER));
-      } else if (tryBeginRead(shard, view)) {
-        remainingCost -= answerItem(view, argument, maxReplySize, reply);
-      } else {
-        reply.writeByte(DECLINED);
-      }
-    }
-  }
+} else {
+  remainingCost -= answerItem(shard, view, argument, maxReplySize, reply);
+}}}
 
-  /** Writes the answer for {@link #item}, ends the read of {@code view}, and returns its cost. */
-  private int answerItem(LeaderView view, long argument, int maxReplySize, WireWriter reply) {
-    int statusOffset = reply.size();
-    try {
-      reply.writeByte(ANSWERED).writeLong(view.getAppliedIndex()).writeBytes(view.getClaim());
-      int cost = read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
-      if (cost >= 0) {
-        return cost;
-      }
-    } catch (RaftGraphException | CorruptFileException _) {
-      // The call to the shard meets the same failure, and handles it on the owning loop.
-    } finally {
-      view.endRead();
-    }
+/** Writes the status of {@link #item} and what follows it, and returns the cost. */
+private int answerItem(int shard, LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+  int statusOffset = reply.size();
+  int cost = read.readsListHeads() ? readCache(view, argument, reply) : -1;
+  if (cost < 0 && prefetcher.tryBeginRead(shard, view)) {
     reply.truncate(statusOffset);
-    reply.writeByte(DECLINED);
-    return sliceCost;
+    cost = readStore(view, argument, maxReplySize, reply);
   }
+  if (cost >= 0 && reply.size() <= maxReplySize) {
+    return cost;
+  }
+  reply.truncate(statusOffset);
+  reply.writeByte(DECLINED);
+  return sliceCost;
+}
 
-  private boolean tryBeginRead(int shard, LeaderView view) {
-    if (!busyShards.get(shard) && view.tryBeginRead()) {
-      return true;
-    }
-    busyShards.set(shard);
-    return false;
+/** Answers without the lock. Returns the cost, or -1. */
+private int readCache(LeaderView view, long argument, WireWriter reply) {
+  long appliedIndex = writeAnswerHeader(view, reply);
+  int cost = heads.readCachedItem(view.getListHeads(), item, argument, reply);
+  return view.getAppliedIndex() == appliedIndex ? cost : -1;
+}
+
+/** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
+private int readStore(LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+  try {
+    writeAnswerHeader(view, reply);
+    return read.readsListHeads()
+        ? heads.loadItem(view.getListHeads(), item, argument, reply)
+        : read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
+  } catch (RaftGraphException | CorruptFileException _) {
+    // The call to the shard meets the same failure, and handles it on the owning loop.
+    return -1;
+  } finally {
+    view.endRead();
   }
+}
+
+/** Returns the applied index that it wrote. */
+private static long writeAnswerHeader(LeaderView view, WireWriter reply) {
+  long appliedIndex = view.getAppliedIndex();
+  reply.writeByte(ANSWERED).writeLong(appliedIndex).writeBytes(view.getClaim());
+  return appliedIndex;
+}
 }

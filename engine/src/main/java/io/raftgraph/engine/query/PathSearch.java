@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class PathSearch {
   private final QueryExecution execution;
-  private final FindPathsRequest request;
+  private final PathPlan plan;
+private final FindPathsRequest request;
+private final PathPlan.Expansions expansions;
+private final Slice start;
   private final PathTree tree;
 
   /** The vertex at which a path ends; null for {@code until}. */
   private final @Nullable Slice target;
 
-  private final boolean isCycle;
+  private final boolean isUndirectedCycle;
   private final boolean prunesPaths;
 
   /** The paths of {@link #hopCount} hops that may be extended. */
@@ -41,16 +44,17 @@ final class PathSearch {
   private int hopCount;
   private int foundCount;
 
-  private PathSearch(QueryExecution execution, FindPathsRequest request) {
-    this.execution = execution;
-    this.request = request;
-    this.tree = new PathTree(execution, request.getStart());
-    this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
-    VertexId targetId = isCycle ? request.getStart() : request.getTarget();
-    this.target = request.hasUntil() ? null : Slice.of(targetId.toByteArray());
-    // An undirected cycle must not return over its first edge, so its continuations depend on it.
-    boolean isUndirectedCycle =
-        isCycle
+  PathSearch(QueryExecution execution, PathPlan plan, PathPlan.Expansions expansions, Slice start) {
+  this.execution = execution;
+  this.plan = plan;
+  this.request = plan.request;
+  this.expansions = expansions;
+  this.start = start;
+  this.tree = new PathTree(execution, start, expansions.returnsEdges());
+  this.target = plan.isCycle ? start : request.hasTarget() ? Slice.of(request.getTarget().toByteArray()) : null;
+
+// An undirected cycle must not return over its first edge, so its continuations depend on it.
+    this.isUndirectedCycle = plan.isCycle
             && request.getStep().getDirection() == Direction.BOTH
             && !request.getRisingTimestamps();
     this.prunesPaths =
@@ -60,32 +64,24 @@ final class PathSearch {
             && !isUndirectedCycle;
   }
 
-  static void start(QueryExecution execution, FindPathsRequest request) {
-    QueryValidator.validate(request);
-    if (BidirectionalSearch.canAnswer(request)) {
-      new BidirectionalSearch(execution, request).startHop();
-    } else {
-      new PathSearch(execution, request).startHop();
-    }
+  void startHop() {
+  if (foundCount > 0 && !expansions.returnsEdges()) {
+    execution.restartWithPlan(next -> new PathSearch(next, plan, plan.edgeExpansions, start).startHop());
+  } else if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
+    respond(execution, foundCount > 0);
+  } else {
+    collectEnds(ends -> selectExpansion().expand(execution, ends, this::extendPaths));
   }
+}
 
-  private void startHop() {
-    if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
-      respond(execution, foundCount > 0);
-      return;
-    }
-    boolean needsOnlyTarget =
-        hopCount + 1 == request.getMaxHops() && !request.getStep().hasVertexFilter();
-    ExpandOutput output =
-        new ExpandOutput.Edges(
-            Projection.selectNamedOrAll(request.getEdgePropertiesList()),
-            needsOnlyTarget ? target : null);
-    Expansion expansion =
-        Expansion.of(request.getStep(), output, request.getRisingTimestamps() && hopCount > 0);
-    collectEnds(ends -> expansion.expand(execution, ends, this::extendPaths));
-  }
+private Expansion selectExpansion() {
+  Expansion expansion = hopCount == 0 ? expansions.firstHop() : expansions.laterHop();
+  return target != null && hopCount + 1 == request.getMaxHops() && !request.getStep().hasVertexFilter()
+      ? expansion.restrictToNeighbor(target)
+      : expansion;
+}
 
-  /**
+/**
    * Drops the paths that a path of the same hop superseded, and collects the distinct ends of the
    * others. An end's value is the lowest timestamp that continues a rising path.
    */
@@ -145,7 +141,7 @@ final class PathSearch {
     int neighborIndex = vertices.intern(edge.getNeighbor());
     if (edge.getNeighbor().equals(target)) {
       if (hopCount >= request.getMinHops()
-          && !(isCycle && hopCount == 2 && tree.isLastEdge(parent, edge))) {
+          && !(isUndirectedCycle && hopCount == 2 && tree.isLastEdge(parent, edge))) {
         writePath(tree.extendPath(parent, edge, neighborIndex));
       }
     } else if (!prunesPaths) {
@@ -224,11 +220,12 @@ final class PathSearch {
   }
 
   private void writePath(PathTree.Node path) {
+foundCount++;
+if (!expansions.returnsEdges()) {
+  return;
+}
     WireWriter response = execution.getResponse();
-    int start = response.beginDelimitedField(FindPathsResponse.PATHS_FIELD_NUMBER);
-    tree.writePath(path, response);
-    response.endDelimited(start);
-    foundCount++;
+    int pathOffset = response.beginDelimitedField(FindPathsResponse.PATHS_FIELD_NUMBER); tree.writePath(path, response); response.endDelimited(pathOffset);
   }
 
   /** Adds the outcome to the paths that were written, and responds. */

@@ -40,11 +40,14 @@ final class PathTree {
   private final WireWriter edges;
   private final EdgeListReader edgeReader = new EdgeListReader();
 
-  PathTree(QueryExecution execution, VertexId start) {
+  private final boolean storesEdges;
+
+/** Creates a tree. Unless it {@code storesEdges}, it cannot compare or write them. */
+PathTree(QueryExecution execution, Slice start, boolean storesEdges) {
+this.storesEdges = storesEdges;
     this.budget = execution.getBudget();
     this.vertices = budget.createTable(INITIAL_VERTEX_COUNT);
-    vertices.add(Slice.of(start.toByteArray()));
-    this.edges = new WireWriter(INITIAL_EDGE_BYTES);
+    vertices.add(start); this.edges = new WireWriter(storesEdges ? INITIAL_EDGE_BYTES : 0);
   }
 
   /** Returns all vertices that were reached; the start has index 0. */
@@ -54,7 +57,7 @@ final class PathTree {
 
   Node extendPath(Node parent, EdgeListReader edge, int neighborIndex) {
     int edgeOffset = edges.size();
-    edge.copyTo(edges);
+    if (storesEdges) { edge.copyTo(edges); }
     budget.addMemory(NODE_BYTES + edges.size() - edgeOffset);
     long timestampMs = edge.getTimestampMs();
     long firstTimestampMs = parent.parent() == null ? timestampMs : parent.firstTimestampMs();

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.shard.LeaderViews;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
@@ -52,7 +54,7 @@ public final class Queries {
 
   public static final List<Setting<?>> SETTINGS =
       List.of(
-          TIMEOUT, MAX_EDGES_EXAMINED, MAX_MEMORY, LOOP_MEMORY, SLICE_EDGES, LEADER_CONFIRMATION);
+          TIMEOUT, MAX_EDGES_EXAMINED, MAX_MEMORY, LOOP_MEMORY, SLICE_EDGES, LEADER_CONFIRMATION, LeaderViews.LIST_CACHE_SIZE);
 
   private Queries() {}
 
@@ -64,8 +66,8 @@ public final class Queries {
       QueryResources resources = new QueryResources(loop);
       new ShardReadHandler(resources).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
-      TraversalEndpoint.register(resources);
-      registerEndpoint(resources, FindPathsRequest.class, ReadOptions::from, PathSearch::start);
+      PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
+PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
       registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
       registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);
     }

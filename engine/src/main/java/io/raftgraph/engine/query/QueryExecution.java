@@ -311,19 +311,21 @@ final class QueryExecution {
    * ReadIndex.
    */
   void restart(boolean hadDeposedLeader) {
-    isFinished = true;
-    budget.releaseAll();
-    QueryExecution next =
-        new QueryExecution(
-            resources,
-            options,
-            context,
-            plan,
-            deadlineNs,
-            hadDeposedLeader && !isRestarted ? termCollector : null);
-    next.isRestarted = true;
-    next.runPlan();
-  }
+  QueryExecution next = createSuccessor(plan, hadDeposedLeader && !isRestarted ? termCollector : null);
+  next.isRestarted = true;
+  next.runPlan();
+}
+
+/** Discards what the request has read, and answers it with {@code nextPlan}. */
+void restartWithPlan(Consumer<QueryExecution> nextPlan) {
+  createSuccessor(nextPlan, termCollector).runPlan();
+}
+
+private QueryExecution createSuccessor(Consumer<QueryExecution> nextPlan, @Nullable TermCollector nextCollector) {
+  isFinished = true;
+  budget.releaseAll();
+  return new QueryExecution(resources, options, context, nextPlan, deadlineNs, nextCollector);
+}
 
   void fail(ErrorDetail error) {
     if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {

@@ -22,7 +22,7 @@ final class SubgraphSearch {
     this.execution = execution;
     this.request = request;
     ExpandOutput output =
-        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     this.expansion = Expansion.of(request.getStep(), output, false);
     this.vertices = VertexLookup.createTable(execution, request.getStart());
     this.deduplicator =

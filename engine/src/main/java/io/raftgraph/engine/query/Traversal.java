@@ -23,19 +23,14 @@ final class Traversal implements Consumer<Hop> {
 
   private int stepIndex;
 
-  private Traversal(QueryExecution execution, TraversalPlan plan, int startCount) {
+  Traversal(QueryExecution execution, TraversalPlan plan, int startCount) {
     this.execution = execution;
     this.plan = plan;
     this.request = plan.request;
     this.startVertices = execution.getBudget().createTable(startCount);
   }
 
-  /** Runs {@code plan} from the encoded ids {@code startIds}. */
-  static void start(QueryExecution execution, TraversalPlan plan, List<Slice> startIds) {
-    new Traversal(execution, plan, startIds.size()).expandStart(startIds);
-  }
-
-  private void expandStart(List<Slice> startIds) {
+  void expandStart(List<Slice> startIds) {
     for (int index = 0; index < startIds.size(); index++) {
       int startIndex = startVertices.intern(startIds.get(index));
       // For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.

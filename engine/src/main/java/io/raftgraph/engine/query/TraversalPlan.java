@@ -1,5 +1,8 @@
 package io.raftgraph.engine.query;
 
+import java.util.List;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Step;
@@ -11,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
  * Immutable.
  */
-final class TraversalPlan {
+final class TraversalPlan implements QueryPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
 
   final TraverseRequest request;
-  final ReadOptions options;
+  private final ReadOptions options;
 
   /** The last step with partial aggregates as its output, if the shards can compute them. */
   final @Nullable Expansion aggregatingExpansion;
@@ -45,14 +48,28 @@ final class TraversalPlan {
     boolean isLastStep = stepIndex == request.getStepsCount() - 1;
     if (result == Result.PATHS || (result == Result.EDGES && isLastStep)) {
       return new ExpandOutput.Edges(
-          Projection.selectNamedOrAll(request.getEdgePropertiesList()), null);
+          Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     }
     return result == Result.AGGREGATES && isLastStep
-        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()), null)
+        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()))
         : NEIGHBORS;
   }
 
-  int getStepCount() {
+  @Override
+public ReadOptions getOptions() { return options; }
+
+@Override
+public List<VertexId> getStartVertices() { return request.getStartList(); }
+
+@Override
+public boolean isReusable() { return request.getPageSize() == 0; }
+
+@Override
+public void start(QueryExecution execution, List<Slice> startIds) {
+  new Traversal(execution, this, startIds.size()).expandStart(startIds);
+}
+
+int getStepCount() {
     return expansions.length;
   }
 

@@ -10,72 +10,48 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
 public final class Endpoints {
-  /**
-   * Decodes a request itself, and must refuse unknown fields. It may throw {@link
-   * RaftGraphException}. {@code bytes} is valid only during the call.
-   */
-  @FunctionalInterface
-  public interface EncodedHandler {
-    void handleRequest(byte[] bytes, int offset, int length, RequestContext context);
-  }
+  /** Parses a request, and refuses unknown fields with {@link RaftGraphException}. */
+@FunctionalInterface
+public interface Decoder {
+  MessageLite decodeRequest(byte[] bytes, int offset, int length);
+}
 
-  /**
-   * Like {@link EncodedHandler}, but it may return false to have the request decoded and passed to
-   * {@link #handle} at once.
-   */
-  @FunctionalInterface
-  public interface Shortcut {
-    boolean tryHandleRequest(byte[] bytes, int offset, int length, RequestContext context);
-  }
+/** Must refuse unknown fields unless it calls {@code decoder}. It may throw {@link RaftGraphException} instead of completing the request. {@code bytes} is valid only during the call. */
+@FunctionalInterface
+public interface EncodedHandler {
+  void handleRequest(byte[] bytes, int offset, int length, Decoder decoder, RequestContext context);
+}
 
-  private final Map<Class<?>, BiConsumer<MessageLite, RequestContext>> handlers = new HashMap<>();
-  private final Map<Class<?>, Shortcut> shortcuts = new HashMap<>();
+private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
 
-  /** Registers a handler for which the server need not create generated messages. */
-  public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
-    registerShortcut(
-        requestType,
-        (bytes, offset, length, context) -> {
-          handler.handleRequest(bytes, offset, length, context);
-          return true;
-        });
-    register(
-        requestType,
-        (request, context) -> {
-          byte[] encoded = request.toByteArray();
-          handler.handleRequest(encoded, 0, encoded.length, context);
-        });
-  }
+/** Registers a handler that can avoid creating generated messages. */
+public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
+  handlers.put(requestType, handler);
+}
 
-  public void registerShortcut(Class<? extends MessageLite> requestType, Shortcut shortcut) {
-    shortcuts.put(requestType, shortcut);
-  }
+/** Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the request. */
+public <T extends MessageLite> void register(Class<T> requestType, BiConsumer<T, RequestContext> handler) {
+  registerEncoded(requestType, (bytes, offset, length, decoder, context) -> handler.accept(requestType.cast(decoder.decodeRequest(bytes, offset, length)), context));
+}
 
-  public @Nullable Shortcut findShortcut(Class<?> requestType) {
-    return shortcuts.get(requestType);
-  }
+/** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */
+public void handle(MessageLite request, RequestContext context) {
+  byte[] encoded = request.toByteArray();
+  handleEncoded(request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, context);
+}
 
-  /**
-   * Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the
-   * request.
-   */
-  public <T extends MessageLite> void register(
-      Class<T> requestType, BiConsumer<T, RequestContext> handler) {
-    handlers.put(
-        requestType, (request, context) -> handler.accept(requestType.cast(request), context));
-  }
+/** Like {@link #handle}, for an encoded request. */
+public void handleEncoded(Class<?> requestType, byte[] bytes, int offset, int length, Decoder decoder, RequestContext context) {
+  EncodedHandler handler = handlers.get(requestType);
 
-  /** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */
-  public void handle(MessageLite request, RequestContext context) {
-    BiConsumer<MessageLite, RequestContext> handler = handlers.get(request.getClass());
-    if (handler == null) {
+if (handler == null) {
       context.fail(
           ErrorCode.INVALID_ARGUMENT,
-          "this node does not serve " + request.getClass().getSimpleName());
+          "this node does not serve " + requestType.getSimpleName());
       return;
     }
     try {
-      handler.accept(request, context);
+      handler.handleRequest(bytes, offset, length, decoder, context);
     } catch (RaftGraphException e) {
       context.fail(e.getDetail());
     }

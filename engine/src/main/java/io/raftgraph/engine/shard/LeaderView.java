@@ -1,5 +1,7 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.graph.traversal.ListHeads;
+import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
@@ -16,13 +18,15 @@ public final class LeaderView {
   private final GraphStore graph;
   private final byte[] claim;
 
-  // Guarded by the lock of the graph.
-  private long appliedIndex;
-  private boolean isRevoked;
+  private final ListHeads listHeads;
 
-  LeaderView(Replica replica) {
+// Written under the lock of the graph.
+private volatile long appliedIndex; private boolean isRevoked;
+
+LeaderView(Replica replica, OffHeapCache listCache) {
     this.graph = replica.getState().getGraph();
     this.claim = encodeClaim(replica);
+this.listHeads = new ListHeads(graph, listCache);
     this.appliedIndex = replica.getAppliedIndex();
   }
 
@@ -60,7 +64,12 @@ public final class LeaderView {
     return graph;
   }
 
-  /** Returns the index that the graph reflects. Other loops may call this only during a read. */
+  /** Returns the cached list heads, which any loop may use without a read. */
+public ListHeads getListHeads() {
+  return listHeads;
+}
+
+/** Returns the index that the graph and the cached list heads reflect. */
   public long getAppliedIndex() {
     return appliedIndex;
   }
@@ -90,8 +99,7 @@ public final class LeaderView {
 
   void revoke() {
     graph.beginUpdate();
-    isRevoked = true;
-    graph.endUpdate();
+    isRevoked = true; graph.endUpdate(); listHeads.close();
   }
 
   private static byte[] encodeClaim(Replica replica) {

@@ -31,7 +31,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             platform.createRandom(),
             this);
     node.getServices().add(NodeStorage.class, storage);
-    node.getServices().add(LeaderViews.class, new LeaderViews(node.getControlLoop().getTopology()));
+    node.getServices().add(LeaderViews.class, new LeaderViews(node));
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
@@ -116,6 +116,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   @Override
   public void close() {
     replicasByLoop.forEach(replicas -> replicas.getAll().forEach(Replica::freeMemory));
-    storage.close();
+    node.getServices().get(LeaderViews.class).getListCache().close();
+storage.close();
   }
 }

@@ -67,8 +67,8 @@ public final class Writes {
     EntryCompression.loadLibrary();
     Mirrors.install(loop);
     Deletions.install(loop);
-    loop.getEndpoints()
-        .registerEncoded(WriteRequest.class, new WriteCoordinator(loop)::handleRequest);
+    WriteCoordinator coordinator = new WriteCoordinator(loop);
+loop.getEndpoints() .registerEncoded(WriteRequest.class, (bytes, offset, length, _, context) -> coordinator.handleRequest(bytes, offset, length, context));
     LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop)::handleCall);
   }
 }

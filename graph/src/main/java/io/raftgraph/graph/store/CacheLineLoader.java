@@ -6,7 +6,7 @@ import org.agrona.UnsafeApi;
  * Collects ranges of native memory and reads their cache lines in tight loops, so that the misses
  * overlap. The memory must stay allocated until {@link #loadAddresses} returns.
  */
-final class CacheLineLoader {
+public final class CacheLineLoader {
   private static final int CACHE_LINE_BYTES = 64;
 
   /** Pairs of start and end address. */

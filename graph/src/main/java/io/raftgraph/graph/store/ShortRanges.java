@@ -33,7 +33,7 @@ public final class ShortRanges {
     return UnsafeApi.getLong(array, getCheckedOffset(array, offset, Long.BYTES));
   }
 
-  static void setLong(byte[] array, int offset, long value) {
+  public static void setLong(byte[] array, int offset, long value) {
     UnsafeApi.putLong(array, getCheckedOffset(array, offset, Long.BYTES), value);
   }
 
@@ -41,7 +41,7 @@ public final class ShortRanges {
    * Copies a range to the end of the content of {@code target}, and returns the offset after it.
    * May overwrite up to {@link #MAX_BYTES} further bytes.
    */
-  static int appendRange(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+  public static int appendRange(byte[] source, int offset, int length, byte[] target, int targetOffset) {
     int spareBytes =
         Math.min(source.length - offset, target.length - targetOffset) - MAX_BYTES - length;
     if ((offset | targetOffset | length | spareBytes) >= 0 && length <= 4 * MAX_BYTES) {
@@ -65,7 +65,7 @@ public final class ShortRanges {
   }
 
   /** Returns a hash of a range. No file format depends on it. */
-  static int hashRange(byte[] array, int offset, int length) {
+  public static int hashRange(byte[] array, int offset, int length) {
     if (length < Integer.BYTES || length > MAX_BYTES) {
       return (int) Slice.hash64(array, offset, length);
     }

@@ -5,17 +5,17 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
 
 /** Stateless varint access by offset, for comparators that several threads share. */
-final class Varints {
+public final class Varints {
   static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private Varints() {}
 
-  static int readInt(byte[] array, int offset) {
+  public static int readInt(byte[] array, int offset) {
     int first = array[offset];
     return first >= 0 ? first : (int) readLong(array, offset) & Integer.MAX_VALUE;
   }
 
-  static long readLong(byte[] array, int offset) {
+  public static long readLong(byte[] array, int offset) {
     long word = readWord(array, offset);
     return (~word & CONTINUATION_BITS) != 0 ? decodeWord(word) : readBytewise(array, offset);
   }
@@ -50,7 +50,7 @@ final class Varints {
   }
 
   /** Returns the offset after the varint at {@code offset}. */
-  static int skip(byte[] array, int offset) {
+  public static int skip(byte[] array, int offset) {
     long word = readWord(array, offset);
     return (~word & CONTINUATION_BITS) != 0
         ? offset + getLength(word)
@@ -65,7 +65,7 @@ final class Varints {
   }
 
   /** Returns the offset after the length-prefixed bytes at {@code offset}. */
-  static int skipDelimited(byte[] array, int offset) {
+  public static int skipDelimited(byte[] array, int offset) {
     int first = array[offset];
     return first >= 0 ? offset + 1 + first : skip(array, offset) + readInt(array, offset);
   }
@@ -84,7 +84,7 @@ final class Varints {
   }
 
   /** Points {@code result} at the length-prefixed bytes at {@code offset}, and returns it. */
-  static Slice wrapDelimited(byte[] array, int offset, Slice result) {
+  public static Slice wrapDelimited(byte[] array, int offset, Slice result) {
     int length = readInt(array, offset);
     int start = Objects.checkFromIndexSize(skip(array, offset), length, array.length);
     return result.wrap(array, start, length);

@@ -105,7 +105,11 @@ final class ExpandOperator implements LocalOperator {
     return selectedCount;
   }
 
-  /** Prepares for changes of {@code store} before the next edge is examined. */
+  ExpandParameters getParameters() {
+  return parameters;
+}
+
+/** Prepares for changes of {@code store} before the next edge is examined. */
   void suspend(GraphStore store) {
     if (lastRow == null) {
       return;

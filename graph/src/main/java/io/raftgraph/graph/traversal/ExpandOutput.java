@@ -14,11 +14,13 @@ public sealed interface ExpandOutput {
    * Whole edges.
    *
    * @param propertyNames the properties to return; null for all
-   * @param onlyNeighbor if present, selected edges to other neighbors are left out
    */
-  record Edges(@Nullable List<String> propertyNames, @Nullable Slice onlyNeighbor)
+  record Edges(@Nullable List<String> propertyNames)
       implements ExpandOutput {}
 
-  /** One partial aggregate per expanded vertex. */
+  /** Only the neighbor and the timestamp of each edge. */
+record Timestamps() implements ExpandOutput {}
+
+/** One partial aggregate per expanded vertex. */
   record PartialAggregates(AggregateRequest request) implements ExpandOutput {}
 }

@@ -1,5 +1,7 @@
 package io.raftgraph.graph.traversal;
 
+import io.raftgraph.graph.store.EdgeDirection;
+import java.util.List;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
@@ -21,7 +23,10 @@ public final class ExpandParameters {
   private static final int HAS_MAX_DEGREE = 1 << 6;
   private static final int HAS_AFTER = 1 << 7;
 
-  final SliceList labels = new SliceList();
+  /** The result needs at most neighbors and timestamps, of one list's head. A hint. */
+private static final int READS_LIST_HEAD = 1 << 8;
+
+final SliceList labels = new SliceList();
   final SliceList neighborLabels = new SliceList();
   final Projection projection = new Projection();
   final Aggregator aggregator = new Aggregator();
@@ -31,7 +36,8 @@ public final class ExpandParameters {
 
   boolean followsOut;
   boolean followsIn;
-  boolean returnsEdges;
+  boolean readsListHead;
+boolean returnsEdges;
   boolean aggregatesEdges;
   long fromMs;
   long toMs;
@@ -54,7 +60,8 @@ public final class ExpandParameters {
     int flags =
         (step.getDirection() != Direction.IN ? FOLLOWS_OUT : 0)
             | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
-            | (result instanceof ExpandOutput.Edges ? RETURNS_EDGES : 0)
+            | (result instanceof ExpandOutput.Edges || result instanceof ExpandOutput.Timestamps ? RETURNS_EDGES : 0)
+| (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
             | (result instanceof ExpandOutput.PartialAggregates ? AGGREGATES_EDGES : 0)
             | (step.hasFromMs() ? HAS_FROM : 0)
             | (step.hasToMs() ? HAS_TO : 0)
@@ -78,15 +85,42 @@ public final class ExpandParameters {
 
     SliceList.write(step.getVertexLabelsList(), output);
     PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
-    Slice onlyNeighbor = null;
+    
     if (result instanceof ExpandOutput.Edges edges) {
       Projection.write(edges.propertyNames(), output);
-      onlyNeighbor = edges.onlyNeighbor();
+      } else if (result instanceof ExpandOutput.Timestamps) {
+Projection.write(List.of(), output);
     } else if (result instanceof ExpandOutput.PartialAggregates aggregates) {
       Aggregator.writeParameters(aggregates.request(), output);
     }
-    (onlyNeighbor == null ? new Slice() : onlyNeighbor).writeDelimited(output);
-  }
+    new Slice().writeDelimited(output); }
+
+/** Returns {@code encoded}, changed so that selected edges to other neighbors are left out. */
+public static byte[] restrictToNeighbor(byte[] encoded, Slice neighbor) {
+  WireWriter output = new WireWriter(encoded.length + neighbor.length());
+  neighbor.writeDelimited(output.writeRaw(encoded, 0, encoded.length - 1));
+  return output.toByteArray();
+}
+
+/** Returns whether {@link ListHeadReader} can run {@code step}. */
+public static boolean canReadListHead(Step step, long limit, ExpandOutput result) {
+  return (result instanceof ExpandOutput.Neighbors || result instanceof ExpandOutput.Timestamps)
+      && limit <= ListHeadReader.MAX_LIMIT
+      && step.getLabelsCount() == 1
+      && step.getDirection() != Direction.BOTH
+      && !step.hasToMs()
+      && !step.hasEdgeFilter()
+      && step.getVertexLabelsCount() == 0;
+}
+
+EdgeDirection getFirstDirection() {
+  return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
+}
+
+/** Returns the hash of the first list of {@code vertex} that is selected. */
+long hashList(Slice vertex) {
+  return ListHeads.hashList(vertex, getFirstDirection(), labels.get(0));
+}
 
   /**
    * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin,
@@ -96,8 +130,8 @@ public final class ExpandParameters {
     int flags = input.readVarint32();
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
-    labels.read(input);
-    limit = input.readVarint();
+    readsListHead = (flags & READS_LIST_HEAD) != 0;
+labels.read(input); limit = input.readVarint();
     fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     return flags;
   }

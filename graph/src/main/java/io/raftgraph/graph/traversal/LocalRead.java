@@ -97,8 +97,26 @@ public final class LocalRead {
                       + operatorId
                       + "; complete the upgrade");
         };
-    operator.configure(parameters);
-  }
+    operator.configure(parameters); }
+
+/** Returns whether {@link ListHeadReader} can run the configured operator. */
+public boolean readsListHeads() {
+  return operator.equals(expand) && expand.getParameters().readsListHead;
+}
+
+ExpandParameters getExpandParameters() {
+  return expand.getParameters();
+}
+
+/** Starts the output of {@link #readItem}, and returns the offset of its record. */
+static int beginItem(WireWriter target) {
+  return target.reserve(2 * Integer.BYTES) + 2 * Integer.BYTES;
+}
+
+static void endItem(int recordOffset, int examinedCount, WireWriter target) {
+  target.setInt(recordOffset - 2 * Integer.BYTES, examinedCount);
+  target.setInt(recordOffset - Integer.BYTES, target.size() - recordOffset);
+}
 
   /**
    * Runs the configured operator on one item without slicing. Appends the number of examined edges
@@ -114,7 +132,7 @@ public final class LocalRead {
       int maxCost,
       int maxTargetBytes,
       WireWriter target) {
-    int recordOffset = target.reserve(2 * Integer.BYTES) + 2 * Integer.BYTES;
+    int recordOffset = beginItem(target);
     try {
       operator.beginRecord(store, singleItem, argument, target);
       int cost = 0;
@@ -123,9 +141,7 @@ public final class LocalRead {
         if (target.size() > maxTargetBytes) {
           break;
         }
-        if (edgeCost == 0) {
-          target.setInt(recordOffset - 2 * Integer.BYTES, examinedCount);
-          target.setInt(recordOffset - Integer.BYTES, target.size() - recordOffset);
+        if (edgeCost == 0) { endItem(recordOffset, examinedCount, target);
           return ITEM_COST + cost;
         }
         int runCount = operator.examineRun(maxCost - cost, target);

@@ -5,10 +5,7 @@ import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
-
-/**
- * Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable.
- */
+/** Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable. */
 public final class ReadPrefetcher {
   private final EdgePrefetcher lists = new EdgePrefetcher();
   private final ExpandParameters selection = new ExpandParameters();
@@ -17,9 +14,7 @@ public final class ReadPrefetcher {
   private final Slice item = new Slice();
   private int vertexCount;
 
-  /**
-   * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
-   */
+  /** Adds the lists that a request names. {@code store} must not change until {@link #loadLists}. */
   public void addRequest(GraphStore store, byte[] requestBytes) {
     // The two limits precede the parameters.
     request.wrap(requestBytes, 0, requestBytes.length).readVarint();
@@ -31,10 +26,7 @@ public final class ReadPrefetcher {
     }
   }
 
-  /**
-   * Reads an operator's delimited parameters from {@code input}, and returns whether they name edge
-   * lists.
-   */
+  /** Reads an operator's delimited parameters from {@code input}, and returns whether they name edge lists. */
   public boolean selectLists(WireReader input) {
     int parametersLength = input.readVarint32();
     parameters.wrap(input.array(), input.skip(parametersLength), parametersLength);
@@ -45,9 +37,23 @@ public final class ReadPrefetcher {
     return !selection.labels.isEmpty();
   }
 
+  /** Returns whether {@link ListHeadReader} can run the operator of the last {@link #selectLists}. */
+  public boolean selectsListHeads() {
+    return selection.readsListHead;
+  }
+
+  /** Returns the cache's hash of the head of {@code vertex}. Requires {@link #selectsListHeads}. */
+  public long hashListHead(Slice vertex) {
+    return selection.hashList(vertex);
+  }
+
   /** Returns whether the lists of a further request might not fit the batch. */
   public boolean isBatchComplete() {
     return vertexCount >= EdgePrefetcher.MAX_LIST_COUNT / 2;
+  }
+
+  public boolean isFull() {
+    return lists.isFull();
   }
 
   public void loadLists() {
@@ -55,17 +61,23 @@ public final class ReadPrefetcher {
     lists.loadLists();
   }
 
+  /** Adds what {@link ListHeadReader#loadItem} reads. Requires {@link #selectsListHeads}. */
+  public void addListHead(GraphStore store, Slice vertex) {
+    addLists(store, vertex, Long.MIN_VALUE);
+  }
+
   /** Adds the lists of {@code vertex} that the last {@link #selectLists} named. */
   public void addListsOfVertex(GraphStore store, Slice vertex, long argument) {
-    long fromMs = Math.max(selection.fromMs, argument);
+    addLists(store, vertex, Math.max(selection.fromMs, argument));
+  }
+
+  private void addLists(GraphStore store, Slice vertex, long fromMs) {
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
-        lists.addList(
-            store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
+        lists.addList(store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
       }
       if (selection.followsIn) {
-        lists.addList(
-            store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
+        lists.addList(store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
       }
     }
   }

@@ -98,7 +98,7 @@ final class LocalReadTest {
     List<ExpandOutput> outputs =
         List.of(
             new ExpandOutput.Neighbors(),
-            new ExpandOutput.Edges(null, null),
+            new ExpandOutput.Edges(null),
             new ExpandOutput.Edges(List.of(), createVertex(3)),
             new ExpandOutput.PartialAggregates(sum),
             new ExpandOutput.PartialAggregates(sum.toBuilder().addMax("amount").build()));
@@ -172,7 +172,7 @@ final class LocalReadTest {
   }
 
   private void beginExpansion(Step step, long limit, @Nullable EdgePosition after, int maxBytes) {
-    beginExpansion(step, limit, after, new ExpandOutput.Edges(null, null), maxBytes);
+    beginExpansion(step, limit, after, new ExpandOutput.Edges(null), maxBytes);
   }
 
   private void beginExpansion(

@@ -1,5 +1,7 @@
 package io.raftgraph.server.api;
 
+import io.raftgraph.engine.runtime.Endpoints;
+import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
@@ -9,7 +11,7 @@ import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** One unary request from its arrival to its answer. Subclasses deliver the answer. */
-public abstract class ApiCall implements RequestContext {
+public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   private static final ErrorDetail UNREAD_RESPONSES =
       Errors.createDetail(
           ErrorCode.OVERLOADED,
@@ -42,7 +44,11 @@ public abstract class ApiCall implements RequestContext {
   protected abstract SendBudget getSendBudget();
 
   @Override
-  public final String getPrincipal() {
+public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
+  return dispatcher.decodeRequest(method, bytes, offset, length);
+}
+
+@Override public final String getPrincipal() {
     return principal.getName();
   }
 

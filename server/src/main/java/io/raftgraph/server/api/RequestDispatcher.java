@@ -200,13 +200,8 @@ public final class RequestDispatcher {
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
-      Endpoints endpoints = selectEndpoints(call.method);
-      Endpoints.Shortcut shortcut =
-          endpoints.findShortcut(call.method.requestPrototype().getClass());
-      if (shortcut == null || !shortcut.tryHandleRequest(bytes, offset, length, call)) {
-        endpoints.handle(decodeRequest(call.method, bytes, offset, length), call);
-      }
-    } catch (RaftGraphException e) {
+      selectEndpoints(call.method).handleEncoded(call.method.requestPrototype().getClass(), bytes, offset, length, call, call);
+} catch (RaftGraphException e) {
       call.fail(e.getDetail());
     } catch (RuntimeException e) {
       LOG.error("the handler of {} failed", call.method.name(), e);

@@ -1,5 +1,7 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.base.Throwables;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.metadata.Placement;
@@ -40,7 +42,10 @@ final class SimulatedCluster implements AutoCloseable {
     this.scheduler = scheduler;
     this.profile = profile;
     this.coverage = coverage;
-    settings = new Settings(profile.settings(), Engine.SETTINGS);
+    // The smallest cache evicts all the time.
+Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
+values.putAll(profile.settings());
+settings = new Settings(values, Engine.SETTINGS);
     network = new Network(this, scheduler);
     observer = new CommitObserver(profile.shardCount(), coverage);
     List<NodeInfo> nodes = Stream.generate(this::addMachine).limit(profile.nodeCount()).toList();

@@ -186,21 +186,8 @@ public final class BlockingCluster implements AutoCloseable {
     FutureContext context = new FutureContext(new CompletableFuture<>());
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getLoops().getLast();
-    Endpoints.Shortcut shortcut = loop.getEndpoints().findShortcut(request.getClass());
-    byte[] encoded = request.toByteArray();
-    process.runOnLoop(
-        loop,
-        () -> {
-          try {
-            if (shortcut == null
-                || !shortcut.tryHandleRequest(encoded, 0, encoded.length, context)) {
-              loop.getEndpoints().handle(request, context);
-            }
-          } catch (RaftGraphException e) {
-            context.fail(e.getDetail());
-          }
-        });
-    return context.future();
+    process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
+return context.future();
   }
 
   /**

@@ -65,7 +65,7 @@ final class RiskCheckReads {
     addRequest(
         getStart(check, RiskQuery.RECENT_PAYMENTS),
         PAYMENTS,
-        new ExpandOutput.Edges(null, null),
+        new ExpandOutput.Edges(null),
         null);
     addRequest(
         account,

@@ -1,0 +1,124 @@
+package io.raftgraph.engine.query;
+import org.agrona.collections.IntArrayList;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import io.raftgraph.graph.store.CacheLineLoader;
+import org.agrona.collections.IntArrayList;
+import io.raftgraph.engine.shard.LeaderView;
+import io.raftgraph.engine.shard.LeaderViews;
+import java.util.List;
+import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.graph.traversal.ReadPrefetcher;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+/**
+ * Loads what a batch of {@link NodeReadHandler}'s requests will read into the processor's cache:
+ * first the cached list heads, and then the other lists from their stores.
+ */
+final class NodeReadPrefetcher {
+  private final LeaderViews views;
+  private final ReadPrefetcher lists = new ReadPrefetcher();
+  private final CacheLineLoader loader = new CacheLineLoader();
+  private final WireReader input = new WireReader();
+  private final Slice item = new Slice();
+  private final List<LeaderView> lockedViews = new ArrayList<>();
+
+  // For each list head of the batch: its hash, and the offsets of its parameters and its item.
+  private final long[] headHashes = new long[Long.SIZE];
+  private final int[] parameterOffsets = new int[Long.SIZE];
+  private final int[] itemOffsets = new int[Long.SIZE];
+  private int headCount;
+
+  /** Pairs of the same offsets, for the items that are read from a store. */
+  private final IntArrayList storeItems = new IntArrayList();
+
+  /** The shards whose lock was not available in this batch. */
+  private final BitSet busyShards = new BitSet();
+
+  NodeReadPrefetcher(LeaderViews views) {
+    this.views = views;
+  }
+
+  /** Adds the parameters and the items that remain in {@code request}, and returns the item count. */
+  int addRequest(WireReader request) {
+    int parameterOffset = request.position();
+    boolean namesLists = lists.selectLists(request);
+    int itemCount = 0;
+    for (; request.hasRemaining(); itemCount++) {
+      int itemOffset = request.position();
+      request.readVarint32();
+      item.readDelimited(request);
+      LocalRead.readArgument(request);
+      if (namesLists && !lists.selectsListHeads()) {
+        addStoreItem(parameterOffset, itemOffset);
+      } else if (namesLists && headCount < headHashes.length) {
+        headHashes[headCount] = lists.hashListHead(item);
+        parameterOffsets[headCount] = parameterOffset;
+        itemOffsets[headCount++] = itemOffset;
+      }
+    }
+    return itemCount;
+  }
+
+  /** Loads what was added from {@code requests}, and starts a new batch. */
+  void loadBatch(byte[] requests) {
+    busyShards.clear();
+    long hits = views.getListCache().prefetchEntries(headHashes, headCount, loader);
+    for (int index = 0; index < headCount; index++) {
+      if ((hits & (1L << index)) == 0) {
+        addStoreItem(parameterOffsets[index], itemOffsets[index]);
+      }
+    }
+    headCount = 0;
+    for (int index = 0; index < storeItems.size(); index += 2) {
+      lists.selectLists(seek(requests, storeItems.getInt(index)));
+      addLists(seek(requests, storeItems.getInt(index + 1)));
+      if (lists.isFull()) {
+        loadLists();
+      }
+    }
+    storeItems.clear();
+    loadLists();
+  }
+
+  /** Like {@link LeaderView#tryBeginRead}, but waits at most once per shard and batch. */
+  boolean tryBeginRead(int shard, LeaderView view) {
+    if (!busyShards.get(shard) && view.tryBeginRead()) {
+      return true;
+    }
+    busyShards.set(shard);
+    return false;
+  }
+
+  private void addStoreItem(int parameterOffset, int itemOffset) {
+    storeItems.addInt(parameterOffset);
+    storeItems.addInt(itemOffset);
+  }
+
+  private WireReader seek(byte[] requests, int offset) {
+    return input.wrap(requests, offset, requests.length - offset);
+  }
+
+  private void addLists(WireReader request) {
+    int shard = request.readVarint32();
+    LeaderView view = views.get(shard);
+    if (view == null || !tryBeginRead(shard, view)) {
+      return;
+    }
+    lockedViews.add(view);
+    item.readDelimited(request);
+    if (lists.selectsListHeads()) {
+      lists.addListHead(view.getGraph(), item);
+    } else {
+      lists.addListsOfVertex(view.getGraph(), item, LocalRead.readArgument(request));
+    }
+  }
+
+  private void loadLists() {
+    lists.loadLists();
+    while (!lockedViews.isEmpty()) {
+      lockedViews.removeLast().endRead();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.ExpandParameters;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import java.util.List;
+import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.VertexId;
+/** The operators of a {@link FindPathsRequest}. */
+final class PathPlan implements QueryPlan {
+  /** The expansions of a {@link PathSearch}. */
+  record Expansions(Expansion firstHop, Expansion laterHop, boolean returnsEdges) {
+    static Expansions of(FindPathsRequest request, ExpandOutput output) {
+      return new Expansions(
+          Expansion.of(request.getStep(), output, false),
+          Expansion.of(request.getStep(), output, request.getRisingTimestamps()),
+          output instanceof ExpandOutput.Edges);
+    }
+  }
+
+  final FindPathsRequest request;
+  final boolean isCycle;
+  final Expansions edgeExpansions;
+  private final ReadOptions options;
+
+  /**
+   * Few vertices lie on a short cycle. So a cycle search first reads only the cached list heads, and
+   * is repeated with whole edges if it finds one.
+   */
+  private final Expansions initialExpansions;
+
+  /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
+  PathPlan(FindPathsRequest request) {
+    this.options = ReadOptions.from(request);
+    QueryValidator.validate(request);
+    this.request = request;
+    this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
+    this.edgeExpansions =
+        Expansions.of(
+            request, new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList())));
+    ExpandOutput timestamps = new ExpandOutput.Timestamps();
+    this.initialExpansions =
+        isCycle
+                && options.consistency() == Consistency.LEADER
+                && ExpandParameters.canReadListHead(request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
+                && !request.getStep().hasVertexFilter()
+            ? Expansions.of(request, timestamps)
+            : edgeExpansions;
+  }
+
+  @Override
+  public ReadOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public List<VertexId> getStartVertices() {
+    return List.of(request.getStart());
+  }
+
+  @Override
+  public boolean isReusable() {
+    return !request.hasTarget();
+  }
+
+  @Override
+  public void start(QueryExecution execution, List<Slice> startIds) {
+    if (BidirectionalSearch.canAnswer(request)) {
+      new BidirectionalSearch(execution, request).startHop();
+    } else {
+      new PathSearch(execution, this, initialExpansions, startIds.getFirst()).startHop();
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.raftgraph.engine.query;
+
+import java.util.List;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.VertexId;
+/** The operators of a validated request that begins at start vertices. Immutable. */
+interface QueryPlan {
+  ReadOptions getOptions();
+
+  /** Returns the start vertices of the request that the plan was made from. */
+  List<VertexId> getStartVertices();
+
+  /** Returns whether the plan also answers that request with any other start vertex. */
+  boolean isReusable();
+
+  /** Runs the plan from the encoded ids {@code startIds}. */
+  void start(QueryExecution execution, List<Slice> startIds);
+}
