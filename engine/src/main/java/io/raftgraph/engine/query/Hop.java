@@ -24,25 +24,27 @@ record Hop(SliceTable vertices, Records edgeLists) {
 
   /** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
   void forEachEdge(QueryExecution execution, EdgeVisitor visitor, Runnable next) {
-    execution.repeat(
-        new BooleanSupplier() {
-          private final EdgeListReader edge = new EdgeListReader();
-          private int vertexIndex = -1;
+    execution.runSlices(
+  new QueryExecution.SlicedWork() {
+    private final EdgeListReader edge = new EdgeListReader();
+    private int vertexIndex = -1;
 
-          @Override
-          public boolean getAsBoolean() {
-            if (edge.next()) {
-              visitor.visitEdge(vertexIndex, edge);
-            } else if (++vertexIndex < vertices.size()) {
-              edge.open(edgeLists.get(vertexIndex));
-            }
-            return vertexIndex < vertices.size();
-          }
-        },
-        next);
-  }
+    @Override
+    public boolean runSlice(int maxCount) {
+      for (int count = maxCount; count > 0 && !execution.isResponseTooLarge(); count--) {
+        if (edge.next()) {
+          visitor.visitEdge(vertexIndex, edge);
+        } else if (++vertexIndex < vertices.size()) {
+          edge.open(edgeLists.get(vertexIndex));
+        } else {
+          return false;
+        }
+      }
+      return true;
+    }
+  }, next); }
 
-  /** Returns a new table with room for the neighbors. */
+/** Returns a new table with room for the neighbors. */
   SliceTable createNeighborTable(QueryBudget budget) {
     return budget.createTable(edgeLists.getByteCount() / SliceTable.TYPICAL_KEY_BYTES + 1);
   }

@@ -1,19 +1,14 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.EdgeListReader;
-import org.jspecify.annotations.Nullable;
-
-/**
- * Adds the neighbors of a {@link Hop} to a table. A neighbor's value becomes the union of the
- * values of the vertices that reach it.
- */
+/** Adds the neighbors of a {@link Hop} to a table. A neighbor's value becomes the union of the values of the vertices that reach it. */
 final class NeighborCollector implements QueryExecution.SlicedWork {
   private final Hop hop;
   private final SliceTable neighbors;
   private final @Nullable SliceTable excludedVertices;
-  private final EdgeListReader edge = new EdgeListReader();
-  private int vertexIndex = -1;
+  private int vertexIndex;
+
+  /** The bytes of the current record that were read, its status included. */
+  private int readBytes = 1;
 
   NeighborCollector(Hop hop, SliceTable neighbors, @Nullable SliceTable excludedVertices) {
     this.hop = hop;
@@ -23,31 +18,20 @@ final class NeighborCollector implements QueryExecution.SlicedWork {
 
   @Override
   public boolean runSlice(int maxCount) {
-    int remainingCount = vertexIndex < 0 ? maxCount : collectList(maxCount);
-    while (remainingCount > 0) {
-      if (++vertexIndex == hop.vertices().size()) {
-        return false;
-      }
-      edge.open(hop.edgeLists().get(vertexIndex));
-      remainingCount = collectList(remainingCount - 1);
-    }
-    return true;
-  }
-
-  /** Continues the current list, and returns what remains of {@code maxCount}. */
-  private int collectList(int maxCount) {
-    EdgeListReader reader = edge;
-    SliceTable target = neighbors;
-    SliceTable excluded = excludedVertices;
-    long bits = hop.vertices().getValue(vertexIndex);
-    int remainingCount = maxCount;
-    for (; remainingCount > 0 && reader.next(); remainingCount--) {
-      Slice neighbor = reader.getNeighbor();
-      int hash = SliceTable.hashKey(neighbor);
-      if (excluded == null || excluded.indexOf(neighbor, hash) < 0) {
-        target.addBits(neighbor, hash, bits);
+    SliceTable vertices = hop.vertices();
+    long remainingBytes = (long) maxCount * SliceTable.TYPICAL_KEY_BYTES;
+    while (vertexIndex < vertices.size() && remainingBytes > 0) {
+      Slice record = hop.edgeLists().get(vertexIndex);
+      int start = record.offset() + readBytes;
+      int end = neighbors.addNeighbors(record.array(), start, (int) Math.min(record.end(), start + remainingBytes), vertices.getValue(vertexIndex), excludedVertices);
+      remainingBytes -= end - start + SliceTable.TYPICAL_KEY_BYTES;
+      if (end == record.end()) {
+        vertexIndex++;
+        readBytes = 1;
+      } else {
+        readBytes = end - record.offset();
       }
     }
-    return remainingCount;
+    return vertexIndex < vertices.size();
   }
 }

@@ -128,7 +128,10 @@ final class QueryExecution {
     return budget.getResponse();
   }
 
-  /** Returns whether the request was answered or restarted. */
+  /** Returns whether the current slice must end, so that the request fails at its memory limit. */
+boolean isResponseTooLarge() { return budget.getResponseSize() > resources.maxQueryBytes; }
+
+/** Returns whether the request was answered or restarted. */
   boolean isFinished() {
     return isFinished;
   }
@@ -247,7 +250,7 @@ final class QueryExecution {
         maxCount -> {
           boolean hasMore = true;
           for (int count = maxCount;
-              hasMore && count > 0 && budget.getResponseSize() <= resources.maxQueryBytes;
+              hasMore && count > 0 && !isResponseTooLarge();
               count--) {
             hasMore = iteration.getAsBoolean();
           }

@@ -20,7 +20,16 @@ final class SliceTable {
   static final int TYPICAL_KEY_BYTES = 28;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  private final WireWriter bytes;
+  /** The room after a key for its tag, its length, and the excess of a copy by words. */
+private static final int SPARE_BYTES = 24;
+
+/** Each entry as a length-delimited protobuf field whose tag is not set. */
+private byte[] bytes;
+
+private int byteCount;
+
+/** A Bloom filter of the hashes. */
+private long hashBits;
   private final Slice view = new Slice();
 
   /** Open addressing over the first {@link #slotCount} elements: an entry's index + 1, or 0. */
@@ -35,14 +44,14 @@ final class SliceTable {
 
   SliceTable(long expectedSize) {
     int capacity = Math.clamp(expectedSize, 1, MAX_INITIAL_CAPACITY);
-    bytes = new WireWriter(capacity * TYPICAL_KEY_BYTES);
+    bytes = new byte[capacity * (TYPICAL_KEY_BYTES + 2) + SPARE_BYTES];
     entries = new long[2 * capacity];
     slotCount = Integer.highestOneBit(4 * capacity - 1);
     slots = new int[slotCount];
   }
 
   SliceTable clear() {
-    bytes.clear();
+    byteCount = 0; hashBits = 0;
     size = 0;
     resetSlots(REUSED_SLOT_COUNT);
     return this;
@@ -53,16 +62,15 @@ final class SliceTable {
   }
 
   long getMemoryBytes() {
-    return bytes.size() + (long) size * ENTRY_OVERHEAD_BYTES;
+    return byteCount + (long) size * ENTRY_OVERHEAD_BYTES;
   }
 
   /** Returns a view of an entry that is valid until the next call of this method. */
-  Slice get(int index) {
-    int start = getStartOffset(index);
-    return view.wrap(bytes.array(), start, getStartOffset(index + 1) - start);
-  }
+Slice get(int index) {
+  return Varints.wrapDelimited(bytes, getStartOffset(index) + 1, view);
+}
 
-  /** Returns the shard of the vertex whose id is the entry at {@code index}. */
+/** Returns the shard of the vertex whose id is the entry at {@code index}. */
   int getShard(int index, int shardCount) {
     return ShardRouting.getShard(entries[2 * index], shardCount);
   }
@@ -77,67 +85,94 @@ final class SliceTable {
 
   /** Returns the index of {@code key}, or -1. */
   int indexOf(Slice key) {
-    return indexOf(key, hashKey(key));
-  }
+  return slots[findSlot(key.array(), key.offset(), key.length(), hashKey(key.array(), key.offset(), key.length()))] - 1;
+}
 
-  int indexOf(Slice key, int hash) {
-    return slots[findSlot(key, hash)] - 1;
-  }
-
-  /** Adds {@code key} if it is absent, and sets {@code bits} in its value, which starts at 0. */
-  void addBits(Slice key, int hash, long bits) {
-    int slot = findSlot(key, hash);
+/**
+ * Adds the neighbors of the edges that begin from {@code start} to before {@code end} of a record of {@link EdgeListReader}, and sets {@code bits} in their values, which start at 0.
+ *
+ * @return the offset of the next edge
+ */
+int addNeighbors(byte[] record, int start, int end, long bits, @Nullable SliceTable excluded) {
+  long excludedHashBits = excluded == null ? 0 : excluded.hashBits;
+  int offset = start;
+  while (offset < end) {
+    int length = Varints.readInt(record, offset);
+    int keyOffset = length <= Byte.MAX_VALUE ? offset + 1 : Varints.skip(record, offset);
+    offset = Varints.skipDelimited(record, keyOffset + length);
+    int hash = hashKey(record, keyOffset, length);
+    if ((excludedHashBits & (1L << hash)) != 0 && excluded != null && excluded.slots[excluded.findSlot(record, keyOffset, length, hash)] != 0) {
+      continue;
+    }
+    int slot = findSlot(record, keyOffset, length, hash);
     int entryNumber = slots[slot];
     if (entryNumber == 0) {
-      appendEntry(slot, key, hash, bits);
+      appendEntry(slot, record, keyOffset, length, hash, bits);
     } else {
       entries[2 * entryNumber - 1] |= bits;
     }
   }
+  return offset;
+}
 
-  /** Appends the entries from {@code fromIndex} to before {@code toIndex} as a repeated field. */
-  void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
-    for (int index = fromIndex; index < toIndex; index++) {
-      get(index).writeField(output, fieldNumber);
-    }
+/** Appends the entries from {@code fromIndex} to before {@code toIndex} as repeated field {@code fieldNumber} (1-15). */
+void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
+  int start = getStartOffset(fromIndex);
+  int shift = output.size() - start;
+  byte[] target = output.writeRaw(bytes, start, getStartOffset(toIndex) - start).array();
+  for (int index = fromIndex; index < toIndex; index++) {
+    target[getStartOffset(index) + shift] = Varints.getDelimitedTag(fieldNumber);
   }
+}
 
-  /** Adds {@code key}, and returns whether it was absent. */
-  boolean add(Slice key) {
-    int oldSize = size;
-    return intern(key) == oldSize;
+/** Adds {@code key}, and returns whether it was absent. */
+boolean add(Slice key) {
+  int oldSize = size;
+  return intern(key) == oldSize;
+}
+
+/** Returns the index of {@code key}, after adding it if it was absent. */
+int intern(Slice key) {
+  byte[] array = key.array();
+  int hash = hashKey(array, key.offset(), key.length());
+  int slot = findSlot(array, key.offset(), key.length(), hash);
+  if (slots[slot] != 0) {
+    return slots[slot] - 1;
   }
+  appendEntry(slot, array, key.offset(), key.length(), hash, INITIAL_VALUE);
+  return size - 1;
+}
 
-  /** Returns the index of {@code key}, after adding it if it was absent. */
-  int intern(Slice key) {
-    int hash = hashKey(key);
-    int slot = findSlot(key, hash);
-    if (slots[slot] != 0) {
-      return slots[slot] - 1;
-    }
-    appendEntry(slot, key, hash, INITIAL_VALUE);
-    return size - 1;
+private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
+  int index = size;
+  if (2 * index == entries.length || bytes.length - byteCount < length + SPARE_BYTES) {
+    growArrays(length);
   }
-
-  private void appendEntry(int slot, Slice key, int hash, long value) {
-    if (2 * size == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * entries.length);
-    }
-    key.writeTo(bytes);
-    entries[2 * size] = ((long) hash << Integer.SIZE) | bytes.size();
-    setValue(size, value);
-    slots[slot] = ++size;
-    if (2 * size > slotCount) {
-      growSlots();
-    }
+  byte[] target = bytes;
+  byteCount = ShortRanges.appendRange(key, offset, length, target, WireWriter.setVarint(target, byteCount + 1, length));
+  entries[2 * index] = ((long) hash << Integer.SIZE) | byteCount;
+  entries[2 * index + 1] = value;
+  hashBits |= 1L << hash;
+  slots[slot] = ++size;
+  if (2 * size > slotCount) {
+    growSlots();
   }
+}
 
-  static int hashKey(Slice key) {
-    return (int)
-        (ShardRouting.hashVertex(key.array(), key.offset(), key.length()) >>> Integer.SIZE);
+private void growArrays(int keyBytes) {
+  if (2 * size == entries.length) {
+    entries = Arrays.copyOf(entries, 2 * entries.length);
   }
+  if (bytes.length - byteCount < keyBytes + SPARE_BYTES) {
+    bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES);
+  }
+}
 
-  private int getHash(int index) {
+private static int hashKey(byte[] key, int offset, int length) {
+  return (int) (ShardRouting.hashVertex(key, offset, length) >>> Integer.SIZE);
+}
+
+private int getHash(int index) {
     return (int) (entries[2 * index] >>> Integer.SIZE);
   }
 
@@ -145,26 +180,26 @@ final class SliceTable {
     return index == 0 ? 0 : (int) entries[2 * (index - 1)];
   }
 
-  private int findSlot(Slice key, int hash) {
-    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
-      int index = slots[slot] - 1;
-      if (index < 0 || (getHash(index) == hash && hasKey(index, key))) {
-        return slot;
-      }
+  private int findSlot(byte[] key, int offset, int length, int hash) {
+  int slot = hash & (slotCount - 1);
+  return slots[slot] == 0 ? slot : probeSlots(key, offset, length, hash);
+}
+
+private int probeSlots(byte[] key, int offset, int length, int hash) {
+  for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
+    int index = slots[slot] - 1;
+    if (index < 0 || (getHash(index) == hash && hasKey(index, key, offset, length))) {
+      return slot;
     }
   }
+}
 
-  private boolean hasKey(int index, Slice key) {
-    return Arrays.equals(
-        bytes.array(),
-        getStartOffset(index),
-        getStartOffset(index + 1),
-        key.array(),
-        key.offset(),
-        key.end());
-  }
+private boolean hasKey(int index, byte[] key, int offset, int length) {
+  int end = getStartOffset(index + 1);
+  return Varints.readInt(bytes, getStartOffset(index) + 1) == length && Arrays.equals(bytes, end - length, end, key, offset, offset + length);
+}
 
-  private void growSlots() {
+private void growSlots() {
     resetSlots(4 * slotCount);
     for (int index = 0; index < size; index++) {
       int slot = getHash(index) & (slotCount - 1);

@@ -13,7 +13,13 @@ import java.util.function.Consumer;
  * Answers a {@link TraverseRequest}: one {@link Expansion} per step, then the result's operator.
  */
 final class Traversal implements Consumer<Hop> {
-  private final TraversalPlan plan;
+  /** A class instead of a capturing lambda; see {@link Expansion}. */
+private record Continuation(Traversal traversal, Hop hop, SliceTable neighbors) implements Runnable {
+  @Override
+  public void run() { traversal.onNeighborsCollected(hop, neighbors); }
+}
+
+private final TraversalPlan plan;
   private final QueryExecution execution;
   private final TraverseRequest request;
   private final SliceTable startVertices;
@@ -63,21 +69,10 @@ final class Traversal implements Consumer<Hop> {
       writeResult(hop);
       return;
     }
-    collectNeighbors(
-        hop,
-        neighbors -> {
-          if (hops.isEmpty() && stepIndex > 0) {
-            hop.releaseBuffers(execution.getBudget());
-          }
-          stepIndex++;
-          expandStep(neighbors);
-        });
-  }
-
-  private void writeResult(Hop hop) {
+    collectNeighbors(hop); }
+private void writeResult(Hop hop) {
     switch (request.getResult()) {
-      case VERTICES -> collectNeighbors(hop, this::respondWithVertices);
-      case COMMON_VERTICES -> collectNeighbors(hop, this::respondWithCommonVertices);
+      case VERTICES, COMMON_VERTICES -> collectNeighbors(hop);
       case EDGES -> respondWithEdges(hop);
       case PATHS -> new PathEnumeration(execution, hops, this::isExcluded).start();
       case AGGREGATES -> {
@@ -89,16 +84,28 @@ final class Traversal implements Consumer<Hop> {
     }
   }
 
-  private void collectNeighbors(Hop hop, Consumer<SliceTable> next) {
-    QueryBudget budget = execution.getBudget();
-    SliceTable neighbors =
-        isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
-    SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
-    execution.runSlices(
-        new NeighborCollector(hop, neighbors, excludedVertices), () -> next.accept(neighbors));
-  }
+  private void collectNeighbors(Hop hop) {
+  QueryBudget budget = execution.getBudget();
+  SliceTable neighbors = isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
+  SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
+  execution.runSlices(new NeighborCollector(hop, neighbors, excludedVertices), new Continuation(this, hop, neighbors));
+}
 
-  private void respondWithVertices(SliceTable vertices) {
+private void onNeighborsCollected(Hop hop, SliceTable neighbors) {
+  if (!isLastStep()) {
+    if (hops.isEmpty() && stepIndex > 0) {
+      hop.releaseBuffers(execution.getBudget());
+    }
+    stepIndex++;
+    expandStep(neighbors);
+  } else if (request.getResult() == Result.VERTICES) {
+    respondWithVertices(neighbors);
+  } else {
+    respondWithCommonVertices(neighbors);
+  }
+}
+
+private void respondWithVertices(SliceTable vertices) {
     VertexLookup.respondWithVertices(
         execution,
         vertices,

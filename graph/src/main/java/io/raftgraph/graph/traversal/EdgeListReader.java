@@ -27,26 +27,16 @@ public final class EdgeListReader implements PropertySource {
   /** The status of the record of a vertex above {@code max_degree}. */
   public static final byte SKIPPED = 2;
 
-  /** The decoded details of an edge. */
-  private static final class Details {
-    final WireReader fields = new WireReader();
-    final Slice label = new Slice();
-    final Slice key = new Slice();
-    final Slice properties = new Slice();
-    boolean isIncoming;
-    long version;
-  }
+  private static final byte[] NO_BYTES = {};
 
-  private final WireReader edges = new WireReader();
-  private final Slice neighbor = new Slice();
-  private int edgeOffset;
-  private int detailsOffset;
-  private boolean areDetailsDecoded;
+private final Slice neighbor = new Slice();
+private byte[] array = NO_BYTES;
+private int recordEnd;
+private int edgeOffset;
+private int detailsOffset;
+private int edgeEnd;
 
-  /** Most readers never need it. */
-  private @Nullable Details reusableDetails;
-
-  /** Appends {@code row}, with details unless {@code projection} is null. */
+/** Appends {@code row}, with details unless {@code projection} is null. */
   static void writeEdge(EdgeRow row, @Nullable Projection projection, WireWriter output) {
     row.neighbor().writeDelimited(output);
     if (projection == null) {
@@ -73,99 +63,99 @@ public final class EdgeListReader implements PropertySource {
   }
 
   /** Moves before the first edge of {@code record}. */
-  public void open(Slice record) {
-    edges.wrap(record.array(), record.offset() + 1, record.length() - 1);
-  }
 
-  /** Moves to the edge that {@link #copyTo} wrote at {@code offset} of {@code buffer}. */
-  public void openCopy(WireWriter buffer, int offset) {
-    edges.wrap(buffer.array(), offset, buffer.size() - offset);
-    next();
-  }
+public void open(Slice record) {
+  array = record.array(); edgeEnd = record.offset() + 1; recordEnd = record.end();
+}
 
-  public boolean hasNext() {
-    return edges.hasRemaining();
-  }
+/** Moves to the edge that {@link #copyTo} wrote at {@code offset} of {@code buffer}. */
+public void openCopy(WireWriter buffer, int offset) {
+  array = buffer.array(); edgeEnd = offset; recordEnd = buffer.size();
+  next();
+}
 
-  public boolean next() {
-    if (!edges.hasRemaining()) {
-      return false;
-    }
-    edgeOffset = edges.position();
-    neighbor.readDelimited(edges);
-    detailsOffset = edges.skip(edges.readVarint32());
-    areDetailsDecoded = false;
-    return true;
-  }
+public boolean hasNext() { return edgeEnd < recordEnd; }
 
-  public Slice getNeighbor() {
-    return neighbor;
-  }
+public boolean next() {
+  if (!hasNext()) { return false; }
+  edgeOffset = edgeEnd;
+  int neighborEnd = Varints.wrapDelimited(array, edgeOffset, neighbor).end();
+  edgeEnd = Varints.skipDelimited(array, neighborEnd);
+  detailsOffset = edgeEnd - Varints.readInt(array, neighborEnd);
+  return true;
+}
 
-  public long getTimestampMs() {
-    return ShortRanges.getLong(edges.array(), detailsOffset);
-  }
+public Slice getNeighbor() { return neighbor; }
 
-  /** Returns a copy of the current edge's position. */
-  public EdgePosition getPosition() {
-    Details details = decodeDetails();
-    EdgeDirection direction = details.isIncoming ? EdgeDirection.IN : EdgeDirection.OUT;
-    return new EdgePosition(getTimestampMs(), direction, details.label, neighbor, details.key)
-        .copy();
-  }
+public long getTimestampMs() { return ShortRanges.getLong(array, detailsOffset); }
 
-  @Override
-  public boolean findProperty(Slice name, PropertyReader reader) {
-    Details details = decodeDetails();
-    return reader.wrap(details.properties).find(name);
-  }
+/** Returns a copy of the current edge's position. */
+public EdgePosition getPosition() {
+  Slice label = Varints.wrapDelimited(array, getLabelOffset(), new Slice());
+  Slice key = Varints.wrapDelimited(array, label.end(), new Slice());
+  return new EdgePosition(getTimestampMs(), isIncoming() ? EdgeDirection.IN : EdgeDirection.OUT, label, neighbor, key).copy();
+}
 
-  /** Appends the current edge in the record's encoding. */
-  public void copyTo(WireWriter output) {
-    output.writeRaw(edges.array(), edgeOffset, edges.position() - edgeOffset);
-  }
+@Override
+public boolean findProperty(Slice name, PropertyReader reader) {
+  int offset = Varints.skipDelimited(array, Varints.skipDelimited(array, getLabelOffset()));
+  return reader.wrap(new Slice().wrap(array, offset, edgeEnd - offset)).find(name);
+}
 
-  /**
-   * Appends the fields of {@link Edge} that identify the current edge of {@code vertex}. Both
-   * halves of an edge give the same bytes.
-   */
-  public void writeIdentity(Slice vertex, WireWriter output) {
-    Details details = decodeDetails();
-    (details.isIncoming ? neighbor : vertex).writeField(output, Edge.SOURCE_FIELD_NUMBER);
-    details.label.writeField(output, Edge.LABEL_FIELD_NUMBER);
-    (details.isIncoming ? vertex : neighbor).writeField(output, Edge.TARGET_FIELD_NUMBER);
-    if (!details.key.isEmpty()) {
-      details.key.writeField(output, Edge.KEY_FIELD_NUMBER);
-    }
-  }
+/** Appends the current edge in the record's encoding. */
+public void copyTo(WireWriter output) { output.writeRaw(array, edgeOffset, edgeEnd - edgeOffset); }
 
-  /** Appends the current edge of {@code vertex} as an {@link Edge} in field {@code fieldNumber}. */
-  public void writeEdgeField(Slice vertex, int fieldNumber, WireWriter output) {
-    int start = output.beginDelimitedField(fieldNumber);
-    writeIdentity(vertex, output);
-    Details details = decodeDetails();
-    output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, getTimestampMs());
-    Projection.writeAsField(details.properties, Edge.PROPERTIES_FIELD_NUMBER, output);
-    output.writeVarintField(Edge.VERSION_FIELD_NUMBER, details.version);
-    output.endDelimited(start);
-  }
+/** Appends the fields of {@link Edge} that identify the current edge of {@code vertex}. Both halves of an edge give the same bytes. */
+public void writeIdentity(Slice vertex, WireWriter output) {
+  int offset = reserveEdge(vertex, output);
+  output.truncate(putIdentity(vertex, getLabelOffset(), output.array(), offset));
+}
 
-  private Details decodeDetails() {
-    if (reusableDetails == null) {
-      reusableDetails = new Details();
-    }
-    Details details = reusableDetails;
-    if (!areDetailsDecoded) {
-      areDetailsDecoded = true;
-      WireReader fields =
-          details.fields.wrap(edges.array(), detailsOffset, edges.position() - detailsOffset);
-      fields.skip(Long.BYTES);
-      details.isIncoming = fields.readBoolean();
-      details.version = fields.readVarint();
-      details.label.readDelimited(fields);
-      details.key.readDelimited(fields);
-      details.properties.wrap(fields.array(), fields.position(), fields.remaining());
-    }
-    return details;
-  }
+/** Appends the current edge of {@code vertex} as an {@link Edge} in field {@code fieldNumber}. */
+public void writeEdgeField(Slice vertex, int fieldNumber, WireWriter output) {
+  int start = output.beginDelimitedField(fieldNumber);
+  reserveEdge(vertex, output);
+  byte[] source = array;
+  byte[] target = output.array();
+  int labelOffset = getLabelOffset();
+  int offset = putIdentity(vertex, labelOffset, target, start);
+  target[offset] = Edge.TIMESTAMP_MS_FIELD_NUMBER << 3;
+  offset = WireWriter.setVarint(target, offset + 1, getTimestampMs());
+  int propertiesOffset = Varints.skipDelimited(source, Varints.skipDelimited(source, labelOffset));
+  int end = ShortRanges.appendRange(source, propertiesOffset, edgeEnd - propertiesOffset, target, offset);
+  Projection.setFieldNumber(target, offset, end, Edge.PROPERTIES_FIELD_NUMBER);
+  target[end] = Edge.VERSION_FIELD_NUMBER << 3;
+  output.truncate(ShortRanges.appendRange(source, getVersionOffset(), labelOffset - getVersionOffset(), target, end + 1));
+  output.endDelimited(start);
+}
+
+/** The tags, the vertex's length and a longer timestamp need at most 16 further bytes. */
+private int reserveEdge(Slice vertex, WireWriter output) {
+  return output.reserve(vertex.length() + edgeEnd - edgeOffset + 2 * Long.BYTES);
+}
+
+private int putIdentity(Slice vertex, int labelOffset, byte[] target, int start) {
+  boolean isIncoming = isIncoming();
+  int offset = putVertex(Edge.SOURCE_FIELD_NUMBER, isIncoming ? neighbor : vertex, target, start);
+  offset = putDetail(Edge.LABEL_FIELD_NUMBER, labelOffset, target, offset);
+  offset = putVertex(Edge.TARGET_FIELD_NUMBER, isIncoming ? vertex : neighbor, target, offset);
+  int keyOffset = Varints.skipDelimited(array, labelOffset);
+  return array[keyOffset] == 0 ? offset : putDetail(Edge.KEY_FIELD_NUMBER, keyOffset, target, offset);
+}
+
+private int putDetail(int fieldNumber, int detailOffset, byte[] target, int offset) {
+  target[offset] = Varints.getDelimitedTag(fieldNumber);
+  return ShortRanges.appendRange(array, detailOffset, Varints.skipDelimited(array, detailOffset) - detailOffset, target, offset + 1);
+}
+
+private static int putVertex(int fieldNumber, Slice vertex, byte[] target, int offset) {
+  target[offset] = Varints.getDelimitedTag(fieldNumber);
+  return ShortRanges.appendRange(vertex.array(), vertex.offset(), vertex.length(), target, WireWriter.setVarint(target, offset + 1, vertex.length()));
+}
+
+private boolean isIncoming() { return array[detailsOffset + Long.BYTES] != 0; }
+
+private int getVersionOffset() { return detailsOffset + Long.BYTES + 1; }
+
+private int getLabelOffset() { return Varints.skip(array, getVersionOffset()); }
 }

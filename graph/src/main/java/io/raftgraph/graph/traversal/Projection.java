@@ -19,15 +19,16 @@ public final class Projection {
   public static void writeAsField(Slice propertyMap, int fieldNumber, WireWriter output) {
     int offset = output.size();
     propertyMap.writeTo(output);
-    WireReader entries = new WireReader(output.array(), offset, propertyMap.length());
-    while (entries.hasRemaining()) {
-      output.array()[entries.skip(1)] =
-          (byte) ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-      entries.skip(entries.readVarint32());
-    }
-  }
+    setFieldNumber(output.array(), offset, output.size(), fieldNumber); }
 
-  /** Converts a request's list of names, in which empty means all, to one in which null does. */
+/** Makes the entries of the encoded {@code PropertyMap} from {@code start} to {@code end} field {@code fieldNumber} (1-15). */
+static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
+  for (int offset = start; offset < end; offset = Varints.skipDelimited(array, offset + 1)) {
+    array[offset] = Varints.getDelimitedTag(fieldNumber);
+  }
+}
+
+/** Converts a request's list of names, in which empty means all, to one in which null does. */
   public static @Nullable List<String> selectNamedOrAll(List<String> requestedNames) {
     return requestedNames.isEmpty() ? null : requestedNames;
   }

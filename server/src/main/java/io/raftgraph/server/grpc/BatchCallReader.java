@@ -70,11 +70,8 @@ final class BatchCallReader {
     return requestField == BatchCall.WRITE_FIELD_NUMBER;
   }
 
-  /** Returns the first shard of the current call, or {@link BatchMethod#NO_SHARD}. */
+  /** Returns the first shard of the current write, or {@link BatchMethods#NO_SHARD}. */
   int findShard(int shardCount) {
-    BatchMethod method = BatchMethod.find(requestField);
-    return method == null
-        ? BatchMethod.NO_SHARD
-        : method.findShard(call.wrap(batch.array(), requestOffset, requestLength), shardCount);
+    return BatchMethods.findWriteShard(call.wrap(batch.array(), requestOffset, requestLength), shardCount);
   }
 }

@@ -32,6 +32,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final long QUEUE_POLL_MS = 1;
   private static final int READS_PER_GROUP = 32;
+private static final int[] NO_OFFSETS = {};
 
   /** An empty call takes two bytes, and its error result about eighty. */
   private static final int MAX_CALLS_PER_MESSAGE = 100_000;
@@ -160,7 +161,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
       if (reader.isWrite()) {
         int shard = reader.findShard(shardCount);
         EngineLoop target =
-            shard == BatchMethod.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
+            shard == BatchMethods.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
         writeOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);
       } else {
         if (readCount++ % READS_PER_GROUP == 0) {
@@ -172,7 +173,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private static int[] takeOffsets(IntArrayList offsets) {
-    int[] taken = offsets.toIntArray();
+    int[] taken = offsets.isEmpty() ? NO_OFFSETS : offsets.toIntArray();
     offsets.clear();
     return taken;
   }

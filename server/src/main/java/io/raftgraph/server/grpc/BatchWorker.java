@@ -86,12 +86,12 @@ final class BatchWorker {
     for (int offset : callOffsets) {
       reader.seek(batch, offset);
       reader.readNext();
-      BatchMethod method = BatchMethod.find(reader.requestField);
+      ApiMethod method = BatchMethods.findMethod(reader.requestField);
       if (method == null) {
         addError(reader.id, INVALID_CALL);
       } else {
         dispatcher.dispatch(
-            new Call(method.method(), reader.id, reader.requestField),
+            new Call(method, reader.id, reader.requestField),
             batch,
             reader.requestOffset,
             reader.requestLength);

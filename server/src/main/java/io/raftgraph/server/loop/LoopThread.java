@@ -137,8 +137,8 @@ public final class LoopThread extends FastThreadLocalThread {
     long startNs = System.nanoTime();
     while (!ioLoop.isTerminated()) {
       long endNs = System.nanoTime();
-      spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs));
-      startNs = pacer.pause(startNs, delayNs == 0 ? 0 : 1);
+      int intervalCount = delayNs == 0 ? 0 : 1;
+spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs, intervalCount)); startNs = pacer.pause(startNs, intervalCount);
       delayNs -= startNs - endNs;
       isBusy = pacer.isBusy(startNs);
       ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
