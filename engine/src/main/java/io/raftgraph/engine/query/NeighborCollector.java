@@ -1,5 +1,7 @@
 package io.raftgraph.engine.query;
 
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.Slice;
 /** Adds the neighbors of a {@link Hop} to a table. A neighbor's value becomes the union of the values of the vertices that reach it. */
 final class NeighborCollector implements QueryExecution.SlicedWork {
   private final Hop hop;

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.query;
 
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.ShortRanges;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireWriter;

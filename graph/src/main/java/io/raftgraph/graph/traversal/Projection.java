@@ -1,5 +1,6 @@
 package io.raftgraph.graph.traversal;
 
+import io.raftgraph.graph.store.Varints;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
