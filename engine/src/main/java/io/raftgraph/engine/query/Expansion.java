@@ -55,24 +55,34 @@ final class Expansion {
     this.after = after;
     this.output = output;
     this.hasLowerBounds = hasLowerBounds;
-    WireWriter encoded = new WireWriter(); ExpandParameters.write(step, limit, after, output, encoded); this.parameters = encoded.toByteArray(); }
+    WireWriter encoded = new WireWriter();
+    ExpandParameters.write(step, limit, after, output, encoded);
+    this.parameters = encoded.toByteArray();
+  }
 
-private Expansion(Expansion original, byte[] parameters) {
-  this.step = original.step; this.limit = original.limit; this.after = original.after; this.output = original.output; this.hasLowerBounds = original.hasLowerBounds;
-  this.parameters = parameters;
-}
+  private Expansion(Expansion original, byte[] parameters) {
+    this.step = original.step;
+    this.limit = original.limit;
+    this.after = original.after;
+    this.output = original.output;
+    this.hasLowerBounds = original.hasLowerBounds;
+    this.parameters = parameters;
+  }
 
   static Expansion of(Step step, ExpandOutput output, boolean hasLowerBounds) {
     long limit = step.hasLimit() ? Integer.toUnsignedLong(step.getLimit()) : NO_LIMIT;
     return new Expansion(step, limit, null, output, hasLowerBounds);
   }
 
-  /** Returns an expansion that leaves out the selected edges to other neighbors. The step must have no vertex filter. */
-Expansion restrictToNeighbor(Slice neighbor) {
-  return new Expansion(this, ExpandParameters.restrictToNeighbor(parameters, neighbor));
-}
+  /**
+   * Returns an expansion that leaves out the selected edges to other neighbors. The step must have
+   * no vertex filter.
+   */
+  Expansion restrictToNeighbor(Slice neighbor) {
+    return new Expansion(this, ExpandParameters.restrictToNeighbor(parameters, neighbor));
+  }
 
-Step getStep() {
+  Step getStep() {
     return step;
   }
 

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.traversal.EdgeListReader;
-import java.util.function.BooleanSupplier;
 
 /** The result of an {@link Expansion}: the selected edges of each of {@code vertices}. */
 record Hop(SliceTable vertices, Records edgeLists) {
@@ -25,26 +24,28 @@ record Hop(SliceTable vertices, Records edgeLists) {
   /** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
   void forEachEdge(QueryExecution execution, EdgeVisitor visitor, Runnable next) {
     execution.runSlices(
-  new QueryExecution.SlicedWork() {
-    private final EdgeListReader edge = new EdgeListReader();
-    private int vertexIndex = -1;
+        new QueryExecution.SlicedWork() {
+          private final EdgeListReader edge = new EdgeListReader();
+          private int vertexIndex = -1;
 
-    @Override
-    public boolean runSlice(int maxCount) {
-      for (int count = maxCount; count > 0 && !execution.isResponseTooLarge(); count--) {
-        if (edge.next()) {
-          visitor.visitEdge(vertexIndex, edge);
-        } else if (++vertexIndex < vertices.size()) {
-          edge.open(edgeLists.get(vertexIndex));
-        } else {
-          return false;
-        }
-      }
-      return true;
-    }
-  }, next); }
+          @Override
+          public boolean runSlice(int maxCount) {
+            for (int count = maxCount; count > 0 && !execution.isResponseTooLarge(); count--) {
+              if (edge.next()) {
+                visitor.visitEdge(vertexIndex, edge);
+              } else if (++vertexIndex < vertices.size()) {
+                edge.open(edgeLists.get(vertexIndex));
+              } else {
+                return false;
+              }
+            }
+            return true;
+          }
+        },
+        next);
+  }
 
-/** Returns a new table with room for the neighbors. */
+  /** Returns a new table with room for the neighbors. */
   SliceTable createNeighborTable(QueryBudget budget) {
     return budget.createTable(edgeLists.getByteCount() / SliceTable.TYPICAL_KEY_BYTES + 1);
   }

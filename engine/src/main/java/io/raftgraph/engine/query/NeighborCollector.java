@@ -1,8 +1,12 @@
 package io.raftgraph.engine.query;
 
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.graph.store.Slice;
-/** Adds the neighbors of a {@link Hop} to a table. A neighbor's value becomes the union of the values of the vertices that reach it. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the neighbors of a {@link Hop} to a table. A neighbor's value becomes the union of the
+ * values of the vertices that reach it.
+ */
 final class NeighborCollector implements QueryExecution.SlicedWork {
   private final Hop hop;
   private final SliceTable neighbors;
@@ -25,7 +29,13 @@ final class NeighborCollector implements QueryExecution.SlicedWork {
     while (vertexIndex < vertices.size() && remainingBytes > 0) {
       Slice record = hop.edgeLists().get(vertexIndex);
       int start = record.offset() + readBytes;
-      int end = neighbors.addNeighbors(record.array(), start, (int) Math.min(record.end(), start + remainingBytes), vertices.getValue(vertexIndex), excludedVertices);
+      int end =
+          neighbors.addNeighbors(
+              record.array(),
+              start,
+              (int) Math.min(record.end(), start + remainingBytes),
+              vertices.getValue(vertexIndex),
+              excludedVertices);
       remainingBytes -= end - start + SliceTable.TYPICAL_KEY_BYTES;
       if (end == record.end()) {
         vertexIndex++;

@@ -1,23 +1,18 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.graph.traversal.ListHeadReader;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
-import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.ListHeadReader;
 import io.raftgraph.graph.traversal.LocalRead;
-import io.raftgraph.graph.traversal.ReadPrefetcher;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
 
 /**
  * Answers the calls of {@link NodeScatter} on the loop that received them, from the {@link
@@ -41,14 +36,14 @@ final class NodeReadHandler {
   /** The work of one call is at most this many slices. */
   private static final int MAX_SLICE_COUNT = 3;
 
-private static final int BATCH_ITEM_COUNT = 48;
+  private static final int BATCH_ITEM_COUNT = 48;
 
   private final EngineLoop loop;
   private final LeaderViews views;
   private final int sliceCost;
   private final LocalRead read = new LocalRead();
   private final ListHeadReader heads;
-private final NodeReadPrefetcher prefetcher;
+  private final NodeReadPrefetcher prefetcher;
   private final Runnable batchTask = this::runBatch;
 
   /** A {@link Caller} or a local {@link NodeScatter.Part} for each of {@link #requests}. */
@@ -61,14 +56,13 @@ private final NodeReadPrefetcher prefetcher;
   private final WireWriter localReply = new WireWriter();
   private final WireReader request = new WireReader();
   private final Slice item = new Slice();
-  
 
   NodeReadHandler(EngineLoop loop, int sliceCost) {
     this.loop = loop;
     this.views = loop.getNode().getServices().get(LeaderViews.class);
     this.sliceCost = sliceCost;
-this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
-this.prefetcher = new NodeReadPrefetcher(views);
+    this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
+    this.prefetcher = new NodeReadPrefetcher(views);
     loop.getCalls()
         .register(
             READ,
@@ -121,18 +115,20 @@ this.prefetcher = new NodeReadPrefetcher(views);
    * Loads the lists of the next requests into the cache, and returns the number of those requests.
    */
   private int prefetchBatch() {
-  int requestCount = 0;
-  int itemCount = 0;
-  for (int offset = nextRequestOffset; offset < requests.size() && itemCount < BATCH_ITEM_COUNT; requestCount++) {
-    offset = openRequest(offset);
-    request.readVarint32();
-    itemCount += prefetcher.addRequest(request);
+    int requestCount = 0;
+    int itemCount = 0;
+    for (int offset = nextRequestOffset;
+        offset < requests.size() && itemCount < BATCH_ITEM_COUNT;
+        requestCount++) {
+      offset = openRequest(offset);
+      request.readVarint32();
+      itemCount += prefetcher.addRequest(request);
+    }
+    prefetcher.loadBatch(requests.array());
+    return requestCount;
   }
-  prefetcher.loadBatch(requests.array());
-  return requestCount;
-}
 
-/**
+  /**
    * Points {@link #request} at the request at {@code offset}, and returns the offset of the next.
    */
   private int openRequest(int offset) {
@@ -155,52 +151,55 @@ this.prefetcher = new NodeReadPrefetcher(views);
       LeaderView view = views.get(shard);
       if (view == null) {
         loop.getTopology().writeLeader(shard, reply.writeByte(NOT_LEADER));
-} else {
-  remainingCost -= answerItem(shard, view, argument, maxReplySize, reply);
-}}}
+      } else {
+        remainingCost -= answerItem(shard, view, argument, maxReplySize, reply);
+      }
+    }
+  }
 
-/** Writes the status of {@link #item} and what follows it, and returns the cost. */
-private int answerItem(int shard, LeaderView view, long argument, int maxReplySize, WireWriter reply) {
-  int statusOffset = reply.size();
-  int cost = read.readsListHeads() ? readCache(view, argument, reply) : -1;
-  if (cost < 0 && prefetcher.tryBeginRead(shard, view)) {
+  /** Writes the status of {@link #item} and what follows it, and returns the cost. */
+  private int answerItem(
+      int shard, LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+    int statusOffset = reply.size();
+    int cost = read.readsListHeads() ? readCache(view, argument, reply) : -1;
+    if (cost < 0 && prefetcher.tryBeginRead(shard, view)) {
+      reply.truncate(statusOffset);
+      cost = readStore(view, argument, maxReplySize, reply);
+    }
+    if (cost >= 0 && reply.size() <= maxReplySize) {
+      return cost;
+    }
     reply.truncate(statusOffset);
-    cost = readStore(view, argument, maxReplySize, reply);
+    reply.writeByte(DECLINED);
+    return sliceCost;
   }
-  if (cost >= 0 && reply.size() <= maxReplySize) {
-    return cost;
+
+  /** Answers without the lock. Returns the cost, or -1. */
+  private int readCache(LeaderView view, long argument, WireWriter reply) {
+    long appliedIndex = writeAnswerHeader(view, reply);
+    int cost = heads.readCachedItem(view.getListHeads(), item, argument, reply);
+    return view.getAppliedIndex() == appliedIndex ? cost : -1;
   }
-  reply.truncate(statusOffset);
-  reply.writeByte(DECLINED);
-  return sliceCost;
-}
 
-/** Answers without the lock. Returns the cost, or -1. */
-private int readCache(LeaderView view, long argument, WireWriter reply) {
-  long appliedIndex = writeAnswerHeader(view, reply);
-  int cost = heads.readCachedItem(view.getListHeads(), item, argument, reply);
-  return view.getAppliedIndex() == appliedIndex ? cost : -1;
-}
-
-/** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
-private int readStore(LeaderView view, long argument, int maxReplySize, WireWriter reply) {
-  try {
-    writeAnswerHeader(view, reply);
-    return read.readsListHeads()
-        ? heads.loadItem(view.getListHeads(), item, argument, reply)
-        : read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
-  } catch (RaftGraphException | CorruptFileException _) {
-    // The call to the shard meets the same failure, and handles it on the owning loop.
-    return -1;
-  } finally {
-    view.endRead();
+  /** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
+  private int readStore(LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+    try {
+      writeAnswerHeader(view, reply);
+      return read.readsListHeads()
+          ? heads.loadItem(view.getListHeads(), item, argument, reply)
+          : read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
+    } catch (RaftGraphException | CorruptFileException _) {
+      // The call to the shard meets the same failure, and handles it on the owning loop.
+      return -1;
+    } finally {
+      view.endRead();
+    }
   }
-}
 
-/** Returns the applied index that it wrote. */
-private static long writeAnswerHeader(LeaderView view, WireWriter reply) {
-  long appliedIndex = view.getAppliedIndex();
-  reply.writeByte(ANSWERED).writeLong(appliedIndex).writeBytes(view.getClaim());
-  return appliedIndex;
-}
+  /** Returns the applied index that it wrote. */
+  private static long writeAnswerHeader(LeaderView view, WireWriter reply) {
+    long appliedIndex = view.getAppliedIndex();
+    reply.writeByte(ANSWERED).writeLong(appliedIndex).writeBytes(view.getClaim());
+    return appliedIndex;
+  }
 }

@@ -1,17 +1,17 @@
 package io.raftgraph.engine.query;
-import org.agrona.collections.IntArrayList;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import io.raftgraph.graph.store.CacheLineLoader;
-import org.agrona.collections.IntArrayList;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
-import java.util.List;
+import io.raftgraph.graph.store.CacheLineLoader;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.graph.traversal.ReadPrefetcher;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
 /**
  * Loads what a batch of {@link NodeReadHandler}'s requests will read into the processor's cache:
  * first the cached list heads, and then the other lists from their stores.
@@ -40,7 +40,9 @@ final class NodeReadPrefetcher {
     this.views = views;
   }
 
-  /** Adds the parameters and the items that remain in {@code request}, and returns the item count. */
+  /**
+   * Adds the parameters and the items that remain in {@code request}, and returns the item count.
+   */
   int addRequest(WireReader request) {
     int parameterOffset = request.position();
     boolean namesLists = lists.selectLists(request);

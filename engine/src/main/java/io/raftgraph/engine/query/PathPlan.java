@@ -1,13 +1,14 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
-import io.raftgraph.protocol.v1.FindPathsRequest;
-import java.util.List;
 import io.raftgraph.graph.traversal.Projection;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import java.util.List;
+
 /** The operators of a {@link FindPathsRequest}. */
 final class PathPlan implements QueryPlan {
   /** The expansions of a {@link PathSearch}. */
@@ -26,8 +27,8 @@ final class PathPlan implements QueryPlan {
   private final ReadOptions options;
 
   /**
-   * Few vertices lie on a short cycle. So a cycle search first reads only the cached list heads, and
-   * is repeated with whole edges if it finds one.
+   * Few vertices lie on a short cycle. So a cycle search first reads only the cached list heads,
+   * and is repeated with whole edges if it finds one.
    */
   private final Expansions initialExpansions;
 
@@ -39,12 +40,14 @@ final class PathPlan implements QueryPlan {
     this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
     this.edgeExpansions =
         Expansions.of(
-            request, new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList())));
+            request,
+            new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList())));
     ExpandOutput timestamps = new ExpandOutput.Timestamps();
     this.initialExpansions =
         isCycle
                 && options.consistency() == Consistency.LEADER
-                && ExpandParameters.canReadListHead(request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
+                && ExpandParameters.canReadListHead(
+                    request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
                 && !request.getStep().hasVertexFilter()
             ? Expansions.of(request, timestamps)
             : edgeExpansions;

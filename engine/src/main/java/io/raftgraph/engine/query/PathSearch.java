@@ -2,12 +2,9 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
-import io.raftgraph.graph.traversal.ExpandOutput;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class PathSearch {
   private final QueryExecution execution;
   private final PathPlan plan;
-private final FindPathsRequest request;
-private final PathPlan.Expansions expansions;
-private final Slice start;
+  private final FindPathsRequest request;
+  private final PathPlan.Expansions expansions;
+  private final Slice start;
   private final PathTree tree;
 
   /** The vertex at which a path ends; null for {@code until}. */
@@ -45,16 +42,20 @@ private final Slice start;
   private int foundCount;
 
   PathSearch(QueryExecution execution, PathPlan plan, PathPlan.Expansions expansions, Slice start) {
-  this.execution = execution;
-  this.plan = plan;
-  this.request = plan.request;
-  this.expansions = expansions;
-  this.start = start;
-  this.tree = new PathTree(execution, start, expansions.returnsEdges());
-  this.target = plan.isCycle ? start : request.hasTarget() ? Slice.of(request.getTarget().toByteArray()) : null;
+    this.execution = execution;
+    this.plan = plan;
+    this.request = plan.request;
+    this.expansions = expansions;
+    this.start = start;
+    this.tree = new PathTree(execution, start, expansions.returnsEdges());
+    this.target =
+        plan.isCycle
+            ? start
+            : request.hasTarget() ? Slice.of(request.getTarget().toByteArray()) : null;
 
-// An undirected cycle must not return over its first edge, so its continuations depend on it.
-    this.isUndirectedCycle = plan.isCycle
+    // An undirected cycle must not return over its first edge, so its continuations depend on it.
+    this.isUndirectedCycle =
+        plan.isCycle
             && request.getStep().getDirection() == Direction.BOTH
             && !request.getRisingTimestamps();
     this.prunesPaths =
@@ -65,23 +66,26 @@ private final Slice start;
   }
 
   void startHop() {
-  if (foundCount > 0 && !expansions.returnsEdges()) {
-    execution.restartWithPlan(next -> new PathSearch(next, plan, plan.edgeExpansions, start).startHop());
-  } else if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
-    respond(execution, foundCount > 0);
-  } else {
-    collectEnds(ends -> selectExpansion().expand(execution, ends, this::extendPaths));
+    if (foundCount > 0 && !expansions.returnsEdges()) {
+      execution.restartWithPlan(
+          next -> new PathSearch(next, plan, plan.edgeExpansions, start).startHop());
+    } else if (paths.isEmpty() || hopCount == request.getMaxHops() || hasFoundEnough()) {
+      respond(execution, foundCount > 0);
+    } else {
+      collectEnds(ends -> selectExpansion().expand(execution, ends, this::extendPaths));
+    }
   }
-}
 
-private Expansion selectExpansion() {
-  Expansion expansion = hopCount == 0 ? expansions.firstHop() : expansions.laterHop();
-  return target != null && hopCount + 1 == request.getMaxHops() && !request.getStep().hasVertexFilter()
-      ? expansion.restrictToNeighbor(target)
-      : expansion;
-}
+  private Expansion selectExpansion() {
+    Expansion expansion = hopCount == 0 ? expansions.firstHop() : expansions.laterHop();
+    return target != null
+            && hopCount + 1 == request.getMaxHops()
+            && !request.getStep().hasVertexFilter()
+        ? expansion.restrictToNeighbor(target)
+        : expansion;
+  }
 
-/**
+  /**
    * Drops the paths that a path of the same hop superseded, and collects the distinct ends of the
    * others. An end's value is the lowest timestamp that continues a rising path.
    */
@@ -220,12 +224,14 @@ private Expansion selectExpansion() {
   }
 
   private void writePath(PathTree.Node path) {
-foundCount++;
-if (!expansions.returnsEdges()) {
-  return;
-}
+    foundCount++;
+    if (!expansions.returnsEdges()) {
+      return;
+    }
     WireWriter response = execution.getResponse();
-    int pathOffset = response.beginDelimitedField(FindPathsResponse.PATHS_FIELD_NUMBER); tree.writePath(path, response); response.endDelimited(pathOffset);
+    int pathOffset = response.beginDelimitedField(FindPathsResponse.PATHS_FIELD_NUMBER);
+    tree.writePath(path, response);
+    response.endDelimited(pathOffset);
   }
 
   /** Adds the outcome to the paths that were written, and responds. */

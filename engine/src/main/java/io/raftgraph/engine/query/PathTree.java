@@ -4,7 +4,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.protocol.v1.GraphPath;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +41,13 @@ final class PathTree {
 
   private final boolean storesEdges;
 
-/** Creates a tree. Unless it {@code storesEdges}, it cannot compare or write them. */
-PathTree(QueryExecution execution, Slice start, boolean storesEdges) {
-this.storesEdges = storesEdges;
+  /** Creates a tree. Unless it {@code storesEdges}, it cannot compare or write them. */
+  PathTree(QueryExecution execution, Slice start, boolean storesEdges) {
+    this.storesEdges = storesEdges;
     this.budget = execution.getBudget();
     this.vertices = budget.createTable(INITIAL_VERTEX_COUNT);
-    vertices.add(start); this.edges = new WireWriter(storesEdges ? INITIAL_EDGE_BYTES : 0);
+    vertices.add(start);
+    this.edges = new WireWriter(storesEdges ? INITIAL_EDGE_BYTES : 0);
   }
 
   /** Returns all vertices that were reached; the start has index 0. */
@@ -57,7 +57,9 @@ this.storesEdges = storesEdges;
 
   Node extendPath(Node parent, EdgeListReader edge, int neighborIndex) {
     int edgeOffset = edges.size();
-    if (storesEdges) { edge.copyTo(edges); }
+    if (storesEdges) {
+      edge.copyTo(edges);
+    }
     budget.addMemory(NODE_BYTES + edges.size() - edgeOffset);
     long timestampMs = edge.getTimestampMs();
     long firstTimestampMs = parent.parent() == null ? timestampMs : parent.firstTimestampMs();

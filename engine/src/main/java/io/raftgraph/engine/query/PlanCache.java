@@ -1,9 +1,8 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.engine.runtime.Endpoints;
-import java.util.function.Function;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -13,12 +12,17 @@ import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Starts one loop's requests of one type. Applications repeat a few requests with changing start vertices, so it caches plans by the bytes between the start vertex and the timeout, and does not decode such a request again. */
+/**
+ * Starts one loop's requests of one type. Applications repeat a few requests with changing start
+ * vertices, so it caches plans by the bytes between the start vertex and the timeout, and does not
+ * decode such a request again.
+ */
 final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler {
 
-private static final int CACHE_SLOT_COUNT = 256;
+  private static final int CACHE_SLOT_COUNT = 256;
   private static final int MAX_KEY_BYTES = 512;
   private static final int START_TAG =
       (TraverseRequest.START_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
@@ -26,64 +30,80 @@ private static final int CACHE_SLOT_COUNT = 256;
 
   private record CacheEntry(Slice key, QueryPlan plan) {}
 
-private record Starter(QueryPlan plan, List<Slice> startIds) implements Consumer<QueryExecution> {
+  private record Starter(QueryPlan plan, List<Slice> startIds) implements Consumer<QueryExecution> {
+    @Override
+    public void accept(QueryExecution execution) {
+      plan.start(execution, startIds);
+    }
+  }
+
+  private final QueryResources resources;
+  private final Class<T> requestType;
+  private final Function<T, QueryPlan> planner;
+  private final @Nullable CacheEntry[] cache = new CacheEntry[CACHE_SLOT_COUNT];
+  private final WireReader input = new WireReader();
+
+  // The parts of the last encoded request.
+  private final Slice start = new Slice();
+  private final Slice key = new Slice();
+  private int timeoutMs;
+
+  private PlanCache(
+      QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
+    this.resources = resources;
+    this.requestType = requestType;
+    this.planner = planner;
+  }
+
+  /**
+   * Serves {@code requestType}, which must number {@code start} and {@code timeout_ms} as a
+   * traversal does.
+   */
+  static <T extends MessageLite> void register(
+      QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
+    resources
+        .loop
+        .getEndpoints()
+        .registerEncoded(requestType, new PlanCache<>(resources, requestType, planner));
+  }
+
   @Override
-  public void accept(QueryExecution execution) {
-    plan.start(execution, startIds);
+  public void handleRequest(
+      byte[] bytes, int offset, int length, Endpoints.Decoder decoder, RequestContext context) {
+    boolean hasKey = splitRequest(input.wrap(bytes, offset, length));
+    CacheEntry entry = hasKey ? cache[getSlot()] : null;
+    if (entry != null && entry.key.equals(key)) {
+      QueryExecution.start(
+          resources,
+          entry.plan.getOptions().withTimeout(timeoutMs),
+          context,
+          new Starter(entry.plan, List.of(start.copy())));
+    } else {
+      startNewPlan(
+          planner.apply(requestType.cast(decoder.decodeRequest(bytes, offset, length))),
+          hasKey,
+          context);
+    }
   }
-}
 
-private final QueryResources resources;
-private final Class<T> requestType;
-private final Function<T, QueryPlan> planner;
-private final @Nullable CacheEntry[] cache = new CacheEntry[CACHE_SLOT_COUNT];
-private final WireReader input = new WireReader();
-
-// The parts of the last encoded request.
-private final Slice start = new Slice();
-private final Slice key = new Slice();
-private int timeoutMs;
-
-private PlanCache(QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
-  this.resources = resources;
-  this.requestType = requestType;
-  this.planner = planner;
-}
-
-/** Serves {@code requestType}, which must number {@code start} and {@code timeout_ms} as a traversal does. */
-static <T extends MessageLite> void register(QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
-  resources.loop.getEndpoints().registerEncoded(requestType, new PlanCache<>(resources, requestType, planner));
-}
-
-@Override
-public void handleRequest(byte[] bytes, int offset, int length, Endpoints.Decoder decoder, RequestContext context) {
-  boolean hasKey = splitRequest(input.wrap(bytes, offset, length));
-  CacheEntry entry = hasKey ? cache[getSlot()] : null;
-  if (entry != null && entry.key.equals(key)) {
-    QueryExecution.start(resources, entry.plan.getOptions().withTimeout(timeoutMs), context, new Starter(entry.plan, List.of(start.copy())));
-  } else {
-    startNewPlan(planner.apply(requestType.cast(decoder.decodeRequest(bytes, offset, length))), hasKey, context);
+  private void startNewPlan(QueryPlan plan, boolean hasKey, RequestContext context) {
+    if (hasKey && plan.isReusable()) {
+      cache[getSlot()] = new CacheEntry(key.copy(), plan);
+    }
+    List<Slice> startIds = new ArrayList<>(plan.getStartVertices().size());
+    for (VertexId vertex : plan.getStartVertices()) {
+      startIds.add(Slice.of(vertex.toByteArray()));
+    }
+    QueryExecution.start(resources, plan.getOptions(), context, new Starter(plan, startIds));
   }
-}
 
-private void startNewPlan(QueryPlan plan, boolean hasKey, RequestContext context) {
-  if (hasKey && plan.isReusable()) {
-    cache[getSlot()] = new CacheEntry(key.copy(), plan);
-  }
-  List<Slice> startIds = new ArrayList<>(plan.getStartVertices().size());
-  for (VertexId vertex : plan.getStartVertices()) {
-    startIds.add(Slice.of(vertex.toByteArray()));
-  }
-  QueryExecution.start(resources, plan.getOptions(), context, new Starter(plan, startIds));
-}
-
-private int getSlot() {
+  private int getSlot() {
     return key.hashCode() & (CACHE_SLOT_COUNT - 1);
   }
 
   /**
-   * Returns false unless {@code request} begins with its only, plain start vertex, and has timeouts only at
-   * its end.
+   * Returns false unless {@code request} begins with its only, plain start vertex, and has timeouts
+   * only at its end.
    */
   private boolean splitRequest(WireReader request) {
     try {

@@ -1,15 +1,15 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.engine.shard.LeaderViews;
-import io.raftgraph.protocol.v1.TraverseRequest;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.shard.LeaderViews;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -54,7 +54,13 @@ public final class Queries {
 
   public static final List<Setting<?>> SETTINGS =
       List.of(
-          TIMEOUT, MAX_EDGES_EXAMINED, MAX_MEMORY, LOOP_MEMORY, SLICE_EDGES, LEADER_CONFIRMATION, LeaderViews.LIST_CACHE_SIZE);
+          TIMEOUT,
+          MAX_EDGES_EXAMINED,
+          MAX_MEMORY,
+          LOOP_MEMORY,
+          SLICE_EDGES,
+          LEADER_CONFIRMATION,
+          LeaderViews.LIST_CACHE_SIZE);
 
   private Queries() {}
 
@@ -67,7 +73,7 @@ public final class Queries {
       new ShardReadHandler(resources).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
       PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
-PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
+      PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
       registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
       registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);
     }

@@ -129,9 +129,11 @@ final class QueryExecution {
   }
 
   /** Returns whether the current slice must end, so that the request fails at its memory limit. */
-boolean isResponseTooLarge() { return budget.getResponseSize() > resources.maxQueryBytes; }
+  boolean isResponseTooLarge() {
+    return budget.getResponseSize() > resources.maxQueryBytes;
+  }
 
-/** Returns whether the request was answered or restarted. */
+  /** Returns whether the request was answered or restarted. */
   boolean isFinished() {
     return isFinished;
   }
@@ -249,9 +251,7 @@ boolean isResponseTooLarge() { return budget.getResponseSize() > resources.maxQu
     runSlices(
         maxCount -> {
           boolean hasMore = true;
-          for (int count = maxCount;
-              hasMore && count > 0 && !isResponseTooLarge();
-              count--) {
+          for (int count = maxCount; hasMore && count > 0 && !isResponseTooLarge(); count--) {
             hasMore = iteration.getAsBoolean();
           }
           return hasMore;
@@ -314,21 +314,23 @@ boolean isResponseTooLarge() { return budget.getResponseSize() > resources.maxQu
    * ReadIndex.
    */
   void restart(boolean hadDeposedLeader) {
-  QueryExecution next = createSuccessor(plan, hadDeposedLeader && !isRestarted ? termCollector : null);
-  next.isRestarted = true;
-  next.runPlan();
-}
+    QueryExecution next =
+        createSuccessor(plan, hadDeposedLeader && !isRestarted ? termCollector : null);
+    next.isRestarted = true;
+    next.runPlan();
+  }
 
-/** Discards what the request has read, and answers it with {@code nextPlan}. */
-void restartWithPlan(Consumer<QueryExecution> nextPlan) {
-  createSuccessor(nextPlan, termCollector).runPlan();
-}
+  /** Discards what the request has read, and answers it with {@code nextPlan}. */
+  void restartWithPlan(Consumer<QueryExecution> nextPlan) {
+    createSuccessor(nextPlan, termCollector).runPlan();
+  }
 
-private QueryExecution createSuccessor(Consumer<QueryExecution> nextPlan, @Nullable TermCollector nextCollector) {
-  isFinished = true;
-  budget.releaseAll();
-  return new QueryExecution(resources, options, context, nextPlan, deadlineNs, nextCollector);
-}
+  private QueryExecution createSuccessor(
+      Consumer<QueryExecution> nextPlan, @Nullable TermCollector nextCollector) {
+    isFinished = true;
+    budget.releaseAll();
+    return new QueryExecution(resources, options, context, nextPlan, deadlineNs, nextCollector);
+  }
 
   void fail(ErrorDetail error) {
     if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {

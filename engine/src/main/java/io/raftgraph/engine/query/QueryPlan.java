@@ -1,8 +1,9 @@
 package io.raftgraph.engine.query;
 
-import java.util.List;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.VertexId;
+import java.util.List;
+
 /** The operators of a validated request that begins at start vertices. Immutable. */
 interface QueryPlan {
   ReadOptions getOptions();

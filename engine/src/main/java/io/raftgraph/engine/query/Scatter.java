@@ -139,21 +139,29 @@ final class Scatter {
       boolean hasArguments,
       Consumer<WireWriter> writeOperator,
       Consumer<Records> onComplete) {
-    this(execution, items, hasArguments, encodeOperator(execution, writeOperator), onComplete); }
+    this(execution, items, hasArguments, encodeOperator(execution, writeOperator), onComplete);
+  }
 
-Scatter(QueryExecution execution, SliceTable items, boolean hasArguments, byte[] parameters, Consumer<Records> onComplete) {
+  Scatter(
+      QueryExecution execution,
+      SliceTable items,
+      boolean hasArguments,
+      byte[] parameters,
+      Consumer<Records> onComplete) {
     this.execution = execution;
     this.items = items;
     this.hasArguments = hasArguments;
     this.onComplete = onComplete;
 
-    this.parameters = parameters; }
+    this.parameters = parameters;
+  }
 
-private static byte[] encodeOperator(QueryExecution execution, Consumer<WireWriter> writeOperator) {
-  WireWriter buffer = execution.getResources().parameterBuffer.clear();
-  writeOperator.accept(buffer);
-  return buffer.toByteArray();
-}
+  private static byte[] encodeOperator(
+      QueryExecution execution, Consumer<WireWriter> writeOperator) {
+    WireWriter buffer = execution.getResources().parameterBuffer.clear();
+    writeOperator.accept(buffer);
+    return buffer.toByteArray();
+  }
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {

@@ -1,12 +1,12 @@
 package io.raftgraph.engine.query;
 
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.graph.store.ShortRanges;
-import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Distinct byte strings, indexed in insertion order, each with a long value. It holds no object per
@@ -24,15 +24,16 @@ final class SliceTable {
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   /** The room after a key for its tag, its length, and the excess of a copy by words. */
-private static final int SPARE_BYTES = 24;
+  private static final int SPARE_BYTES = 24;
 
-/** Each entry as a length-delimited protobuf field whose tag is not set. */
-private byte[] bytes;
+  /** Each entry as a length-delimited protobuf field whose tag is not set. */
+  private byte[] bytes;
 
-private int byteCount;
+  private int byteCount;
 
-/** A Bloom filter of the hashes. */
-private long hashBits;
+  /** A Bloom filter of the hashes. */
+  private long hashBits;
+
   private final Slice view = new Slice();
 
   /** Open addressing over the first {@link #slotCount} elements: an entry's index + 1, or 0. */
@@ -54,7 +55,8 @@ private long hashBits;
   }
 
   SliceTable clear() {
-    byteCount = 0; hashBits = 0;
+    byteCount = 0;
+    hashBits = 0;
     size = 0;
     resetSlots(REUSED_SLOT_COUNT);
     return this;
@@ -69,11 +71,11 @@ private long hashBits;
   }
 
   /** Returns a view of an entry that is valid until the next call of this method. */
-Slice get(int index) {
-  return Varints.wrapDelimited(bytes, getStartOffset(index) + 1, view);
-}
+  Slice get(int index) {
+    return Varints.wrapDelimited(bytes, getStartOffset(index) + 1, view);
+  }
 
-/** Returns the shard of the vertex whose id is the entry at {@code index}. */
+  /** Returns the shard of the vertex whose id is the entry at {@code index}. */
   int getShard(int index, int shardCount) {
     return ShardRouting.getShard(entries[2 * index], shardCount);
   }
@@ -88,94 +90,108 @@ Slice get(int index) {
 
   /** Returns the index of {@code key}, or -1. */
   int indexOf(Slice key) {
-  return slots[findSlot(key.array(), key.offset(), key.length(), hashKey(key.array(), key.offset(), key.length()))] - 1;
-}
+    return slots[
+            findSlot(
+                key.array(),
+                key.offset(),
+                key.length(),
+                hashKey(key.array(), key.offset(), key.length()))]
+        - 1;
+  }
 
-/**
- * Adds the neighbors of the edges that begin from {@code start} to before {@code end} of a record of {@link EdgeListReader}, and sets {@code bits} in their values, which start at 0.
- *
- * @return the offset of the next edge
- */
-int addNeighbors(byte[] record, int start, int end, long bits, @Nullable SliceTable excluded) {
-  long excludedHashBits = excluded == null ? 0 : excluded.hashBits;
-  int offset = start;
-  while (offset < end) {
-    int length = Varints.readInt(record, offset);
-    int keyOffset = length <= Byte.MAX_VALUE ? offset + 1 : Varints.skip(record, offset);
-    offset = Varints.skipDelimited(record, keyOffset + length);
-    int hash = hashKey(record, keyOffset, length);
-    if ((excludedHashBits & (1L << hash)) != 0 && excluded != null && excluded.slots[excluded.findSlot(record, keyOffset, length, hash)] != 0) {
-      continue;
+  /**
+   * Adds the neighbors of the edges that begin from {@code start} to before {@code end} of a record
+   * of {@link EdgeListReader}, and sets {@code bits} in their values, which start at 0.
+   *
+   * @return the offset of the next edge
+   */
+  int addNeighbors(byte[] record, int start, int end, long bits, @Nullable SliceTable excluded) {
+    long excludedHashBits = excluded == null ? 0 : excluded.hashBits;
+    int offset = start;
+    while (offset < end) {
+      int length = Varints.readInt(record, offset);
+      int keyOffset = length <= Byte.MAX_VALUE ? offset + 1 : Varints.skip(record, offset);
+      offset = Varints.skipDelimited(record, keyOffset + length);
+      int hash = hashKey(record, keyOffset, length);
+      if ((excludedHashBits & (1L << hash)) != 0
+          && excluded != null
+          && excluded.slots[excluded.findSlot(record, keyOffset, length, hash)] != 0) {
+        continue;
+      }
+      int slot = findSlot(record, keyOffset, length, hash);
+      int entryNumber = slots[slot];
+      if (entryNumber == 0) {
+        appendEntry(slot, record, keyOffset, length, hash, bits);
+      } else {
+        entries[2 * entryNumber - 1] |= bits;
+      }
     }
-    int slot = findSlot(record, keyOffset, length, hash);
-    int entryNumber = slots[slot];
-    if (entryNumber == 0) {
-      appendEntry(slot, record, keyOffset, length, hash, bits);
-    } else {
-      entries[2 * entryNumber - 1] |= bits;
+    return offset;
+  }
+
+  /**
+   * Appends the entries from {@code fromIndex} to before {@code toIndex} as repeated field {@code
+   * fieldNumber} (1-15).
+   */
+  void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
+    int start = getStartOffset(fromIndex);
+    int shift = output.size() - start;
+    byte[] target = output.writeRaw(bytes, start, getStartOffset(toIndex) - start).array();
+    for (int index = fromIndex; index < toIndex; index++) {
+      target[getStartOffset(index) + shift] = Varints.getDelimitedTag(fieldNumber);
     }
   }
-  return offset;
-}
 
-/** Appends the entries from {@code fromIndex} to before {@code toIndex} as repeated field {@code fieldNumber} (1-15). */
-void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
-  int start = getStartOffset(fromIndex);
-  int shift = output.size() - start;
-  byte[] target = output.writeRaw(bytes, start, getStartOffset(toIndex) - start).array();
-  for (int index = fromIndex; index < toIndex; index++) {
-    target[getStartOffset(index) + shift] = Varints.getDelimitedTag(fieldNumber);
+  /** Adds {@code key}, and returns whether it was absent. */
+  boolean add(Slice key) {
+    int oldSize = size;
+    return intern(key) == oldSize;
   }
-}
 
-/** Adds {@code key}, and returns whether it was absent. */
-boolean add(Slice key) {
-  int oldSize = size;
-  return intern(key) == oldSize;
-}
-
-/** Returns the index of {@code key}, after adding it if it was absent. */
-int intern(Slice key) {
-  byte[] array = key.array();
-  int hash = hashKey(array, key.offset(), key.length());
-  int slot = findSlot(array, key.offset(), key.length(), hash);
-  if (slots[slot] != 0) {
-    return slots[slot] - 1;
+  /** Returns the index of {@code key}, after adding it if it was absent. */
+  int intern(Slice key) {
+    byte[] array = key.array();
+    int hash = hashKey(array, key.offset(), key.length());
+    int slot = findSlot(array, key.offset(), key.length(), hash);
+    if (slots[slot] != 0) {
+      return slots[slot] - 1;
+    }
+    appendEntry(slot, array, key.offset(), key.length(), hash, INITIAL_VALUE);
+    return size - 1;
   }
-  appendEntry(slot, array, key.offset(), key.length(), hash, INITIAL_VALUE);
-  return size - 1;
-}
 
-private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
-  int index = size;
-  if (2 * index == entries.length || bytes.length - byteCount < length + SPARE_BYTES) {
-    growArrays(length);
+  private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
+    int index = size;
+    if (2 * index == entries.length || bytes.length - byteCount < length + SPARE_BYTES) {
+      growArrays(length);
+    }
+    byte[] target = bytes;
+    byteCount =
+        ShortRanges.appendRange(
+            key, offset, length, target, WireWriter.setVarint(target, byteCount + 1, length));
+    entries[2 * index] = ((long) hash << Integer.SIZE) | byteCount;
+    entries[2 * index + 1] = value;
+    hashBits |= 1L << hash;
+    slots[slot] = ++size;
+    if (2 * size > slotCount) {
+      growSlots();
+    }
   }
-  byte[] target = bytes;
-  byteCount = ShortRanges.appendRange(key, offset, length, target, WireWriter.setVarint(target, byteCount + 1, length));
-  entries[2 * index] = ((long) hash << Integer.SIZE) | byteCount;
-  entries[2 * index + 1] = value;
-  hashBits |= 1L << hash;
-  slots[slot] = ++size;
-  if (2 * size > slotCount) {
-    growSlots();
-  }
-}
 
-private void growArrays(int keyBytes) {
-  if (2 * size == entries.length) {
-    entries = Arrays.copyOf(entries, 2 * entries.length);
+  private void growArrays(int keyBytes) {
+    if (2 * size == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entries.length);
+    }
+    if (bytes.length - byteCount < keyBytes + SPARE_BYTES) {
+      bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES);
+    }
   }
-  if (bytes.length - byteCount < keyBytes + SPARE_BYTES) {
-    bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES);
+
+  private static int hashKey(byte[] key, int offset, int length) {
+    return (int) (ShardRouting.hashVertex(key, offset, length) >>> Integer.SIZE);
   }
-}
 
-private static int hashKey(byte[] key, int offset, int length) {
-  return (int) (ShardRouting.hashVertex(key, offset, length) >>> Integer.SIZE);
-}
-
-private int getHash(int index) {
+  private int getHash(int index) {
     return (int) (entries[2 * index] >>> Integer.SIZE);
   }
 
@@ -184,25 +200,26 @@ private int getHash(int index) {
   }
 
   private int findSlot(byte[] key, int offset, int length, int hash) {
-  int slot = hash & (slotCount - 1);
-  return slots[slot] == 0 ? slot : probeSlots(key, offset, length, hash);
-}
+    int slot = hash & (slotCount - 1);
+    return slots[slot] == 0 ? slot : probeSlots(key, offset, length, hash);
+  }
 
-private int probeSlots(byte[] key, int offset, int length, int hash) {
-  for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
-    int index = slots[slot] - 1;
-    if (index < 0 || (getHash(index) == hash && hasKey(index, key, offset, length))) {
-      return slot;
+  private int probeSlots(byte[] key, int offset, int length, int hash) {
+    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
+      int index = slots[slot] - 1;
+      if (index < 0 || (getHash(index) == hash && hasKey(index, key, offset, length))) {
+        return slot;
+      }
     }
   }
-}
 
-private boolean hasKey(int index, byte[] key, int offset, int length) {
-  int end = getStartOffset(index + 1);
-  return Varints.readInt(bytes, getStartOffset(index) + 1) == length && Arrays.equals(bytes, end - length, end, key, offset, offset + length);
-}
+  private boolean hasKey(int index, byte[] key, int offset, int length) {
+    int end = getStartOffset(index + 1);
+    return Varints.readInt(bytes, getStartOffset(index) + 1) == length
+        && Arrays.equals(bytes, end - length, end, key, offset, offset + length);
+  }
 
-private void growSlots() {
+  private void growSlots() {
     resetSlots(4 * slotCount);
     for (int index = 0; index < size; index++) {
       int slot = getHash(index) & (slotCount - 1);

@@ -14,12 +14,15 @@ import java.util.function.Consumer;
  */
 final class Traversal implements Consumer<Hop> {
   /** A class instead of a capturing lambda; see {@link Expansion}. */
-private record Continuation(Traversal traversal, Hop hop, SliceTable neighbors) implements Runnable {
-  @Override
-  public void run() { traversal.onNeighborsCollected(hop, neighbors); }
-}
+  private record Continuation(Traversal traversal, Hop hop, SliceTable neighbors)
+      implements Runnable {
+    @Override
+    public void run() {
+      traversal.onNeighborsCollected(hop, neighbors);
+    }
+  }
 
-private final TraversalPlan plan;
+  private final TraversalPlan plan;
   private final QueryExecution execution;
   private final TraverseRequest request;
   private final SliceTable startVertices;
@@ -69,8 +72,10 @@ private final TraversalPlan plan;
       writeResult(hop);
       return;
     }
-    collectNeighbors(hop); }
-private void writeResult(Hop hop) {
+    collectNeighbors(hop);
+  }
+
+  private void writeResult(Hop hop) {
     switch (request.getResult()) {
       case VERTICES, COMMON_VERTICES -> collectNeighbors(hop);
       case EDGES -> respondWithEdges(hop);
@@ -85,27 +90,30 @@ private void writeResult(Hop hop) {
   }
 
   private void collectNeighbors(Hop hop) {
-  QueryBudget budget = execution.getBudget();
-  SliceTable neighbors = isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
-  SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
-  execution.runSlices(new NeighborCollector(hop, neighbors, excludedVertices), new Continuation(this, hop, neighbors));
-}
-
-private void onNeighborsCollected(Hop hop, SliceTable neighbors) {
-  if (!isLastStep()) {
-    if (hops.isEmpty() && stepIndex > 0) {
-      hop.releaseBuffers(execution.getBudget());
-    }
-    stepIndex++;
-    expandStep(neighbors);
-  } else if (request.getResult() == Result.VERTICES) {
-    respondWithVertices(neighbors);
-  } else {
-    respondWithCommonVertices(neighbors);
+    QueryBudget budget = execution.getBudget();
+    SliceTable neighbors =
+        isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
+    SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
+    execution.runSlices(
+        new NeighborCollector(hop, neighbors, excludedVertices),
+        new Continuation(this, hop, neighbors));
   }
-}
 
-private void respondWithVertices(SliceTable vertices) {
+  private void onNeighborsCollected(Hop hop, SliceTable neighbors) {
+    if (!isLastStep()) {
+      if (hops.isEmpty() && stepIndex > 0) {
+        hop.releaseBuffers(execution.getBudget());
+      }
+      stepIndex++;
+      expandStep(neighbors);
+    } else if (request.getResult() == Result.VERTICES) {
+      respondWithVertices(neighbors);
+    } else {
+      respondWithCommonVertices(neighbors);
+    }
+  }
+
+  private void respondWithVertices(SliceTable vertices) {
     VertexLookup.respondWithVertices(
         execution,
         vertices,

@@ -1,13 +1,13 @@
 package io.raftgraph.engine.query;
 
-import java.util.List;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +47,7 @@ final class TraversalPlan implements QueryPlan {
     Result result = request.getResult();
     boolean isLastStep = stepIndex == request.getStepsCount() - 1;
     if (result == Result.PATHS || (result == Result.EDGES && isLastStep)) {
-      return new ExpandOutput.Edges(
-          Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+      return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
     }
     return result == Result.AGGREGATES && isLastStep
         ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()))
@@ -56,20 +55,26 @@ final class TraversalPlan implements QueryPlan {
   }
 
   @Override
-public ReadOptions getOptions() { return options; }
+  public ReadOptions getOptions() {
+    return options;
+  }
 
-@Override
-public List<VertexId> getStartVertices() { return request.getStartList(); }
+  @Override
+  public List<VertexId> getStartVertices() {
+    return request.getStartList();
+  }
 
-@Override
-public boolean isReusable() { return request.getPageSize() == 0; }
+  @Override
+  public boolean isReusable() {
+    return request.getPageSize() == 0;
+  }
 
-@Override
-public void start(QueryExecution execution, List<Slice> startIds) {
-  new Traversal(execution, this, startIds.size()).expandStart(startIds);
-}
+  @Override
+  public void start(QueryExecution execution, List<Slice> startIds) {
+    new Traversal(execution, this, startIds.size()).expandStart(startIds);
+  }
 
-int getStepCount() {
+  int getStepCount() {
     return expansions.length;
   }
 

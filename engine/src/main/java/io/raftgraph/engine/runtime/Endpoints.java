@@ -6,48 +6,65 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
 public final class Endpoints {
   /** Parses a request, and refuses unknown fields with {@link RaftGraphException}. */
-@FunctionalInterface
-public interface Decoder {
-  MessageLite decodeRequest(byte[] bytes, int offset, int length);
-}
+  @FunctionalInterface
+  public interface Decoder {
+    MessageLite decodeRequest(byte[] bytes, int offset, int length);
+  }
 
-/** Must refuse unknown fields unless it calls {@code decoder}. It may throw {@link RaftGraphException} instead of completing the request. {@code bytes} is valid only during the call. */
-@FunctionalInterface
-public interface EncodedHandler {
-  void handleRequest(byte[] bytes, int offset, int length, Decoder decoder, RequestContext context);
-}
+  /**
+   * Must refuse unknown fields unless it calls {@code decoder}. It may throw {@link
+   * RaftGraphException} instead of completing the request. {@code bytes} is valid only during the
+   * call.
+   */
+  @FunctionalInterface
+  public interface EncodedHandler {
+    void handleRequest(
+        byte[] bytes, int offset, int length, Decoder decoder, RequestContext context);
+  }
 
-private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
+  private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
 
-/** Registers a handler that can avoid creating generated messages. */
-public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
-  handlers.put(requestType, handler);
-}
+  /** Registers a handler that can avoid creating generated messages. */
+  public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
+    handlers.put(requestType, handler);
+  }
 
-/** Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the request. */
-public <T extends MessageLite> void register(Class<T> requestType, BiConsumer<T, RequestContext> handler) {
-  registerEncoded(requestType, (bytes, offset, length, decoder, context) -> handler.accept(requestType.cast(decoder.decodeRequest(bytes, offset, length)), context));
-}
+  /**
+   * Registers {@code handler}, which may throw {@link RaftGraphException} instead of completing the
+   * request.
+   */
+  public <T extends MessageLite> void register(
+      Class<T> requestType, BiConsumer<T, RequestContext> handler) {
+    registerEncoded(
+        requestType,
+        (bytes, offset, length, decoder, context) ->
+            handler.accept(
+                requestType.cast(decoder.decodeRequest(bytes, offset, length)), context));
+  }
 
-/** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */
-public void handle(MessageLite request, RequestContext context) {
-  byte[] encoded = request.toByteArray();
-  handleEncoded(request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, context);
-}
+  /** Handles {@code request} on the loop's thread. {@link EngineLoop#runCycle} must follow. */
+  public void handle(MessageLite request, RequestContext context) {
+    byte[] encoded = request.toByteArray();
+    handleEncoded(request.getClass(), encoded, 0, encoded.length, (_, _, _) -> request, context);
+  }
 
-/** Like {@link #handle}, for an encoded request. */
-public void handleEncoded(Class<?> requestType, byte[] bytes, int offset, int length, Decoder decoder, RequestContext context) {
-  EncodedHandler handler = handlers.get(requestType);
+  /** Like {@link #handle}, for an encoded request. */
+  public void handleEncoded(
+      Class<?> requestType,
+      byte[] bytes,
+      int offset,
+      int length,
+      Decoder decoder,
+      RequestContext context) {
+    EncodedHandler handler = handlers.get(requestType);
 
-if (handler == null) {
+    if (handler == null) {
       context.fail(
-          ErrorCode.INVALID_ARGUMENT,
-          "this node does not serve " + requestType.getSimpleName());
+          ErrorCode.INVALID_ARGUMENT, "this node does not serve " + requestType.getSimpleName());
       return;
     }
     try {

@@ -1,8 +1,8 @@
 package io.raftgraph.engine.shard;
 
-import io.raftgraph.graph.traversal.ListHeads;
-import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.OffHeapCache;
+import io.raftgraph.graph.traversal.ListHeads;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
@@ -20,13 +20,14 @@ public final class LeaderView {
 
   private final ListHeads listHeads;
 
-// Written under the lock of the graph.
-private volatile long appliedIndex; private boolean isRevoked;
+  // Written under the lock of the graph.
+  private volatile long appliedIndex;
+  private boolean isRevoked;
 
-LeaderView(Replica replica, OffHeapCache listCache) {
+  LeaderView(Replica replica, OffHeapCache listCache) {
     this.graph = replica.getState().getGraph();
     this.claim = encodeClaim(replica);
-this.listHeads = new ListHeads(graph, listCache);
+    this.listHeads = new ListHeads(graph, listCache);
     this.appliedIndex = replica.getAppliedIndex();
   }
 
@@ -65,11 +66,11 @@ this.listHeads = new ListHeads(graph, listCache);
   }
 
   /** Returns the cached list heads, which any loop may use without a read. */
-public ListHeads getListHeads() {
-  return listHeads;
-}
+  public ListHeads getListHeads() {
+    return listHeads;
+  }
 
-/** Returns the index that the graph and the cached list heads reflect. */
+  /** Returns the index that the graph and the cached list heads reflect. */
   public long getAppliedIndex() {
     return appliedIndex;
   }
@@ -99,7 +100,9 @@ public ListHeads getListHeads() {
 
   void revoke() {
     graph.beginUpdate();
-    isRevoked = true; graph.endUpdate(); listHeads.close();
+    isRevoked = true;
+    graph.endUpdate();
+    listHeads.close();
   }
 
   private static byte[] encodeClaim(Replica replica) {

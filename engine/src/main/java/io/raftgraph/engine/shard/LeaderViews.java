@@ -1,28 +1,36 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.engine.runtime.Setting;
-import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.graph.store.OffHeapCache;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LeaderView} of each shard that a node leads. Thread-safe. */
 public final class LeaderViews {
-public static final Setting<Long> LIST_CACHE_SIZE = Setting.ofSize("query.list_cache.size", "256MiB", "Native memory per node for the newest neighbors of recently read edge lists.");
+  public static final Setting<Long> LIST_CACHE_SIZE =
+      Setting.ofSize(
+          "query.list_cache.size",
+          "256MiB",
+          "Native memory per node for the newest neighbors of recently read edge lists.");
   private final AtomicReferenceArray<@Nullable LeaderView> views;
 
   private final OffHeapCache listCache;
 
-LeaderViews(Node node) {
-  this.views = new AtomicReferenceArray<>(node.getControlLoop().getTopology().getMetadataShard() + 1);
-  this.listCache = new OffHeapCache(node.getConfig().settings().get(LIST_CACHE_SIZE), node.getLoops().size());
-}
+  LeaderViews(Node node) {
+    this.views =
+        new AtomicReferenceArray<>(node.getControlLoop().getTopology().getMetadataShard() + 1);
+    this.listCache =
+        new OffHeapCache(node.getConfig().settings().get(LIST_CACHE_SIZE), node.getLoops().size());
+  }
 
-/** Returns the cache that holds the {@link ListHeads} of all views. Each loop is one of its writers. */
-public OffHeapCache getListCache() {
-  return listCache;
-}
+  /**
+   * Returns the cache that holds the {@link ListHeads} of all views. Each loop is one of its
+   * writers.
+   */
+  public OffHeapCache getListCache() {
+    return listCache;
+  }
 
   public @Nullable LeaderView get(int shard) {
     return views.get(shard);

@@ -117,6 +117,6 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   public void close() {
     replicasByLoop.forEach(replicas -> replicas.getAll().forEach(Replica::freeMemory));
     node.getServices().get(LeaderViews.class).getListCache().close();
-storage.close();
+    storage.close();
   }
 }

@@ -68,7 +68,11 @@ public final class Writes {
     Mirrors.install(loop);
     Deletions.install(loop);
     WriteCoordinator coordinator = new WriteCoordinator(loop);
-loop.getEndpoints() .registerEncoded(WriteRequest.class, (bytes, offset, length, _, context) -> coordinator.handleRequest(bytes, offset, length, context));
+    loop.getEndpoints()
+        .registerEncoded(
+            WriteRequest.class,
+            (bytes, offset, length, _, context) ->
+                coordinator.handleRequest(bytes, offset, length, context));
     LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop)::handleCall);
   }
 }

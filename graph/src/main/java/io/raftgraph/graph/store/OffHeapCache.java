@@ -1,13 +1,14 @@
 package io.raftgraph.graph.store;
+
+import io.raftgraph.graph.memory.BlockPool;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
-import io.raftgraph.graph.memory.BlockPool;
-import java.util.Objects;
-import io.raftgraph.protocol.wire.WireWriter;
 /**
  * Maps hashes to short byte strings in a fixed amount of native memory, and evicts the oldest.
  * Distinct hashes can collide, so an entry must contain its key. Thread-safe and lock-free.

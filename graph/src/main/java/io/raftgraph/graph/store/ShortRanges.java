@@ -41,7 +41,8 @@ public final class ShortRanges {
    * Copies a range to the end of the content of {@code target}, and returns the offset after it.
    * May overwrite up to {@link #MAX_BYTES} further bytes.
    */
-  public static int appendRange(byte[] source, int offset, int length, byte[] target, int targetOffset) {
+  public static int appendRange(
+      byte[] source, int offset, int length, byte[] target, int targetOffset) {
     int spareBytes =
         Math.min(source.length - offset, target.length - targetOffset) - MAX_BYTES - length;
     if ((offset | targetOffset | length | spareBytes) >= 0 && length <= 4 * MAX_BYTES) {

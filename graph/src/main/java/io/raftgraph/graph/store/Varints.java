@@ -71,11 +71,11 @@ public final class Varints {
   }
 
   /** Returns the tag of the length-delimited protobuf field {@code fieldNumber} (1-15). */
-public static byte getDelimitedTag(int fieldNumber) {
-  return (byte) ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-}
+  public static byte getDelimitedTag(int fieldNumber) {
+    return (byte) ((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+  }
 
-/** Appends a length-delimited protobuf field, and returns the offset of its unwritten content. */
+  /** Appends a length-delimited protobuf field, and returns the offset of its unwritten content. */
   static int reserveField(WireWriter output, int fieldNumber, int length) {
     int tag = (fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     if ((tag | length) > Byte.MAX_VALUE) {
@@ -91,7 +91,9 @@ public static byte getDelimitedTag(int fieldNumber) {
   /** Points {@code result} at the length-prefixed bytes at {@code offset}, and returns it. */
   public static Slice wrapDelimited(byte[] array, int offset, Slice result) {
     int length = readInt(array, offset);
-    int start = Objects.checkFromIndexSize(array[offset] >= 0 ? offset + 1 : skip(array, offset), length, array.length);
+    int start =
+        Objects.checkFromIndexSize(
+            array[offset] >= 0 ? offset + 1 : skip(array, offset), length, array.length);
     return result.wrap(array, start, length);
   }
 }

@@ -106,10 +106,10 @@ final class ExpandOperator implements LocalOperator {
   }
 
   ExpandParameters getParameters() {
-  return parameters;
-}
+    return parameters;
+  }
 
-/** Prepares for changes of {@code store} before the next edge is examined. */
+  /** Prepares for changes of {@code store} before the next edge is examined. */
   void suspend(GraphStore store) {
     if (lastRow == null) {
       return;

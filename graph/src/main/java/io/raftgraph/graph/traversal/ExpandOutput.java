@@ -1,6 +1,5 @@
 package io.raftgraph.graph.traversal;
 
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +14,11 @@ public sealed interface ExpandOutput {
    *
    * @param propertyNames the properties to return; null for all
    */
-  record Edges(@Nullable List<String> propertyNames)
-      implements ExpandOutput {}
+  record Edges(@Nullable List<String> propertyNames) implements ExpandOutput {}
 
   /** Only the neighbor and the timestamp of each edge. */
-record Timestamps() implements ExpandOutput {}
+  record Timestamps() implements ExpandOutput {}
 
-/** One partial aggregate per expanded vertex. */
+  /** One partial aggregate per expanded vertex. */
   record PartialAggregates(AggregateRequest request) implements ExpandOutput {}
 }

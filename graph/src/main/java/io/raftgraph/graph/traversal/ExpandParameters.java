@@ -1,12 +1,12 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
-import java.util.List;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +24,9 @@ public final class ExpandParameters {
   private static final int HAS_AFTER = 1 << 7;
 
   /** The result needs at most neighbors and timestamps, of one list's head. A hint. */
-private static final int READS_LIST_HEAD = 1 << 8;
+  private static final int READS_LIST_HEAD = 1 << 8;
 
-final SliceList labels = new SliceList();
+  final SliceList labels = new SliceList();
   final SliceList neighborLabels = new SliceList();
   final Projection projection = new Projection();
   final Aggregator aggregator = new Aggregator();
@@ -37,7 +37,7 @@ final SliceList labels = new SliceList();
   boolean followsOut;
   boolean followsIn;
   boolean readsListHead;
-boolean returnsEdges;
+  boolean returnsEdges;
   boolean aggregatesEdges;
   long fromMs;
   long toMs;
@@ -60,8 +60,10 @@ boolean returnsEdges;
     int flags =
         (step.getDirection() != Direction.IN ? FOLLOWS_OUT : 0)
             | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
-            | (result instanceof ExpandOutput.Edges || result instanceof ExpandOutput.Timestamps ? RETURNS_EDGES : 0)
-| (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
+            | (result instanceof ExpandOutput.Edges || result instanceof ExpandOutput.Timestamps
+                ? RETURNS_EDGES
+                : 0)
+            | (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
             | (result instanceof ExpandOutput.PartialAggregates ? AGGREGATES_EDGES : 0)
             | (step.hasFromMs() ? HAS_FROM : 0)
             | (step.hasToMs() ? HAS_TO : 0)
@@ -85,42 +87,43 @@ boolean returnsEdges;
 
     SliceList.write(step.getVertexLabelsList(), output);
     PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
-    
+
     if (result instanceof ExpandOutput.Edges edges) {
       Projection.write(edges.propertyNames(), output);
-      } else if (result instanceof ExpandOutput.Timestamps) {
-Projection.write(List.of(), output);
+    } else if (result instanceof ExpandOutput.Timestamps) {
+      Projection.write(List.of(), output);
     } else if (result instanceof ExpandOutput.PartialAggregates aggregates) {
       Aggregator.writeParameters(aggregates.request(), output);
     }
-    new Slice().writeDelimited(output); }
+    new Slice().writeDelimited(output);
+  }
 
-/** Returns {@code encoded}, changed so that selected edges to other neighbors are left out. */
-public static byte[] restrictToNeighbor(byte[] encoded, Slice neighbor) {
-  WireWriter output = new WireWriter(encoded.length + neighbor.length());
-  neighbor.writeDelimited(output.writeRaw(encoded, 0, encoded.length - 1));
-  return output.toByteArray();
-}
+  /** Returns {@code encoded}, changed so that selected edges to other neighbors are left out. */
+  public static byte[] restrictToNeighbor(byte[] encoded, Slice neighbor) {
+    WireWriter output = new WireWriter(encoded.length + neighbor.length());
+    neighbor.writeDelimited(output.writeRaw(encoded, 0, encoded.length - 1));
+    return output.toByteArray();
+  }
 
-/** Returns whether {@link ListHeadReader} can run {@code step}. */
-public static boolean canReadListHead(Step step, long limit, ExpandOutput result) {
-  return (result instanceof ExpandOutput.Neighbors || result instanceof ExpandOutput.Timestamps)
-      && limit <= ListHeadReader.MAX_LIMIT
-      && step.getLabelsCount() == 1
-      && step.getDirection() != Direction.BOTH
-      && !step.hasToMs()
-      && !step.hasEdgeFilter()
-      && step.getVertexLabelsCount() == 0;
-}
+  /** Returns whether {@link ListHeadReader} can run {@code step}. */
+  public static boolean canReadListHead(Step step, long limit, ExpandOutput result) {
+    return (result instanceof ExpandOutput.Neighbors || result instanceof ExpandOutput.Timestamps)
+        && limit <= ListHeadReader.MAX_LIMIT
+        && step.getLabelsCount() == 1
+        && step.getDirection() != Direction.BOTH
+        && !step.hasToMs()
+        && !step.hasEdgeFilter()
+        && step.getVertexLabelsCount() == 0;
+  }
 
-EdgeDirection getFirstDirection() {
-  return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
-}
+  EdgeDirection getFirstDirection() {
+    return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
+  }
 
-/** Returns the hash of the first list of {@code vertex} that is selected. */
-long hashList(Slice vertex) {
-  return ListHeads.hashList(vertex, getFirstDirection(), labels.get(0));
-}
+  /** Returns the hash of the first list of {@code vertex} that is selected. */
+  long hashList(Slice vertex) {
+    return ListHeads.hashList(vertex, getFirstDirection(), labels.get(0));
+  }
 
   /**
    * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin,
@@ -131,7 +134,8 @@ long hashList(Slice vertex) {
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
     readsListHead = (flags & READS_LIST_HEAD) != 0;
-labels.read(input); limit = input.readVarint();
+    labels.read(input);
+    limit = input.readVarint();
     fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     return flags;
   }

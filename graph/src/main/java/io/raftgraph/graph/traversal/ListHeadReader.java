@@ -8,6 +8,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Answers expansions from list heads: the neighbors and timestamps of a list's newest edges. A head
  * does not depend on the step's window, and serves every smaller limit. Not thread-safe.
@@ -136,7 +137,8 @@ public final class ListHeadReader {
         status = EdgeListReader.LIMITED;
         break;
       }
-      if (selectsAll || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
+      if (selectsAll
+          || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
         targetOffset =
             ShortRanges.appendRange(source, offset, neighborEnd - offset, target, targetOffset);
         target[targetOffset] = (byte) detailsBytes;

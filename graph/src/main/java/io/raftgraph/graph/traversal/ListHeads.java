@@ -1,12 +1,13 @@
 package io.raftgraph.graph.traversal;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.EdgeListener;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * The cached heads of one store's edge lists. It removes a head before its list changes, until it
  * is closed. Heads that another instance has cached are never used.

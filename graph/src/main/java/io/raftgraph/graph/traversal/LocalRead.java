@@ -97,26 +97,27 @@ public final class LocalRead {
                       + operatorId
                       + "; complete the upgrade");
         };
-    operator.configure(parameters); }
+    operator.configure(parameters);
+  }
 
-/** Returns whether {@link ListHeadReader} can run the configured operator. */
-public boolean readsListHeads() {
-  return operator.equals(expand) && expand.getParameters().readsListHead;
-}
+  /** Returns whether {@link ListHeadReader} can run the configured operator. */
+  public boolean readsListHeads() {
+    return operator.equals(expand) && expand.getParameters().readsListHead;
+  }
 
-ExpandParameters getExpandParameters() {
-  return expand.getParameters();
-}
+  ExpandParameters getExpandParameters() {
+    return expand.getParameters();
+  }
 
-/** Starts the output of {@link #readItem}, and returns the offset of its record. */
-static int beginItem(WireWriter target) {
-  return target.reserve(2 * Integer.BYTES) + 2 * Integer.BYTES;
-}
+  /** Starts the output of {@link #readItem}, and returns the offset of its record. */
+  static int beginItem(WireWriter target) {
+    return target.reserve(2 * Integer.BYTES) + 2 * Integer.BYTES;
+  }
 
-static void endItem(int recordOffset, int examinedCount, WireWriter target) {
-  target.setInt(recordOffset - 2 * Integer.BYTES, examinedCount);
-  target.setInt(recordOffset - Integer.BYTES, target.size() - recordOffset);
-}
+  static void endItem(int recordOffset, int examinedCount, WireWriter target) {
+    target.setInt(recordOffset - 2 * Integer.BYTES, examinedCount);
+    target.setInt(recordOffset - Integer.BYTES, target.size() - recordOffset);
+  }
 
   /**
    * Runs the configured operator on one item without slicing. Appends the number of examined edges
@@ -141,7 +142,8 @@ static void endItem(int recordOffset, int examinedCount, WireWriter target) {
         if (target.size() > maxTargetBytes) {
           break;
         }
-        if (edgeCost == 0) { endItem(recordOffset, examinedCount, target);
+        if (edgeCost == 0) {
+          endItem(recordOffset, examinedCount, target);
           return ITEM_COST + cost;
         }
         int runCount = operator.examineRun(maxCost - cost, target);

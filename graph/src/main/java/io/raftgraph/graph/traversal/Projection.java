@@ -1,9 +1,8 @@
 package io.raftgraph.graph.traversal;
 
-import io.raftgraph.graph.store.Varints;
-import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -20,16 +19,20 @@ public final class Projection {
   public static void writeAsField(Slice propertyMap, int fieldNumber, WireWriter output) {
     int offset = output.size();
     propertyMap.writeTo(output);
-    setFieldNumber(output.array(), offset, output.size(), fieldNumber); }
-
-/** Makes the entries of the encoded {@code PropertyMap} from {@code start} to {@code end} field {@code fieldNumber} (1-15). */
-static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
-  for (int offset = start; offset < end; offset = Varints.skipDelimited(array, offset + 1)) {
-    array[offset] = Varints.getDelimitedTag(fieldNumber);
+    setFieldNumber(output.array(), offset, output.size(), fieldNumber);
   }
-}
 
-/** Converts a request's list of names, in which empty means all, to one in which null does. */
+  /**
+   * Makes the entries of the encoded {@code PropertyMap} from {@code start} to {@code end} field
+   * {@code fieldNumber} (1-15).
+   */
+  static void setFieldNumber(byte[] array, int start, int end, int fieldNumber) {
+    for (int offset = start; offset < end; offset = Varints.skipDelimited(array, offset + 1)) {
+      array[offset] = Varints.getDelimitedTag(fieldNumber);
+    }
+  }
+
+  /** Converts a request's list of names, in which empty means all, to one in which null does. */
   public static @Nullable List<String> selectNamedOrAll(List<String> requestedNames) {
     return requestedNames.isEmpty() ? null : requestedNames;
   }

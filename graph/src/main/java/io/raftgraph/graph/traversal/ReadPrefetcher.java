@@ -5,7 +5,10 @@ import io.raftgraph.graph.store.EdgePrefetcher;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
-/** Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable. */
+
+/**
+ * Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable.
+ */
 public final class ReadPrefetcher {
   private final EdgePrefetcher lists = new EdgePrefetcher();
   private final ExpandParameters selection = new ExpandParameters();
@@ -14,7 +17,9 @@ public final class ReadPrefetcher {
   private final Slice item = new Slice();
   private int vertexCount;
 
-  /** Adds the lists that a request names. {@code store} must not change until {@link #loadLists}. */
+  /**
+   * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
+   */
   public void addRequest(GraphStore store, byte[] requestBytes) {
     // The two limits precede the parameters.
     request.wrap(requestBytes, 0, requestBytes.length).readVarint();
@@ -26,7 +31,10 @@ public final class ReadPrefetcher {
     }
   }
 
-  /** Reads an operator's delimited parameters from {@code input}, and returns whether they name edge lists. */
+  /**
+   * Reads an operator's delimited parameters from {@code input}, and returns whether they name edge
+   * lists.
+   */
   public boolean selectLists(WireReader input) {
     int parametersLength = input.readVarint32();
     parameters.wrap(input.array(), input.skip(parametersLength), parametersLength);
@@ -37,7 +45,9 @@ public final class ReadPrefetcher {
     return !selection.labels.isEmpty();
   }
 
-  /** Returns whether {@link ListHeadReader} can run the operator of the last {@link #selectLists}. */
+  /**
+   * Returns whether {@link ListHeadReader} can run the operator of the last {@link #selectLists}.
+   */
   public boolean selectsListHeads() {
     return selection.readsListHead;
   }
@@ -74,10 +84,12 @@ public final class ReadPrefetcher {
   private void addLists(GraphStore store, Slice vertex, long fromMs) {
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
-        lists.addList(store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
+        lists.addList(
+            store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
       }
       if (selection.followsIn) {
-        lists.addList(store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
+        lists.addList(
+            store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.StoreFixtures;
 import io.raftgraph.protocol.v1.AggregateRequest;
@@ -12,6 +13,7 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ final class LocalReadTest {
   private final GraphStore store = new GraphStore();
   private final LocalRead read = new LocalRead();
   private long version;
+  private Slice onlyNeighbor = new Slice();
 
   @AfterEach
   void closeStore() {
@@ -99,7 +102,7 @@ final class LocalReadTest {
         List.of(
             new ExpandOutput.Neighbors(),
             new ExpandOutput.Edges(null),
-            new ExpandOutput.Edges(List.of(), createVertex(3)),
+            new ExpandOutput.Timestamps(),
             new ExpandOutput.PartialAggregates(sum),
             new ExpandOutput.PartialAggregates(sum.toBuilder().addMax("amount").build()));
     for (int round = 0; round < 300; round++) {
@@ -115,6 +118,7 @@ final class LocalReadTest {
               .setFromMs(random.nextLong(version))
               .build();
       long limit = random.nextInt(1, 200);
+      onlyNeighbor = round % 10 == 2 ? createVertex(3) : new Slice();
       List<Object> results = new ArrayList<>();
       // A slice of cost 1 leaves no room for a run.
       for (int sliceCost : List.of(1, Integer.MAX_VALUE)) {
@@ -124,6 +128,93 @@ final class LocalReadTest {
       }
       assertThat(results.getLast()).isEqualTo(results.getFirst());
     }
+  }
+
+  @ParameterizedTest(name = "cache of {0} bytes")
+  @ValueSource(ints = {1 << 10, 1 << 13, 1 << 20})
+  void listHeadsGiveTheResultsOfTheStore(int cacheBytes) {
+    Random random = new Random(cacheBytes);
+    int hitCount = 0;
+    try (OffHeapCache cache = new OffHeapCache(cacheBytes, 1);
+        ListHeads heads = new ListHeads(store, cache)) {
+      ListHeadReader reader = new ListHeadReader(read, cache, 0);
+      for (int round = 0; round < 6000; round++) {
+        if (round % 20 == 19) {
+          putIrregularEdge(random);
+          changeRandomEdge(random);
+        }
+        if (round % 1500 == 700) {
+          StoreFixtures.takeCheckpoint(store);
+        }
+        beginListHeadExpansion(random, round % 2 == 0);
+        long lowerBoundMs = random.nextBoolean() ? Long.MIN_VALUE : random.nextLong(version + 2);
+        WireWriter expected = new WireWriter();
+        read.readItem(store, HUB, lowerBoundMs, Integer.MAX_VALUE, Integer.MAX_VALUE, expected);
+        WireWriter actual = new WireWriter(0);
+        if (reader.readCachedItem(heads, HUB, lowerBoundMs, actual) >= 0) {
+          hitCount++;
+        } else {
+          assertThat(reader.loadItem(heads, HUB, lowerBoundMs, actual.clear())).isNotNegative();
+        }
+        assertThat(decodeItem(actual, round % 2 == 0))
+            .isEqualTo(decodeItem(expected, round % 2 == 0));
+      }
+    }
+    assertThat(hitCount).isGreaterThan(500);
+  }
+
+  @Test
+  void listHeadsOfAnEarlierLeadershipAreNotUsed() {
+    beginExpansion(
+        Step.newBuilder().addLabels("paid").build(), 5, null, new ExpandOutput.Neighbors(), 1000);
+    try (OffHeapCache cache = new OffHeapCache(1 << 20, 1)) {
+      ListHeadReader reader = new ListHeadReader(read, cache, 0);
+      for (int term = 0; term < 2; term++) {
+        try (ListHeads heads = new ListHeads(store, cache)) {
+          assertThat(reader.readCachedItem(heads, HUB, 0, new WireWriter())).isNegative();
+          reader.loadItem(heads, HUB, 0, new WireWriter());
+          assertThat(reader.readCachedItem(heads, HUB, 0, new WireWriter())).isZero();
+        }
+      }
+    }
+  }
+
+  private void beginListHeadExpansion(Random random, boolean hasTimestamps) {
+    Step.Builder step =
+        Step.newBuilder()
+            .addLabels(random.nextBoolean() ? "paid" : "used")
+            .setDirection(random.nextBoolean() ? Direction.IN : Direction.OUT);
+    if (random.nextInt(4) == 0) {
+      step.setFromMs(random.nextLong(version + 2));
+    }
+    if (random.nextInt(4) == 0) {
+      step.setMaxDegree(random.nextInt(50));
+    }
+    onlyNeighbor = random.nextInt(5) == 0 ? createVertex(3) : new Slice();
+    beginExpansion(
+        step.build(),
+        random.nextInt(1, random.nextBoolean() ? 8 : ListHeadReader.MAX_LIMIT + 1),
+        null,
+        hasTimestamps || !onlyNeighbor.isEmpty()
+            ? new ExpandOutput.Timestamps()
+            : new ExpandOutput.Neighbors(),
+        Integer.MAX_VALUE);
+    assertThat(read.readsListHeads()).isTrue();
+  }
+
+  /** Returns the examined edge count, the status, and the neighbors with their timestamps. */
+  private static List<Object> decodeItem(WireWriter item, boolean hasTimestamps) {
+    WireReader input = new WireReader(item.toByteArray());
+    List<Object> values = new ArrayList<>(List.of(input.readInt()));
+    Slice record = Slice.of(input.readRaw(input.readInt()));
+    values.add(EdgeListReader.getStatus(record));
+    EdgeListReader edges = new EdgeListReader();
+    edges.open(record);
+    while (edges.next()) {
+      values.add(edges.getNeighbor().toUtf8String());
+      values.add(hasTimestamps ? edges.getTimestampMs() : 0);
+    }
+    return values;
   }
 
   private void putIrregularEdge(Random random) {
@@ -179,9 +270,9 @@ final class LocalReadTest {
       Step step, long limit, @Nullable EdgePosition after, ExpandOutput output, int maxBytes) {
     WireWriter request = new WireWriter();
     LocalRead.writeLimits(Long.MAX_VALUE, maxBytes, request);
-    int start = request.beginDelimited();
-    ExpandParameters.write(step, limit, after, output, request);
-    request.endDelimited(start);
+    WireWriter parameters = new WireWriter();
+    ExpandParameters.write(step, limit, after, output, parameters);
+    request.writeBytes(ExpandParameters.restrictToNeighbor(parameters.toByteArray(), onlyNeighbor));
     LocalRead.writeItem(HUB, Long.MIN_VALUE, request);
     read.close();
     read.begin(request.toByteArray());

@@ -1,7 +1,7 @@
 package io.raftgraph.server.api;
 
-import io.raftgraph.engine.runtime.Endpoints;
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
@@ -44,11 +44,12 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   protected abstract SendBudget getSendBudget();
 
   @Override
-public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
-  return dispatcher.decodeRequest(method, bytes, offset, length);
-}
+  public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
+    return dispatcher.decodeRequest(method, bytes, offset, length);
+  }
 
-@Override public final String getPrincipal() {
+  @Override
+  public final String getPrincipal() {
     return principal.getName();
   }
 

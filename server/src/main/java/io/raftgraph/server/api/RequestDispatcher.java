@@ -200,8 +200,10 @@ public final class RequestDispatcher {
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
-      selectEndpoints(call.method).handleEncoded(call.method.requestPrototype().getClass(), bytes, offset, length, call, call);
-} catch (RaftGraphException e) {
+      selectEndpoints(call.method)
+          .handleEncoded(
+              call.method.requestPrototype().getClass(), bytes, offset, length, call, call);
+    } catch (RaftGraphException e) {
       call.fail(e.getDetail());
     } catch (RuntimeException e) {
       LOG.error("the handler of {} failed", call.method.name(), e);

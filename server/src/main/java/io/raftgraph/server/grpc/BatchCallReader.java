@@ -72,6 +72,7 @@ final class BatchCallReader {
 
   /** Returns the first shard of the current write, or {@link BatchMethods#NO_SHARD}. */
   int findShard(int shardCount) {
-    return BatchMethods.findWriteShard(call.wrap(batch.array(), requestOffset, requestLength), shardCount);
+    return BatchMethods.findWriteShard(
+        call.wrap(batch.array(), requestOffset, requestLength), shardCount);
   }
 }

@@ -32,7 +32,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private static final int MAX_QUEUED_BYTES = 8 << 20;
   private static final long QUEUE_POLL_MS = 1;
   private static final int READS_PER_GROUP = 32;
-private static final int[] NO_OFFSETS = {};
+  private static final int[] NO_OFFSETS = {};
 
   /** An empty call takes two bytes, and its error result about eighty. */
   private static final int MAX_CALLS_PER_MESSAGE = 100_000;

@@ -138,7 +138,8 @@ public final class LoopThread extends FastThreadLocalThread {
     while (!ioLoop.isTerminated()) {
       long endNs = System.nanoTime();
       int intervalCount = delayNs == 0 ? 0 : 1;
-spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs, intervalCount)); startNs = pacer.pause(startNs, intervalCount);
+      spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs, intervalCount));
+      startNs = pacer.pause(startNs, intervalCount);
       delayNs -= startNs - endNs;
       isBusy = pacer.isBusy(startNs);
       ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);

@@ -36,10 +36,17 @@ public final class Pacer {
     return busyUntilNs - nowNs > 0;
   }
 
-  /** Returns by how much a cycle of a busy node was shorter than {@code cycleCount} intervals; negative if it was longer. */
-long getSpareNs(long startNs, long endNs, int cycleCount) { return isBusy(endNs) ? Math.max(cycleCount * cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs) : 0; }
+  /**
+   * Returns by how much a cycle of a busy node was shorter than {@code cycleCount} intervals;
+   * negative if it was longer.
+   */
+  long getSpareNs(long startNs, long endNs, int cycleCount) {
+    return isBusy(endNs)
+        ? Math.max(cycleCount * cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs)
+        : 0;
+  }
 
-/**
+  /**
    * If the node is busy, sleeps until {@code cycleCount} intervals after {@code startNs}. Returns
    * the time.
    */

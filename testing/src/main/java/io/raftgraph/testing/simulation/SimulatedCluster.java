@@ -1,7 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.base.Throwables;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.metadata.Placement;
@@ -15,7 +13,9 @@ import io.raftgraph.storage.simulation.SimulatedCrashError;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,9 +43,9 @@ final class SimulatedCluster implements AutoCloseable {
     this.profile = profile;
     this.coverage = coverage;
     // The smallest cache evicts all the time.
-Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
-values.putAll(profile.settings());
-settings = new Settings(values, Engine.SETTINGS);
+    Map<String, String> values = new HashMap<>(Map.of("query.list_cache.size", "1KiB"));
+    values.putAll(profile.settings());
+    settings = new Settings(values, Engine.SETTINGS);
     network = new Network(this, scheduler);
     observer = new CommitObserver(profile.shardCount(), coverage);
     List<NodeInfo> nodes = Stream.generate(this::addMachine).limit(profile.nodeCount()).toList();

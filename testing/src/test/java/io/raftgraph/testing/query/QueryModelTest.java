@@ -2,6 +2,7 @@ package io.raftgraph.testing.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Filter;
@@ -72,6 +73,51 @@ final class QueryModelTest {
           checkVertex(cluster, random.chooseVertex(), random.choosePropertyNames());
           checkEdge(cluster, random.createEdgeId(), random.choosePropertyNames());
         }
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "cache of {0}")
+  @ValueSource(strings = {"1KiB", "1MiB"})
+  void repeatedReadsEqualTheModelWhileEdgesChange(String cacheSize) {
+    RandomRequests random = new RandomRequests(cacheSize.hashCode());
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("query.list_cache.size", cacheSize))) {
+      writeVertices(cluster, random);
+      for (int round = 0; round < 300; round++) {
+        writeEdge(cluster, random);
+        if (random.chooseOneIn(3)) {
+          GetRequest.EdgeId id = random.chooseOne(List.copyOf(graph.edges.keySet()));
+          cluster.write(
+              List.of(
+                  Mutations.deleteEdge(
+                      id.getSource(), id.getLabel(), id.getTarget(), id.getKey())));
+          graph.edges.remove(id);
+        }
+        Step step =
+            Step.newBuilder()
+                .addLabels("transfer")
+                .setDirection(random.chooseOneIn(4) ? Direction.IN : Direction.OUT)
+                .setLimit(random.chooseOneIn(2) ? 2 : 5)
+                .build();
+        checkTraversal(
+            cluster,
+            TraverseRequest.newBuilder()
+                .addStart(random.chooseVertex())
+                .addSteps(step)
+                .addSteps(step)
+                .setExcludeStart(true)
+                .build());
+        checkPathSearch(
+            cluster,
+            FindPathsRequest.newBuilder()
+                .setStart(random.chooseVertex())
+                .setStep(step)
+                .setCycle(true)
+                .setMaxHops(3)
+                .setMaxPaths(random.chooseOneIn(3) ? 4 : 1)
+                .setRisingTimestamps(random.chooseOneIn(2))
+                .build());
       }
     }
   }

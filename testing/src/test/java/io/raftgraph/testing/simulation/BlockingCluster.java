@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.raftgraph.client.Elements;
-import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
@@ -187,7 +186,7 @@ public final class BlockingCluster implements AutoCloseable {
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getLoops().getLast();
     process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
-return context.future();
+    return context.future();
   }
 
   /**

@@ -63,10 +63,7 @@ final class RiskCheckReads {
   void addCheck(RiskCheck check) {
     Slice account = getStart(check, RiskQuery.SHARED_DEVICES);
     addRequest(
-        getStart(check, RiskQuery.RECENT_PAYMENTS),
-        PAYMENTS,
-        new ExpandOutput.Edges(null),
-        null);
+        getStart(check, RiskQuery.RECENT_PAYMENTS), PAYMENTS, new ExpandOutput.Edges(null), null);
     addRequest(
         account,
         TRANSFERS.toBuilder()
