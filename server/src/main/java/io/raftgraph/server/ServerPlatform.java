@@ -117,6 +117,11 @@ final class ServerPlatform implements Platform {
   }
 
   @Override
+  public boolean isBusy() {
+    return loops.get(0).getPacer().isBusy(System.nanoTime());
+  }
+
+  @Override
   public long getWallTimeMs() {
     return System.currentTimeMillis();
   }

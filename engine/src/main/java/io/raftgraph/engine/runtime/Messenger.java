@@ -4,9 +4,11 @@ import io.micrometer.core.instrument.Counter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +29,17 @@ public final class Messenger {
           text ->
               text.equals("auto") ? Optional.empty() : Optional.of(Setting.parseDuration(text)));
 
+  /** No request waits for a returning node, and the others still carry its load. */
+  private static final long RETURNING_NODE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private final EngineLoop loop;
   private final SharedBatches sharedBatches;
   private final Node node;
   private final int nodeId;
   private final int loopIndex;
   private final @Nullable MessageHandler[] handlers = new MessageHandler[256];
   private final Int2ObjectHashMap<MessageBatch> batches = new Int2ObjectHashMap<>();
-  private final List<MessageBatch> pendingNodeBatches = new ArrayList<>();
+  private final ArrayDeque<MessageBatch> pendingNodeBatches = new ArrayDeque<>();
   private final List<MessageBatch> pendingLoopBatches = new ArrayList<>();
   private final MessageBatch localBatch;
   private final WireReader body = new WireReader();
@@ -43,6 +49,7 @@ public final class Messenger {
   private int uncountedMessages;
 
   Messenger(EngineLoop loop) {
+    this.loop = loop;
     this.node = loop.getNode();
     this.sharedBatches = new SharedBatches(loop);
     this.nodeId = node.getConfig().nodeId();
@@ -156,10 +163,19 @@ public final class Messenger {
 
   void flush() {
     flushToLoops();
-    for (int index = 0; index < pendingNodeBatches.size(); index++) {
-      transmit(pendingNodeBatches.get(index));
+    for (int count = pendingNodeBatches.size(); count > 0; count--) {
+      MessageBatch batch = pendingNodeBatches.remove();
+      if (loop.getNowNs() < batch.nextWriteNs) {
+        pendingNodeBatches.add(batch);
+        continue;
+      }
+      transmit(batch);
+      if (!batch.isBulk
+          && loop.getTopology().isReturning(batch.nodeId)
+          && node.getPlatform().isBusy()) {
+        batch.nextWriteNs = loop.getNowNs() + RETURNING_NODE_INTERVAL_NS;
+      }
     }
-    pendingNodeBatches.clear();
     if (uncountedMessages > 0) {
       messageCounter.increment(uncountedMessages);
       uncountedMessages = 0;

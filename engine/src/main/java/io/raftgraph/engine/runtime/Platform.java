@@ -30,6 +30,9 @@ public interface Platform {
     return 0;
   }
 
+  /** Returns whether the node serves so many requests that throughput matters more than latency. */
+  boolean isBusy();
+
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 

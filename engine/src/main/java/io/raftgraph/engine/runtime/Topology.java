@@ -38,8 +38,10 @@ public final class Topology {
   private final int[] leaders;
   private final long[] leaderTerms;
   private final int[] preferredLeaders;
+  private final BitSet returningNodes = new BitSet();
   private ClusterMap clusterMap;
   private long termSum;
+  private boolean areReturningNodesStale;
 
   Topology(ClusterMap clusterMap) {
     this.clusterMap = clusterMap;
@@ -51,6 +53,18 @@ public final class Topology {
 
   private void updatePreferredLeaders() {
     Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
+    areReturningNodesStale = true;
+  }
+
+  /** Returns whether {@code nodeId} should lead shards and leads none, as after a restart. */
+  boolean isReturning(int nodeId) {
+    if (areReturningNodesStale) {
+      areReturningNodesStale = false;
+      returningNodes.clear();
+      Arrays.stream(preferredLeaders).forEach(returningNodes::set);
+      Arrays.stream(leaders).forEach(returningNodes::clear);
+    }
+    return returningNodes.get(nodeId);
   }
 
   /**
@@ -151,6 +165,7 @@ public final class Topology {
       termSum += term - leaderTerms[shard];
       leaderTerms[shard] = term;
       leaders[shard] = leader;
+      areReturningNodesStale = true;
       listeners.forEach(listener -> listener.onLeaderChanged(shard));
     }
   }

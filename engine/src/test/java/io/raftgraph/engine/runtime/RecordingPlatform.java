@@ -41,6 +41,11 @@ final class RecordingPlatform implements Platform {
   }
 
   @Override
+  public boolean isBusy() {
+    return false;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return 0;
   }

@@ -73,7 +73,9 @@ final class IdlePolicyMonitor {
     if (stat == null) {
       return;
     }
-    boolean isWatched = isBusy && stat.nice() > normalNice;
+    // A loop that interprets cold code leaves no idle time until the first tier has compiled it.
+    boolean isWatched =
+        isBusy && stat.nice() > normalNice && !stat.name().startsWith("C1 Compiler");
     boolean isIdle = isWatched && (previous == null || !stat.isStarvingSince(previous));
     if (isIdle != (stat.policy() == ThreadStat.SCHED_IDLE)) {
       setPolicy(threadId, isIdle);

@@ -32,7 +32,7 @@ public final class Pacer {
     }
   }
 
-  boolean isBusy(long nowNs) {
+  public boolean isBusy(long nowNs) {
     return busyUntilNs - nowNs > 0;
   }
 

@@ -1,7 +1,7 @@
 package io.raftgraph.server.loop;
 
 /** Fields of a thread's {@code stat} file in Linux's proc file system. */
-record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
+record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int policy) {
   static final int SCHED_OTHER = 0;
   static final int SCHED_IDLE = 5;
 
@@ -12,6 +12,7 @@ record ThreadStat(boolean isRunnable, long cpuTicks, int nice, int policy) {
     // The thread's name may contain spaces and parentheses.
     String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
     return new ThreadStat(
+        line.substring(line.indexOf('(') + 1, line.lastIndexOf(')')),
         fields[0].equals("R"),
         Long.parseLong(fields[11]) + Long.parseLong(fields[12]),
         Integer.parseInt(fields[16]),

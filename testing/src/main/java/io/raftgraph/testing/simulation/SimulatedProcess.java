@@ -178,6 +178,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public boolean isBusy() {
+    return false;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return WALL_CLOCK_START_MS
         + machine.wallClockOffsetMs
