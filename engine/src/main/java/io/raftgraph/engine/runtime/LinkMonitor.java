@@ -21,10 +21,16 @@ final class LinkMonitor {
   /** The ticks without a reply after which a path counts as broken. */
   private static final int TIMEOUT_TICKS = 3;
 
+  /** A node that has just started or joined can need a relay for fewer ticks than this. */
+  private static final int WARNING_TICKS = 25;
+
   /** A peer that has not answered its last direct probe. */
   private static final class Suspect {
     long firstTick;
     long relayedReplyTick;
+
+    /** The tick at which the relay is logged if it is still in use. */
+    long warningTick = Long.MAX_VALUE;
 
     /** Whether this monitor, rather than the transport, has declared the peer disconnected. */
     boolean isMarkedDisconnected;
@@ -101,11 +107,14 @@ final class LinkMonitor {
       return;
     }
     if (!isDirect && routes.getRelay(peerId) == Topology.NO_NODE) {
+      suspect.warningTick = tick + WARNING_TICKS;
+      loop.getMeterRegistry().counter("raftgraph.peer.relays").increment();
+    } else if (!isDirect && tick >= suspect.warningTick) {
+      suspect.warningTick = Long.MAX_VALUE;
       LOG.warn(
           "Node {} answers only through node {}; check the network between the nodes",
           peerId,
           relayId);
-      loop.getMeterRegistry().counter("raftgraph.peer.relays").increment();
     }
     routes.setRelay(peerId, relayId);
     if (suspect.isMarkedDisconnected || (!isDirect && !topology.isConnected(peerId))) {
