@@ -1,5 +1,8 @@
 package io.raftgraph.testing.query;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.ShardRouting;
+import java.util.concurrent.TimeUnit;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static io.raftgraph.testing.query.TestRequests.parseJson;
@@ -149,15 +152,35 @@ final class QueryLimitsTest {
     }
     CLUSTER.runFor(Duration.ofSeconds(2));
 
-    // The code depends on how many edges a read has examined when it times out.
-    assertThat(timeoutCodes).containsOnly(ErrorCode.UNAVAILABLE, ErrorCode.LIMIT_EXCEEDED);
+    assertThat(timeoutCodes).isSubsetOf(ErrorCode.UNAVAILABLE, ErrorCode.LIMIT_EXCEEDED);
 
     assertThat(CLUSTER.call(1, ALL_EDGES, TraverseResponse.parser()).getEdgesCount())
         .isEqualTo(VERTEX_COUNT * VERTEX_COUNT);
   }
 
   @Test
-  void pageTokenOfAnotherQueryIsRefused() {
+  void timeoutAfterMuchWorkIsLimitExceeded() {
+    // The second of the 64 steps passes 2% of query.max_edges_examined.
+    TraverseRequest request = parseTraversal("'steps': [{}, {}" + ", {'limit': 10}".repeat(62) + "]");
+    EngineLoop loop = CLUSTER.getReplica(1, 0).getLoop();
+    long startNs = loop.getNowNs();
+    CLUSTER.traverse(request);
+    int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) / 2;
+
+    assertFails(() -> CLUSTER.traverse(request.toBuilder().setTimeoutMs(timeoutMs).build()), ErrorCode.LIMIT_EXCEEDED, "timeout_ms");
+  }
+
+  @Test
+  void timeoutAfterLittleWorkIsUnavailable() {
+    // All 64 steps together stay below 2% of query.max_edges_examined.
+    TraverseRequest request = parseTraversal("'timeout_ms': 1, 'steps': [{'to_ms': 2}" + ", {'to_ms': 2}".repeat(63) + "]");
+    int leaderId = CLUSTER.findLeader(ShardRouting.getShard(createAccount(0), BlockingCluster.SHARD_COUNT)).orElseThrow();
+    int followerId = leaderId % BlockingCluster.NODE_COUNT + 1;
+
+    assertThatThrownBy(() -> CLUSTER.call(followerId, request, TraverseResponse.parser())).hasMessageStartingWith("UNAVAILABLE");
+  }
+
+  @Test void pageTokenOfAnotherQueryIsRefused() {
     TraverseRequest.Builder request =
         parseTraversal("'steps': [{}], 'result': 'EDGES', 'page_size': 2").toBuilder();
     request

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -241,7 +242,24 @@ class StreamFailureTest {
   }
 
   @Test
-  void historyReadersShareABudgetAndDelayNeitherWritesNorLiveReaders() {
+  void tailCacheRestartsAfterARepairFromSegmentsSkipsEntries() {
+    RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
+    putVertex("before");
+    runUntil(() -> subscriber.getSequence() == 1);
+    String token = subscriber.getToken();
+    Runnable heal = isolate(follower);
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "k" + index).toList();
+    keys.subList(0, 30).forEach(this::putVertex);
+    heal.run();
+    runUntil(() -> subscriber.getSequence() == 31);
+    keys.subList(30, 40).forEach(this::putVertex);
+    runUntil(() -> subscriber.getSequence() == 41);
+
+    assertThat(coverage.getCounts()).doesNotContainKey("replica.state_replaced");
+    assertThat(getKeys(readToEnd(follower, createResumeRequest(token)))).isEqualTo(keys);
+  }
+
+  @Test void historyReadersShareABudgetAndDelayNeitherWritesNorLiveReaders() {
     writeHistory(60);
     subscribe(leader, From.EARLIEST).setStalled(true);
     RecordingSubscriber first = subscribe(leader, From.EARLIEST);
