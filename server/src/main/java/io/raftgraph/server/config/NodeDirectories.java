@@ -50,7 +50,7 @@ public final class NodeDirectories implements Closeable {
   public static NodeDirectories open(ServerConfig config) {
     Path dataDirectory = config.getDataDirectory();
     try {
-      Files.createDirectories(dataDirectory);
+      createPrivateDirectory(dataDirectory);
       FileChannel lockFile =
           FileChannel.open(
               dataDirectory.resolve(LOCK_FILE),
@@ -161,9 +161,7 @@ public final class NodeDirectories implements Closeable {
       return Files.createTempDirectory("raftgraph-witness");
     }
     Path directory = getDefaultWitnessDirectory(config.getDataDirectory());
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    createPrivateDirectory(directory);
     // Every user can create directories in /dev/shm.
     if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
         .equals(Files.getOwner(Path.of("/proc/self")))) {
@@ -173,6 +171,11 @@ public final class NodeDirectories implements Closeable {
               + " belongs to another user; set 'node.witness_directory'");
     }
     return directory;
+  }
+
+  /** An existing {@code directory} keeps its permissions. */
+  private static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories( directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   private static boolean isTmpfs(Path directory) throws IOException {
