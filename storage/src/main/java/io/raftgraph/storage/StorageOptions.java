@@ -8,6 +8,5 @@ package io.raftgraph.storage;
  */
 public record StorageOptions(
     long walFileSize, long walReuseInterval, long segmentSize, boolean isReplicated) {
-  public static final StorageOptions DEFAULTS =
-      new StorageOptions(16 << 20, 64 << 20, 16 << 20, true);
+  
 }

@@ -79,9 +79,7 @@ public final class SnapshotWriter {
     return phase == Phase.COMPLETE;
   }
 
-  public long getWrittenBytes() {
-    return output.getPosition();
-  }
+  
 
   /** Also enters the unchanged vertices before that vertex into the new table. */
   private Phase findChangedVertex() {

@@ -1,5 +1,6 @@
 package io.raftgraph.server.config;
 
+import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Setting;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 
 /** The settings of the process around the engine. */
 public final class ServerSettings {
-  private static final int MAX_NODE_ID = 65535;
+  
 
   /** A message header holds a loop index in one byte. */
   private static final int MAX_LOOP_COUNT = 128;
@@ -37,8 +38,8 @@ public final class ServerSettings {
       new Setting<>(
           "node.id",
           "",
-          "Required. Unique in the cluster, from 1 to " + MAX_NODE_ID + ".",
-          text -> parsePositiveInteger(text, MAX_NODE_ID));
+          "Required. Unique in the cluster, from 1 to " + Placement.MAX_NODE_ID + ".",
+          text -> parsePositiveInteger(text, Placement.MAX_NODE_ID));
   public static final Setting<String> RACK =
       new Setting<>(
           "node.rack",

@@ -177,9 +177,7 @@ public final class WriteAheadLog implements AutoCloseable {
     return stalled;
   }
 
-  public long getWrittenBytes() {
-    return writtenBytes.get();
-  }
+  
 
   /** Deletes the witness and stops the node, because the disk may have lost data. Any thread. */
   public void fail(RuntimeException cause) {
