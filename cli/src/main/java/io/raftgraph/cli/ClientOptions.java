@@ -1,8 +1,11 @@
 package io.raftgraph.cli;
 
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.server.config.HostPort;
+import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +49,20 @@ public final class ClientOptions {
   }
 
   public RaftGraphClient connect() {
-    return createBuilder().connect();
+    try {
+      return createBuilder().connect();
+    } catch (RaftGraphException e) {
+      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      throw new RaftGraphException(e.getCode(), e.getDetail().getMessage() + ". Check that the cluster runs at --address; with TLS, also give --ca-certificate");
+    }
+  }
+
+  /** Connects, calls one unary {@code method}, and disconnects. */
+  public <Q, R> R callMethod(MethodDescriptor<Q, R> method, Q request) {
+    try (RaftGraphClient client = connect()) {
+      return client.call(method, request);
+    }
   }
 }

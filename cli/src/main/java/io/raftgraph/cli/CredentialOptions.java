@@ -33,7 +33,7 @@ public final class CredentialOptions {
               ? System.getenv("RAFTGRAPH_TOKEN")
               : Files.readString(tokenFile).strip());
     } catch (IOException e) {
-      throw new CommandException("cannot read --token-file: " + e);
+      throw new CommandException("cannot read --token-file: " + FileErrors.describeFailure(e));
     }
   }
 }

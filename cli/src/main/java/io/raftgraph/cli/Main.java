@@ -1,5 +1,6 @@
 package io.raftgraph.cli;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.admin.AdminCommand;
@@ -78,7 +79,7 @@ public final class Main {
           RestoreCommand.class,
           BenchCommand.class,
           AdminCommand.class,
-          SettingsCommand.class);
+          SettingsCommand.class, CommandLine.HelpCommand.class);
 
   private Main() {}
 
@@ -114,8 +115,7 @@ public final class Main {
   /** Returns only the named subcommand if there is one, because picocli inspects each at start. */
   private static List<Class<?>> selectCommands(String[] arguments) {
     for (Class<?> command : COMMANDS) {
-      if (arguments.length > 0
-          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+      if (arguments.length > 0 && command != CommandLine.HelpCommand.class && command.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(command);
       }
     }
@@ -171,9 +171,8 @@ public final class Main {
       }
       case CommandException _, ConfigurationException _ ->
           errorOutput.println("error: " + failure.getMessage());
-      case NoSuchFileException error ->
-          errorOutput.println("error: no such file: " + error.getFile());
-      case IOException _, UncheckedIOException _ -> errorOutput.println("error: " + failure);
+      case IOException error -> errorOutput.println("error: " + FileErrors.describeFailure(error));
+case UncheckedIOException error -> errorOutput.println("error: " + FileErrors.describeFailure(Objects.requireNonNull(error.getCause())));
       default -> failure.printStackTrace(errorOutput);
     }
     return CommandLine.ExitCode.SOFTWARE;

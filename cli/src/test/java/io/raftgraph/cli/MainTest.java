@@ -1,11 +1,15 @@
 package io.raftgraph.cli;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.io.TempDir;
 
 class MainTest {
@@ -23,7 +27,35 @@ class MainTest {
   }
 
   @Test
-  void missingOrUnknownCommandIsAUsageError() {
+  void helpCommandDescribesAnotherCommand() {
+    assertThat(execute("help", "write")).isZero();
+    assertThat(output.toString()).contains("--delete-edges");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--vertex=a:1 --delete --properties={}, --properties does not apply",
+    "--vertex=a:1 --delete --label=used, --label does not apply",
+    "--vertex=a:1 --delete --delete-edges=in, --delete does not apply",
+    "--vertex=a:1 --delete-edges=out --target=a:2, --target does not apply",
+    "--vertex=a:1 --erase, --erase does not apply",
+    "--source=a:1 --label=used --target=a:2 --delete --timestamp-ms=1, --timestamp-ms does not apply",
+    "--source=a:1 --label=used --delete, give --vertex"
+  })
+  void writeRefusesAnOptionThatItWouldIgnore(String options, String expectedMessage) {
+    assertThat(execute(("write " + options).split(" "))).isEqualTo(2);
+    assertThat(errorOutput.toString()).contains(expectedMessage);
+  }
+
+  @Test
+  void fileErrorNamesItsCauseAndNoExceptionClass(@TempDir Path directory) throws IOException {
+    Path file = Files.createFile(directory.resolve("file"));
+
+    assertThat(execute("cluster", "start", "--dir=" + file)).isEqualTo(1);
+    assertThat(errorOutput.toString()).isEqualToIgnoringNewLines("error: file exists: " + file);
+  }
+
+  @Test void missingOrUnknownCommandIsAUsageError() {
     assertThat(execute()).isEqualTo(2);
     assertThat(execute("statsu")).isEqualTo(2);
     assertThat(execute("cluster")).isEqualTo(2);

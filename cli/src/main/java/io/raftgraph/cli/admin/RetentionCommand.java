@@ -58,9 +58,8 @@ public final class RetentionCommand implements Runnable {
         RetentionPolicy.newBuilder()
             .setTimeMs(time == null ? 0 : time.toMillis())
             .setSizeBytes(sizeBytes == null ? 0 : sizeBytes);
-    try (RaftGraphClient client = connection.connect()) {
       RetentionPolicy policy =
-          client.call(
+          connection.callMethod(
               StorageServiceGrpc.getUpdateRetentionMethod(),
               UpdateRetentionRequest.newBuilder().setPolicy(change).setReset(reset).build());
       output.printMessage(
@@ -68,13 +67,9 @@ public final class RetentionCommand implements Runnable {
           () ->
               "Changes are kept for %s, up to %s per shard."
                   .formatted(
-                      Duration.ofMillis(policy.getTimeMs())
-                          .toString()
-                          .substring(2)
-                          .toLowerCase(Locale.ROOT),
+                      Setting.formatDuration(policy.getTimeMs()),
                       policy.getSizeBytes() == 0
                           ? "a share of the disk"
-                          : "%,d bytes".formatted(policy.getSizeBytes())));
-    }
+                          : Setting.formatSize(policy.getSizeBytes())));
   }
 }

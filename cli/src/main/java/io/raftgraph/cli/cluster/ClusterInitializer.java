@@ -32,10 +32,7 @@ public final class ClusterInitializer {
         callNodes(
             addresses,
             address ->
-                client.callNode(
-                    address,
-                    NodeServiceGrpc.getDescribeNodeMethod(),
-                    DescribeNodeRequest.getDefaultInstance()));
+                describeNode(client, address));
     List<String> clusterNames =
         nodes.stream().map(DescribeNodeResponse::getClusterName).distinct().toList();
     if (clusterNames.size() > 1) {
@@ -71,6 +68,11 @@ public final class ClusterInitializer {
               InitRequest.newBuilder().setNonce(nonce).setClusterMap(map).build());
         });
     return map;
+  }
+
+  /** Returns the identity of the node at {@code address}, which need not be in a cluster. */
+  public static DescribeNodeResponse describeNode(ClientBuilder client, String address) {
+    return client.callNode( address, NodeServiceGrpc.getDescribeNodeMethod(), DescribeNodeRequest.getDefaultInstance());
   }
 
   /** Runs {@code call} for all {@code addresses} concurrently. */

@@ -46,10 +46,7 @@ public final class ClusterReadiness {
   static boolean isListening(ClientBuilder client, String address) {
     return tryCall(
             () ->
-                client.callNode(
-                    address,
-                    NodeServiceGrpc.getDescribeNodeMethod(),
-                    DescribeNodeRequest.getDefaultInstance()))
+                ClusterInitializer.describeNode(client, address))
         .isPresent();
   }
 

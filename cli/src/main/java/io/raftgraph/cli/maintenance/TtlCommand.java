@@ -1,5 +1,6 @@
 package io.raftgraph.cli.maintenance;
 
+import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
@@ -29,8 +30,7 @@ public final class TtlCommand {
       @Parameters(paramLabel = "TTL", description = "At least 1s; for example 12h or 30d.")
           Duration ttl,
       @Mixin ClientOptions connection,
-      @Mixin OutputOptions output)
-      throws IOException {
+      @Mixin OutputOptions output) {
     if (ttl.toSeconds() < 1) {
       throw output.createUsageError("TTL must be at least 1s; `ttl remove` ends expiry");
     }
@@ -42,38 +42,28 @@ public final class TtlCommand {
   void removeTtl(
       @Parameters(paramLabel = "LABEL", description = "The edge label.") String label,
       @Mixin ClientOptions connection,
-      @Mixin OutputOptions output)
-      throws IOException {
+      @Mixin OutputOptions output) {
     sendTtl(EdgeTtl.newBuilder().setLabel(label).build(), connection, output);
   }
 
   @Command(name = "list", description = "Print the TTL of each label that has one.")
-  void listTtls(@Mixin ClientOptions connection, @Mixin OutputOptions output) throws IOException {
-    try (RaftGraphClient client = connection.connect()) {
+  void listTtls(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
       ListEdgeTtlsResponse response =
-          client.call(
+          connection.callMethod(
               MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
               ListEdgeTtlsRequest.getDefaultInstance());
       List<String> lines = response.getTtlsList().stream().map(TtlCommand::formatTtl).toList();
       output.printMessage(
           response, () -> lines.isEmpty() ? "No label has a TTL." : String.join("\n", lines));
-    }
   }
 
-  private static void sendTtl(EdgeTtl ttl, ClientOptions connection, OutputOptions output)
-      throws IOException {
-    try (RaftGraphClient client = connection.connect()) {
+  private static void sendTtl(EdgeTtl ttl, ClientOptions connection, OutputOptions output) {
       output.printMessage(
-          client.call(MaintenanceServiceGrpc.getSetEdgeTtlMethod(), ttl), () -> formatTtl(ttl));
-    }
+          connection.callMethod(MaintenanceServiceGrpc.getSetEdgeTtlMethod(), ttl), () -> formatTtl(ttl));
   }
 
   private static String formatTtl(EdgeTtl ttl) {
-    String duration =
-        Duration.ofMillis(ttl.getTtlMs())
-            .toString()
-            .substring("PT".length())
-            .toLowerCase(Locale.ROOT);
-    return ttl.getLabel() + ": " + (ttl.getTtlMs() == 0 ? "no TTL" : duration);
+    
+    return ttl.getLabel() + ": " + (ttl.getTtlMs() == 0 ? "no TTL" : Setting.formatDuration(ttl.getTtlMs()));
   }
 }

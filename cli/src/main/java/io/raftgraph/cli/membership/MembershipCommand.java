@@ -1,5 +1,6 @@
 package io.raftgraph.cli.membership;
 
+import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.cli.OutputOptions;
@@ -54,12 +55,7 @@ abstract class MembershipCommand implements Runnable {
   }
 
   final NodeInfo describeNode(HostPort address) {
-    return connection
-        .createBuilder()
-        .callNode(
-            address.toString(),
-            NodeServiceGrpc.getDescribeNodeMethod(),
-            DescribeNodeRequest.getDefaultInstance())
+    return ClusterInitializer.describeNode(connection.createBuilder(), address.toString())
         .getNode();
   }
 

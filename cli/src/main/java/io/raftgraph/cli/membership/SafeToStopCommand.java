@@ -31,9 +31,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    try (RaftGraphClient client = connection.connect()) {
       SafeToStopResponse response =
-          client.call(
+          connection.callMethod(
               MembershipServiceGrpc.getCheckSafeToStopMethod(),
               SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
       output.printMessage(
@@ -45,6 +44,5 @@ public final class SafeToStopCommand implements Callable<Integer> {
                       + response.getShardsAtRiskList()
                       + " would lack a majority.");
       return response.getSafe() ? 0 : 1;
-    }
   }
 }

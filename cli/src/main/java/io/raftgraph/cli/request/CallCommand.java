@@ -1,5 +1,6 @@
 package io.raftgraph.cli.request;
 
+import io.raftgraph.cli.MessageMethods;
 import com.google.protobuf.Message;
 import io.grpc.protobuf.ProtoUtils;
 import io.raftgraph.cli.ClientOptions;
@@ -42,14 +43,8 @@ public final class CallCommand implements Callable<Integer> {
                         "METHOD must be one of "
                             + methods.stream().map(ApiMethod::name).sorted().toList()));
     Message request = json.readRequest(method.requestPrototype().newBuilderForType()).build();
-    var grpcMethod =
-        method.grpcMethod().toBuilder(
-                ProtoUtils.marshaller(method.requestPrototype()),
-                ProtoUtils.marshaller(method.responsePrototype()))
-            .build();
-    try (RaftGraphClient client = connection.connect()) {
-      output.printMessage(client.call(grpcMethod, request));
-    }
+    
+      output.printMessage(connection.callMethod(MessageMethods.createDescriptor(method), request));
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.security;
 
+import java.util.Locale;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
@@ -43,11 +44,9 @@ public final class TokenCommand {
       @Mixin OutputOptions output) {
     CreateCredentialRequest.Builder request = CreateCredentialRequest.newBuilder().setName(name);
     roles.forEach(role -> request.addRoles(AccessRole.valueOf("ROLE_" + role)));
-    try (RaftGraphClient client = connection.connect()) {
       CreateCredentialResponse response =
-          client.call(CredentialServiceGrpc.getCreateCredentialMethod(), request.build());
+          connection.callMethod(CredentialServiceGrpc.getCreateCredentialMethod(), request.build());
       output.printMessage(response, response::getToken);
-    }
   }
 
   @Command(name = "revoke", description = "Revoke a token, and end its open streams.")
@@ -55,29 +54,24 @@ public final class TokenCommand {
       @Parameters(paramLabel = "NAME", description = "The name of the credential.") String name,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
-    try (RaftGraphClient client = connection.connect()) {
       Credential revoked =
-          client.call(
+          connection.callMethod(
               CredentialServiceGrpc.getRevokeCredentialMethod(),
               RevokeCredentialRequest.newBuilder().setName(name).build());
       output.printMessage(revoked, () -> formatCredential(revoked));
-    }
   }
 
   @Command(name = "list", description = "List the credentials and their roles.")
   void listTokens(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
-    try (RaftGraphClient client = connection.connect()) {
       ListCredentialsResponse response =
-          client.call(
+          connection.callMethod(
               CredentialServiceGrpc.getListCredentialsMethod(),
               ListCredentialsRequest.getDefaultInstance());
       output.printMessage(
           response,
-          () ->
-              response.getCredentialsList().stream()
+          () -> response.getCredentialsCount() == 0 ? "There is no token." : response.getCredentialsList().stream()
                   .map(TokenCommand::formatCredential)
                   .collect(Collectors.joining("\n")));
-    }
   }
 
   private static String formatCredential(Credential credential) {
@@ -85,6 +79,6 @@ public final class TokenCommand {
         .formatted(
             credential.getName(),
             credential.getRevoked() ? "revoked" : "active",
-            credential.getRolesList());
+            credential.getRolesList().stream().map(role -> role.name().replace("ROLE_", "").toLowerCase(Locale.ROOT)).collect(Collectors.joining(",")));
   }
 }

@@ -28,9 +28,8 @@ public final class GroupCommand {
 
   @Command(name = "list", description = "List the groups and their numbers of members.")
   void listGroups(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
-    try (RaftGraphClient client = connection.connect()) {
       ListGroupsResponse response =
-          client.call(
+          connection.callMethod(
               ConsumerGroupsGrpc.getListGroupsMethod(), ListGroupsRequest.getDefaultInstance());
       StringJoiner text = new StringJoiner("\n").add(GROUP_ROW.formatted("MEMBERS", "GROUP"));
       response
@@ -38,7 +37,6 @@ public final class GroupCommand {
           .forEach(
               group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
       output.printMessage(response, text::toString);
-    }
   }
 
   @Command(
@@ -48,9 +46,8 @@ public final class GroupCommand {
       @Parameters(paramLabel = "GROUP") String group,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
-    try (RaftGraphClient client = connection.connect()) {
       DescribeGroupResponse response =
-          client.call(
+          connection.callMethod(
               ConsumerGroupsGrpc.getDescribeGroupMethod(),
               DescribeGroupRequest.newBuilder().setGroup(group).build());
       StringJoiner text =
@@ -65,7 +62,6 @@ public final class GroupCommand {
                 formatExpiry(shard)));
       }
       output.printMessage(response, text::toString);
-    }
   }
 
   @Command(
@@ -94,11 +90,9 @@ public final class GroupCommand {
             .setGroup(group)
             .addAllShards(shards == null ? List.of() : shards);
     start.applyTo(request);
-    try (RaftGraphClient client = connection.connect()) {
       output.printMessage(
-          client.call(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()),
+          connection.callMethod(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()),
           () -> "Reset group " + group + ".");
-    }
   }
 
   @Command(name = "delete", description = "Delete a group that has no members, and its tokens.")
@@ -107,11 +101,9 @@ public final class GroupCommand {
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
     DeleteGroupRequest request = DeleteGroupRequest.newBuilder().setGroup(group).build();
-    try (RaftGraphClient client = connection.connect()) {
       output.printMessage(
-          client.call(ConsumerGroupsGrpc.getDeleteGroupMethod(), request),
+          connection.callMethod(ConsumerGroupsGrpc.getDeleteGroupMethod(), request),
           () -> "Deleted group " + group + ".");
-    }
   }
 
   private static String formatExpiry(DescribeGroupResponse.Shard shard) {

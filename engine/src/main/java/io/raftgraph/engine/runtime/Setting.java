@@ -68,6 +68,22 @@ public record Setting<T>(
     return parseQuantity(text, SIZE_UNITS, "a size such as 512B, 64KiB, 16MiB or 2GiB");
   }
 
+  /** The inverse of {@link #parseDuration}, for whole milliseconds. */
+  public static String formatDuration(long durationMs) {
+    return durationMs > Long.MAX_VALUE / TimeUnit.MILLISECONDS.toNanos(1) ? durationMs + "ms" : formatQuantity(TimeUnit.MILLISECONDS.toNanos(durationMs), DURATION_UNITS);
+  }
+
+  /** The inverse of {@link #parseSize}. */
+  public static String formatSize(long sizeBytes) {
+    return formatQuantity(sizeBytes, SIZE_UNITS);
+  }
+
+  /** Uses the largest of {@code units} that divides {@code quantity}. */
+  private static String formatQuantity(long quantity, Map<String, Long> units) {
+    Map.Entry<String, Long> unit = units.entrySet().stream().filter(candidate -> quantity % candidate.getValue() == 0).max(Map.Entry.comparingByValue()).orElseThrow();
+    return quantity / unit.getValue() + unit.getKey();
+  }
+
   private static <T> Setting<T> ofChoice(
       String key, T defaultValue, String description, List<T> choices) {
     List<String> names =

@@ -46,7 +46,7 @@ public final class Authenticator {
     if (!isLoaded && root.isPresent() && authorization != null) {
       throw new RaftGraphException(
           ErrorCode.UNAVAILABLE,
-          "this node has not yet loaded the credentials of its cluster; retry");
+          "this node has not yet loaded the credentials of its cluster; retry, or create the cluster with 'raftgraph admin init'");
     }
     return authorizeNodeCall(authorization, role);
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bench.operations;
 
+import io.raftgraph.cli.MessageMethods;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
@@ -117,12 +118,7 @@ final class ClientInterfaces implements AutoCloseable {
   }
 
   private void sendThroughGrpc(Message request) {
-    ApiMethod method = findMethod(request);
-    MethodDescriptor<Message, Message> descriptor =
-        method.grpcMethod().toBuilder(
-                ProtoUtils.marshaller(method.requestPrototype()),
-                ProtoUtils.marshaller(method.responsePrototype()))
-            .build();
+    MethodDescriptor<Message, Message> descriptor = MessageMethods.createDescriptor(findMethod(request));
     ClientCalls.blockingServerStreamingCall(
             client.getChannel(node.getId()), descriptor, CallOptions.DEFAULT, request)
         .forEachRemaining(_ -> {});
@@ -181,9 +177,6 @@ final class ClientInterfaces implements AutoCloseable {
   }
 
   private static ApiMethod findMethod(Message request) {
-    return ApiMethods.ALL.stream()
-        .filter(method -> method.requestPrototype().getClass() == request.getClass())
-        .findFirst()
-        .orElseThrow();
+    return ApiMethods.getByRequestType(request.getDescriptorForType());
   }
 }

@@ -1,0 +1,21 @@
+package io.raftgraph.cli;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+
+/** Describes I/O failures without the names of exception classes. */
+final class FileErrors {
+  private FileErrors() {}
+
+  static String describeFailure(IOException failure) {
+    return switch (failure) {
+      case NoSuchFileException error -> "no such file: " + error.getFile();
+      case AccessDeniedException error -> "permission denied: " + error.getFile();
+      case FileAlreadyExistsException error -> "file exists: " + error.getFile();
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+}
