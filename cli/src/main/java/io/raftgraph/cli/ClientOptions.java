@@ -1,11 +1,11 @@
 package io.raftgraph.cli;
 
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.RaftGraphException;
+import io.grpc.MethodDescriptor;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.server.config.HostPort;
-import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,10 @@ public final class ClientOptions {
       if (e.getCode() != ErrorCode.UNAVAILABLE) {
         throw e;
       }
-      throw new RaftGraphException(e.getCode(), e.getDetail().getMessage() + ". Check that the cluster runs at --address; with TLS, also give --ca-certificate");
+      throw new RaftGraphException(
+          e.getCode(),
+          e.getDetail().getMessage()
+              + ". Check that the cluster runs at --address; with TLS, also give --ca-certificate");
     }
   }
 

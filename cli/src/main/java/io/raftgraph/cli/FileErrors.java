@@ -1,10 +1,10 @@
 package io.raftgraph.cli;
 
 import java.io.IOException;
-import java.util.Objects;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 
 /** Describes I/O failures without the names of exception classes. */
 final class FileErrors {

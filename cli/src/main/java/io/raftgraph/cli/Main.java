@@ -1,6 +1,5 @@
 package io.raftgraph.cli;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.admin.AdminCommand;
@@ -37,9 +36,9 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -79,7 +78,8 @@ public final class Main {
           RestoreCommand.class,
           BenchCommand.class,
           AdminCommand.class,
-          SettingsCommand.class, CommandLine.HelpCommand.class);
+          SettingsCommand.class,
+          CommandLine.HelpCommand.class);
 
   private Main() {}
 
@@ -115,7 +115,9 @@ public final class Main {
   /** Returns only the named subcommand if there is one, because picocli inspects each at start. */
   private static List<Class<?>> selectCommands(String[] arguments) {
     for (Class<?> command : COMMANDS) {
-      if (arguments.length > 0 && command != CommandLine.HelpCommand.class && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+      if (arguments.length > 0
+          && command != CommandLine.HelpCommand.class
+          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(command);
       }
     }
@@ -172,7 +174,9 @@ public final class Main {
       case CommandException _, ConfigurationException _ ->
           errorOutput.println("error: " + failure.getMessage());
       case IOException error -> errorOutput.println("error: " + FileErrors.describeFailure(error));
-case UncheckedIOException error -> errorOutput.println("error: " + FileErrors.describeFailure(Objects.requireNonNull(error.getCause())));
+      case UncheckedIOException error ->
+          errorOutput.println(
+              "error: " + FileErrors.describeFailure(Objects.requireNonNull(error.getCause())));
       default -> failure.printStackTrace(errorOutput);
     }
     return CommandLine.ExitCode.SOFTWARE;

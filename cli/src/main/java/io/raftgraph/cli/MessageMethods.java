@@ -1,9 +1,9 @@
 package io.raftgraph.cli;
 
-import io.raftgraph.server.api.ApiMethod;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.protobuf.ProtoUtils;
+import io.raftgraph.server.api.ApiMethod;
 
 /** Gives access to API methods whose message types are known only at run time. */
 public final class MessageMethods {

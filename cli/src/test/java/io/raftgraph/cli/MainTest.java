@@ -1,16 +1,16 @@
 package io.raftgraph.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.io.TempDir;
 
 class MainTest {
   private final StringWriter output = new StringWriter();
@@ -55,7 +55,8 @@ class MainTest {
     assertThat(errorOutput.toString()).isEqualToIgnoringNewLines("error: file exists: " + file);
   }
 
-  @Test void missingOrUnknownCommandIsAUsageError() {
+  @Test
+  void missingOrUnknownCommandIsAUsageError() {
     assertThat(execute()).isEqualTo(2);
     assertThat(execute("statsu")).isEqualTo(2);
     assertThat(execute("cluster")).isEqualTo(2);

@@ -1,8 +1,7 @@
 package io.raftgraph.client;
 
-import io.raftgraph.protocol.v1.DeleteEdges;
-import java.util.List;
 import io.raftgraph.protocol.v1.DeleteEdge;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.DeleteVertex;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
@@ -10,6 +9,7 @@ import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -71,19 +71,30 @@ public final class Mutations {
         .build();
   }
 
-  /** Deletes the edges of {@code vertex} that have one of {@code labels}, or any label if it is empty. */
-  public static Mutation deleteEdges(VertexId vertex, DeleteEdges.Direction direction, List<String> labels) {
-    return Mutation.newBuilder().setDeleteEdges(DeleteEdges.newBuilder().setVertex(vertex).setDirection(direction).addAllLabels(labels)).build();
+  /**
+   * Deletes the edges of {@code vertex} that have one of {@code labels}, or any label if it is
+   * empty.
+   */
+  public static Mutation deleteEdges(
+      VertexId vertex, DeleteEdges.Direction direction, List<String> labels) {
+    return Mutation.newBuilder()
+        .setDeleteEdges(
+            DeleteEdges.newBuilder().setVertex(vertex).setDirection(direction).addAllLabels(labels))
+        .build();
   }
 
-  /** Returns a copy of {@code delete} that leaves the deleted properties out of the change stream. */
+  /**
+   * Returns a copy of {@code delete} that leaves the deleted properties out of the change stream.
+   */
   public static Mutation withErasure(Mutation delete) {
     Mutation.Builder erasure = delete.toBuilder();
     switch (delete.getKindCase()) {
       case DELETE_VERTEX -> erasure.getDeleteVertexBuilder().setErase(true);
       case DELETE_EDGE -> erasure.getDeleteEdgeBuilder().setErase(true);
       case DELETE_EDGES -> erasure.getDeleteEdgesBuilder().setErase(true);
-      default -> throw new IllegalArgumentException("delete must be a delete mutation, but is " + delete.getKindCase());
+      default ->
+          throw new IllegalArgumentException(
+              "delete must be a delete mutation, but is " + delete.getKindCase());
     }
     return erasure.build();
   }

@@ -7,6 +7,4 @@ package io.raftgraph.storage;
  * @param isReplicated whether peers can replace damaged data; if not, recovery refuses to drop any
  */
 public record StorageOptions(
-    long walFileSize, long walReuseInterval, long segmentSize, boolean isReplicated) {
-  
-}
+    long walFileSize, long walReuseInterval, long segmentSize, boolean isReplicated) {}

@@ -2,13 +2,11 @@ package io.raftgraph.cli.admin;
 
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import java.time.Duration;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -58,18 +56,18 @@ public final class RetentionCommand implements Runnable {
         RetentionPolicy.newBuilder()
             .setTimeMs(time == null ? 0 : time.toMillis())
             .setSizeBytes(sizeBytes == null ? 0 : sizeBytes);
-      RetentionPolicy policy =
-          connection.callMethod(
-              StorageServiceGrpc.getUpdateRetentionMethod(),
-              UpdateRetentionRequest.newBuilder().setPolicy(change).setReset(reset).build());
-      output.printMessage(
-          policy,
-          () ->
-              "Changes are kept for %s, up to %s per shard."
-                  .formatted(
-                      Setting.formatDuration(policy.getTimeMs()),
-                      policy.getSizeBytes() == 0
-                          ? "a share of the disk"
-                          : Setting.formatSize(policy.getSizeBytes())));
+    RetentionPolicy policy =
+        connection.callMethod(
+            StorageServiceGrpc.getUpdateRetentionMethod(),
+            UpdateRetentionRequest.newBuilder().setPolicy(change).setReset(reset).build());
+    output.printMessage(
+        policy,
+        () ->
+            "Changes are kept for %s, up to %s per shard."
+                .formatted(
+                    Setting.formatDuration(policy.getTimeMs()),
+                    policy.getSizeBytes() == 0
+                        ? "a share of the disk"
+                        : Setting.formatSize(policy.getSizeBytes())));
   }
 }

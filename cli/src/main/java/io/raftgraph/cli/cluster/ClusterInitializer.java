@@ -29,10 +29,7 @@ public final class ClusterInitializer {
   public static ClusterMap createCluster(
       ClientBuilder client, List<String> addresses, int shardCount, int replicaCount) {
     List<DescribeNodeResponse> nodes =
-        callNodes(
-            addresses,
-            address ->
-                describeNode(client, address));
+        callNodes(addresses, address -> describeNode(client, address));
     List<String> clusterNames =
         nodes.stream().map(DescribeNodeResponse::getClusterName).distinct().toList();
     if (clusterNames.size() > 1) {
@@ -72,7 +69,8 @@ public final class ClusterInitializer {
 
   /** Returns the identity of the node at {@code address}, which need not be in a cluster. */
   public static DescribeNodeResponse describeNode(ClientBuilder client, String address) {
-    return client.callNode( address, NodeServiceGrpc.getDescribeNodeMethod(), DescribeNodeRequest.getDefaultInstance());
+    return client.callNode(
+        address, NodeServiceGrpc.getDescribeNodeMethod(), DescribeNodeRequest.getDefaultInstance());
   }
 
   /** Runs {@code call} for all {@code addresses} concurrently. */

@@ -4,8 +4,6 @@ import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
-import io.raftgraph.protocol.v1.DescribeNodeRequest;
-import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.protocol.v1.ShardStatus;
@@ -44,10 +42,7 @@ public final class ClusterReadiness {
   }
 
   static boolean isListening(ClientBuilder client, String address) {
-    return tryCall(
-            () ->
-                ClusterInitializer.describeNode(client, address))
-        .isPresent();
+    return tryCall(() -> ClusterInitializer.describeNode(client, address)).isPresent();
   }
 
   static boolean isEngineStarted(ClientBuilder client, String address) {

@@ -1,17 +1,14 @@
 package io.raftgraph.cli.maintenance;
 
-import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -48,22 +45,25 @@ public final class TtlCommand {
 
   @Command(name = "list", description = "Print the TTL of each label that has one.")
   void listTtls(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
-      ListEdgeTtlsResponse response =
-          connection.callMethod(
-              MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
-              ListEdgeTtlsRequest.getDefaultInstance());
-      List<String> lines = response.getTtlsList().stream().map(TtlCommand::formatTtl).toList();
-      output.printMessage(
-          response, () -> lines.isEmpty() ? "No label has a TTL." : String.join("\n", lines));
+    ListEdgeTtlsResponse response =
+        connection.callMethod(
+            MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
+            ListEdgeTtlsRequest.getDefaultInstance());
+    List<String> lines = response.getTtlsList().stream().map(TtlCommand::formatTtl).toList();
+    output.printMessage(
+        response, () -> lines.isEmpty() ? "No label has a TTL." : String.join("\n", lines));
   }
 
   private static void sendTtl(EdgeTtl ttl, ClientOptions connection, OutputOptions output) {
-      output.printMessage(
-          connection.callMethod(MaintenanceServiceGrpc.getSetEdgeTtlMethod(), ttl), () -> formatTtl(ttl));
+    output.printMessage(
+        connection.callMethod(MaintenanceServiceGrpc.getSetEdgeTtlMethod(), ttl),
+        () -> formatTtl(ttl));
   }
 
   private static String formatTtl(EdgeTtl ttl) {
-    
-    return ttl.getLabel() + ": " + (ttl.getTtlMs() == 0 ? "no TTL" : Setting.formatDuration(ttl.getTtlMs()));
+
+    return ttl.getLabel()
+        + ": "
+        + (ttl.getTtlMs() == 0 ? "no TTL" : Setting.formatDuration(ttl.getTtlMs()));
   }
 }

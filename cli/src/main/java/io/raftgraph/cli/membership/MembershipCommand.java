@@ -1,9 +1,9 @@
 package io.raftgraph.cli.membership;
 
-import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.Polling;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.engine.metadata.Placement;
@@ -11,12 +11,10 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
-import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.MembershipServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.server.config.HostPort;
 import java.time.Duration;

@@ -2,7 +2,6 @@ package io.raftgraph.cli.membership;
 
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.MembershipServiceGrpc;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
@@ -31,18 +30,18 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-      SafeToStopResponse response =
-          connection.callMethod(
-              MembershipServiceGrpc.getCheckSafeToStopMethod(),
-              SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
-      output.printMessage(
-          response,
-          () ->
-              response.getSafe()
-                  ? "Safe to stop."
-                  : "Not safe to stop: the shards "
-                      + response.getShardsAtRiskList()
-                      + " would lack a majority.");
-      return response.getSafe() ? 0 : 1;
+    SafeToStopResponse response =
+        connection.callMethod(
+            MembershipServiceGrpc.getCheckSafeToStopMethod(),
+            SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
+    output.printMessage(
+        response,
+        () ->
+            response.getSafe()
+                ? "Safe to stop."
+                : "Not safe to stop: the shards "
+                    + response.getShardsAtRiskList()
+                    + " would lack a majority.");
+    return response.getSafe() ? 0 : 1;
   }
 }

@@ -1,11 +1,9 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.MessageMethods;
 import com.google.protobuf.Message;
-import io.grpc.protobuf.ProtoUtils;
 import io.raftgraph.cli.ClientOptions;
+import io.raftgraph.cli.MessageMethods;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import java.io.IOException;
@@ -43,8 +41,8 @@ public final class CallCommand implements Callable<Integer> {
                         "METHOD must be one of "
                             + methods.stream().map(ApiMethod::name).sorted().toList()));
     Message request = json.readRequest(method.requestPrototype().newBuilderForType()).build();
-    
-      output.printMessage(connection.callMethod(MessageMethods.createDescriptor(method), request));
+
+    output.printMessage(connection.callMethod(MessageMethods.createDescriptor(method), request));
     return 0;
   }
 }

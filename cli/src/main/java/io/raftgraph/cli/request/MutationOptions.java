@@ -1,19 +1,18 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.protocol.v1.DeleteEdges;
-import io.raftgraph.protocol.v1.Direction;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.protocol.v1.Mutation;
-import io.raftgraph.client.Mutations;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.protocol.v1.PropertyMap;
-import io.raftgraph.server.json.ProtoJson;
-import io.raftgraph.protocol.v1.PutVertex;
-import io.raftgraph.protocol.v1.VertexId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.json.ProtoJson;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -25,7 +24,10 @@ final class MutationOptions {
   @Option(names = "--vertex", paramLabel = "LABEL:KEY", description = "The vertex to write.")
   @Nullable VertexId vertex;
 
-  @Option(names = "--source", paramLabel = "LABEL:KEY", description = "The source of the edge to write.")
+  @Option(
+      names = "--source",
+      paramLabel = "LABEL:KEY",
+      description = "The source of the edge to write.")
   @Nullable VertexId source;
 
   @Option(names = "--label", paramLabel = "LABEL", description = "The edge's label.")
@@ -37,16 +39,26 @@ final class MutationOptions {
   @Option(names = "--key", paramLabel = "KEY", description = "Distinguishes parallel edges.")
   String key = "";
 
-  @Option(names = "--timestamp-ms", paramLabel = "N", description = "The edge's timestamp. Default: the commit time.")
+  @Option(
+      names = "--timestamp-ms",
+      paramLabel = "N",
+      description = "The edge's timestamp. Default: the commit time.")
   @Nullable Long timestampMs;
 
-  @Option(names = "--properties", paramLabel = "JSON", description = "An object to merge into the properties. A null removes one.")
+  @Option(
+      names = "--properties",
+      paramLabel = "JSON",
+      description = "An object to merge into the properties. A null removes one.")
   String properties = "{}";
 
   @Option(names = "--delete", description = "Delete the edge, or the vertex and its edges.")
   boolean isDelete;
 
-  @Option(names = "--delete-edges", paramLabel = "out|in|both", description = "Delete the edges of --vertex in this direction; with --label, only those of that label.")
+  @Option(
+      names = "--delete-edges",
+      paramLabel = "out|in|both",
+      description =
+          "Delete the edges of --vertex in this direction; with --label, only those of that label.")
   DeleteEdges.@Nullable Direction deletedDirection;
 
   @Option(names = "--erase", description = "Leave the deleted properties out of the change stream.")
@@ -70,7 +82,8 @@ final class MutationOptions {
   private Mutation createVertexMutation(VertexId id) {
     if (deletedDirection != null) {
       allowOnlyOptions("--delete-edges", "--vertex", "--delete-edges", "--label", "--erase");
-      return Mutations.deleteEdges(id, deletedDirection, label == null ? List.of() : List.of(label));
+      return Mutations.deleteEdges(
+          id, deletedDirection, label == null ? List.of() : List.of(label));
     }
     if (isDelete) {
       allowOnlyOptions("the delete of a vertex", "--vertex", "--delete", "--erase");
@@ -84,14 +97,29 @@ final class MutationOptions {
 
   private Mutation createEdgeMutation() {
     if (source == null || label == null || target == null) {
-      throw new ParameterException(command.commandLine(),
+      throw new ParameterException(
+          command.commandLine(),
           "give --vertex, or --source, --label and --target, or only a request with --json or --file");
     }
     if (isDelete) {
-      allowOnlyOptions("the delete of an edge", "--source", "--label", "--target", "--key", "--delete", "--erase");
+      allowOnlyOptions(
+          "the delete of an edge",
+          "--source",
+          "--label",
+          "--target",
+          "--key",
+          "--delete",
+          "--erase");
       return Mutations.deleteEdge(source, label, target, key);
     }
-    allowOnlyOptions("the put of an edge", "--source", "--label", "--target", "--key", "--timestamp-ms", "--properties");
+    allowOnlyOptions(
+        "the put of an edge",
+        "--source",
+        "--label",
+        "--target",
+        "--key",
+        "--timestamp-ms",
+        "--properties");
     Mutation.Builder mutation = Mutations.putEdge(source, label, target, key, Map.of()).toBuilder();
     mutation.getPutEdgeBuilder().addAllProperties(parseProperties());
     if (timestampMs != null) {
@@ -103,7 +131,8 @@ final class MutationOptions {
   private void allowOnlyOptions(String operation, String... allowedOptions) {
     for (String option : listGivenOptions()) {
       if (!List.of(allowedOptions).contains(option)) {
-        throw new ParameterException(command.commandLine(), option + " does not apply to " + operation);
+        throw new ParameterException(
+            command.commandLine(), option + " does not apply to " + operation);
       }
     }
   }
@@ -116,6 +145,7 @@ final class MutationOptions {
   }
 
   private List<Property> parseProperties() {
-    return ProtoJson.parse(properties.getBytes(UTF_8), PropertyMap.newBuilder()).getPropertiesList();
+    return ProtoJson.parse(properties.getBytes(UTF_8), PropertyMap.newBuilder())
+        .getPropertiesList();
   }
 }

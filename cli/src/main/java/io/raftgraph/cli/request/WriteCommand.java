@@ -1,13 +1,13 @@
 package io.raftgraph.cli.request;
 
 import io.raftgraph.cli.ClientOptions;
-import java.io.IOException;
-import io.raftgraph.client.IncompleteWriteException;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.client.IncompleteWriteException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.WriteRequest;
+import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +29,10 @@ import picocli.CommandLine.Option;
 public final class WriteCommand implements Callable<Integer> {
   @Mixin MutationOptions mutation = new MutationOptions();
 
-  @Option(names = "--request-id", paramLabel = "ID", description = "A repeated command with the same ID takes effect once.")
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "A repeated command with the same ID takes effect once.")
   @Nullable String requestId;
 
   @Mixin JsonRequestOptions json = new JsonRequestOptions();
@@ -48,7 +51,11 @@ public final class WriteCommand implements Callable<Integer> {
     try (RaftGraphClient client = connection.connect()) {
       output.printMessage(client.write(request.build()));
     } catch (IncompleteWriteException e) {
-      output.getErrorWriter().println("To retry this write, repeat the command with --request-id=" + e.getRetryRequest().getRequestId());
+      output
+          .getErrorWriter()
+          .println(
+              "To retry this write, repeat the command with --request-id="
+                  + e.getRetryRequest().getRequestId());
       throw e;
     }
     return 0;

@@ -1,9 +1,7 @@
 package io.raftgraph.cli.security;
 
-import java.util.Locale;
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CreateCredentialResponse;
@@ -13,6 +11,7 @@ import io.raftgraph.protocol.v1.ListCredentialsRequest;
 import io.raftgraph.protocol.v1.ListCredentialsResponse;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,9 +43,9 @@ public final class TokenCommand {
       @Mixin OutputOptions output) {
     CreateCredentialRequest.Builder request = CreateCredentialRequest.newBuilder().setName(name);
     roles.forEach(role -> request.addRoles(AccessRole.valueOf("ROLE_" + role)));
-      CreateCredentialResponse response =
-          connection.callMethod(CredentialServiceGrpc.getCreateCredentialMethod(), request.build());
-      output.printMessage(response, response::getToken);
+    CreateCredentialResponse response =
+        connection.callMethod(CredentialServiceGrpc.getCreateCredentialMethod(), request.build());
+    output.printMessage(response, response::getToken);
   }
 
   @Command(name = "revoke", description = "Revoke a token, and end its open streams.")
@@ -54,24 +53,27 @@ public final class TokenCommand {
       @Parameters(paramLabel = "NAME", description = "The name of the credential.") String name,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
-      Credential revoked =
-          connection.callMethod(
-              CredentialServiceGrpc.getRevokeCredentialMethod(),
-              RevokeCredentialRequest.newBuilder().setName(name).build());
-      output.printMessage(revoked, () -> formatCredential(revoked));
+    Credential revoked =
+        connection.callMethod(
+            CredentialServiceGrpc.getRevokeCredentialMethod(),
+            RevokeCredentialRequest.newBuilder().setName(name).build());
+    output.printMessage(revoked, () -> formatCredential(revoked));
   }
 
   @Command(name = "list", description = "List the credentials and their roles.")
   void listTokens(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
-      ListCredentialsResponse response =
-          connection.callMethod(
-              CredentialServiceGrpc.getListCredentialsMethod(),
-              ListCredentialsRequest.getDefaultInstance());
-      output.printMessage(
-          response,
-          () -> response.getCredentialsCount() == 0 ? "There is no token." : response.getCredentialsList().stream()
-                  .map(TokenCommand::formatCredential)
-                  .collect(Collectors.joining("\n")));
+    ListCredentialsResponse response =
+        connection.callMethod(
+            CredentialServiceGrpc.getListCredentialsMethod(),
+            ListCredentialsRequest.getDefaultInstance());
+    output.printMessage(
+        response,
+        () ->
+            response.getCredentialsCount() == 0
+                ? "There is no token."
+                : response.getCredentialsList().stream()
+                    .map(TokenCommand::formatCredential)
+                    .collect(Collectors.joining("\n")));
   }
 
   private static String formatCredential(Credential credential) {
@@ -79,6 +81,8 @@ public final class TokenCommand {
         .formatted(
             credential.getName(),
             credential.getRevoked() ? "revoked" : "active",
-            credential.getRolesList().stream().map(role -> role.name().replace("ROLE_", "").toLowerCase(Locale.ROOT)).collect(Collectors.joining(",")));
+            credential.getRolesList().stream()
+                .map(role -> role.name().replace("ROLE_", "").toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(",")));
   }
 }

@@ -2,7 +2,6 @@ package io.raftgraph.cli.stream;
 
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
@@ -28,15 +27,14 @@ public final class GroupCommand {
 
   @Command(name = "list", description = "List the groups and their numbers of members.")
   void listGroups(@Mixin ClientOptions connection, @Mixin OutputOptions output) {
-      ListGroupsResponse response =
-          connection.callMethod(
-              ConsumerGroupsGrpc.getListGroupsMethod(), ListGroupsRequest.getDefaultInstance());
-      StringJoiner text = new StringJoiner("\n").add(GROUP_ROW.formatted("MEMBERS", "GROUP"));
-      response
-          .getGroupsList()
-          .forEach(
-              group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
-      output.printMessage(response, text::toString);
+    ListGroupsResponse response =
+        connection.callMethod(
+            ConsumerGroupsGrpc.getListGroupsMethod(), ListGroupsRequest.getDefaultInstance());
+    StringJoiner text = new StringJoiner("\n").add(GROUP_ROW.formatted("MEMBERS", "GROUP"));
+    response
+        .getGroupsList()
+        .forEach(group -> text.add(GROUP_ROW.formatted(group.getMemberCount(), group.getGroup())));
+    output.printMessage(response, text::toString);
   }
 
   @Command(
@@ -46,22 +44,22 @@ public final class GroupCommand {
       @Parameters(paramLabel = "GROUP") String group,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
-      DescribeGroupResponse response =
-          connection.callMethod(
-              ConsumerGroupsGrpc.getDescribeGroupMethod(),
-              DescribeGroupRequest.newBuilder().setGroup(group).build());
-      StringJoiner text =
-          new StringJoiner("\n")
-              .add(SHARD_ROW.formatted("SHARD", "OWNER", "LAG CHANGES", "TOKEN EXPIRES IN"));
-      for (DescribeGroupResponse.Shard shard : response.getShardsList()) {
-        text.add(
-            SHARD_ROW.formatted(
-                shard.getShard(),
-                shard.getOwner().isEmpty() ? "-" : shard.getOwner(),
-                shard.getToken().isEmpty() ? "-" : shard.getLagChanges(),
-                formatExpiry(shard)));
-      }
-      output.printMessage(response, text::toString);
+    DescribeGroupResponse response =
+        connection.callMethod(
+            ConsumerGroupsGrpc.getDescribeGroupMethod(),
+            DescribeGroupRequest.newBuilder().setGroup(group).build());
+    StringJoiner text =
+        new StringJoiner("\n")
+            .add(SHARD_ROW.formatted("SHARD", "OWNER", "LAG CHANGES", "TOKEN EXPIRES IN"));
+    for (DescribeGroupResponse.Shard shard : response.getShardsList()) {
+      text.add(
+          SHARD_ROW.formatted(
+              shard.getShard(),
+              shard.getOwner().isEmpty() ? "-" : shard.getOwner(),
+              shard.getToken().isEmpty() ? "-" : shard.getLagChanges(),
+              formatExpiry(shard)));
+    }
+    output.printMessage(response, text::toString);
   }
 
   @Command(
@@ -90,9 +88,9 @@ public final class GroupCommand {
             .setGroup(group)
             .addAllShards(shards == null ? List.of() : shards);
     start.applyTo(request);
-      output.printMessage(
-          connection.callMethod(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()),
-          () -> "Reset group " + group + ".");
+    output.printMessage(
+        connection.callMethod(ConsumerGroupsGrpc.getResetGroupMethod(), request.build()),
+        () -> "Reset group " + group + ".");
   }
 
   @Command(name = "delete", description = "Delete a group that has no members, and its tokens.")
@@ -101,9 +99,9 @@ public final class GroupCommand {
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
     DeleteGroupRequest request = DeleteGroupRequest.newBuilder().setGroup(group).build();
-      output.printMessage(
-          connection.callMethod(ConsumerGroupsGrpc.getDeleteGroupMethod(), request),
-          () -> "Deleted group " + group + ".");
+    output.printMessage(
+        connection.callMethod(ConsumerGroupsGrpc.getDeleteGroupMethod(), request),
+        () -> "Deleted group " + group + ".");
   }
 
   private static String formatExpiry(DescribeGroupResponse.Shard shard) {

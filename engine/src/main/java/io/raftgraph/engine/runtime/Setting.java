@@ -70,7 +70,9 @@ public record Setting<T>(
 
   /** The inverse of {@link #parseDuration}, for whole milliseconds. */
   public static String formatDuration(long durationMs) {
-    return durationMs > Long.MAX_VALUE / TimeUnit.MILLISECONDS.toNanos(1) ? durationMs + "ms" : formatQuantity(TimeUnit.MILLISECONDS.toNanos(durationMs), DURATION_UNITS);
+    return durationMs > Long.MAX_VALUE / TimeUnit.MILLISECONDS.toNanos(1)
+        ? durationMs + "ms"
+        : formatQuantity(TimeUnit.MILLISECONDS.toNanos(durationMs), DURATION_UNITS);
   }
 
   /** The inverse of {@link #parseSize}. */
@@ -80,7 +82,11 @@ public record Setting<T>(
 
   /** Uses the largest of {@code units} that divides {@code quantity}. */
   private static String formatQuantity(long quantity, Map<String, Long> units) {
-    Map.Entry<String, Long> unit = units.entrySet().stream().filter(candidate -> quantity % candidate.getValue() == 0).max(Map.Entry.comparingByValue()).orElseThrow();
+    Map.Entry<String, Long> unit =
+        units.entrySet().stream()
+            .filter(candidate -> quantity % candidate.getValue() == 0)
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow();
     return quantity / unit.getValue() + unit.getKey();
   }
 

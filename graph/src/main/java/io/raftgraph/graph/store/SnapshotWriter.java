@@ -79,8 +79,6 @@ public final class SnapshotWriter {
     return phase == Phase.COMPLETE;
   }
 
-  
-
   /** Also enters the unchanged vertices before that vertex into the new table. */
   private Phase findChangedVertex() {
     int previousHash = hasChangedVertex ? changedVertices.hash : VertexScanner.BEFORE_FIRST;

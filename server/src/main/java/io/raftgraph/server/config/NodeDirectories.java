@@ -175,7 +175,9 @@ public final class NodeDirectories implements Closeable {
 
   /** An existing {@code directory} keeps its permissions. */
   private static void createPrivateDirectory(Path directory) throws IOException {
-    Files.createDirectories( directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   private static boolean isTmpfs(Path directory) throws IOException {

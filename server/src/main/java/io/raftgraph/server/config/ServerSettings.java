@@ -1,7 +1,7 @@
 package io.raftgraph.server.config;
 
-import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.engine.runtime.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 
 /** The settings of the process around the engine. */
 public final class ServerSettings {
-  
 
   /** A message header holds a loop index in one byte. */
   private static final int MAX_LOOP_COUNT = 128;

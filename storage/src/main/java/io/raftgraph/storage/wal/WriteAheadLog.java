@@ -177,8 +177,6 @@ public final class WriteAheadLog implements AutoCloseable {
     return stalled;
   }
 
-  
-
   /** Deletes the witness and stops the node, because the disk may have lost data. Any thread. */
   public void fail(RuntimeException cause) {
     if (!stopped) {

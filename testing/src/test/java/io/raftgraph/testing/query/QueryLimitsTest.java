@@ -1,8 +1,5 @@
 package io.raftgraph.testing.query;
 
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.ShardRouting;
-import java.util.concurrent.TimeUnit;
 import static io.raftgraph.testing.query.TestRequests.assertFails;
 import static io.raftgraph.testing.query.TestRequests.createAccount;
 import static io.raftgraph.testing.query.TestRequests.parseJson;
@@ -13,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -161,26 +161,37 @@ final class QueryLimitsTest {
   @Test
   void timeoutAfterMuchWorkIsLimitExceeded() {
     // The second of the 64 steps passes 2% of query.max_edges_examined.
-    TraverseRequest request = parseTraversal("'steps': [{}, {}" + ", {'limit': 10}".repeat(62) + "]");
+    TraverseRequest request =
+        parseTraversal("'steps': [{}, {}" + ", {'limit': 10}".repeat(62) + "]");
     EngineLoop loop = CLUSTER.getReplica(1, 0).getLoop();
     long startNs = loop.getNowNs();
     CLUSTER.traverse(request);
     int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) / 2;
 
-    assertFails(() -> CLUSTER.traverse(request.toBuilder().setTimeoutMs(timeoutMs).build()), ErrorCode.LIMIT_EXCEEDED, "timeout_ms");
+    assertFails(
+        () -> CLUSTER.traverse(request.toBuilder().setTimeoutMs(timeoutMs).build()),
+        ErrorCode.LIMIT_EXCEEDED,
+        "timeout_ms");
   }
 
   @Test
   void timeoutAfterLittleWorkIsUnavailable() {
     // All 64 steps together stay below 2% of query.max_edges_examined.
-    TraverseRequest request = parseTraversal("'timeout_ms': 1, 'steps': [{'to_ms': 2}" + ", {'to_ms': 2}".repeat(63) + "]");
-    int leaderId = CLUSTER.findLeader(ShardRouting.getShard(createAccount(0), BlockingCluster.SHARD_COUNT)).orElseThrow();
+    TraverseRequest request =
+        parseTraversal(
+            "'timeout_ms': 1, 'steps': [{'to_ms': 2}" + ", {'to_ms': 2}".repeat(63) + "]");
+    int leaderId =
+        CLUSTER
+            .findLeader(ShardRouting.getShard(createAccount(0), BlockingCluster.SHARD_COUNT))
+            .orElseThrow();
     int followerId = leaderId % BlockingCluster.NODE_COUNT + 1;
 
-    assertThatThrownBy(() -> CLUSTER.call(followerId, request, TraverseResponse.parser())).hasMessageStartingWith("UNAVAILABLE");
+    assertThatThrownBy(() -> CLUSTER.call(followerId, request, TraverseResponse.parser()))
+        .hasMessageStartingWith("UNAVAILABLE");
   }
 
-  @Test void pageTokenOfAnotherQueryIsRefused() {
+  @Test
+  void pageTokenOfAnotherQueryIsRefused() {
     TraverseRequest.Builder request =
         parseTraversal("'steps': [{}], 'result': 'EDGES', 'page_size': 2").toBuilder();
     request

@@ -1,6 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -259,7 +259,8 @@ class StreamFailureTest {
     assertThat(getKeys(readToEnd(follower, createResumeRequest(token)))).isEqualTo(keys);
   }
 
-  @Test void historyReadersShareABudgetAndDelayNeitherWritesNorLiveReaders() {
+  @Test
+  void historyReadersShareABudgetAndDelayNeitherWritesNorLiveReaders() {
     writeHistory(60);
     subscribe(leader, From.EARLIEST).setStalled(true);
     RecordingSubscriber first = subscribe(leader, From.EARLIEST);

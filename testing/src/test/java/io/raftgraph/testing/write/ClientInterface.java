@@ -1,17 +1,7 @@
 package io.raftgraph.testing.write;
 
-import io.raftgraph.server.api.ApiMethod;
-import io.raftgraph.server.api.ApiMethods;
-import io.raftgraph.protocol.v1.EdgeTtl;
-import io.raftgraph.testing.process.HttpResult;
-import java.util.List;
-import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
-import io.raftgraph.cli.MessageMethods;
-import io.raftgraph.server.json.ProtoJson;
-import java.util.stream.Stream;
-import io.raftgraph.protocol.v1.WriteRequest;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
@@ -19,7 +9,17 @@ import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCalls;
+import io.raftgraph.cli.MessageMethods;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.server.api.ApiMethod;
+import io.raftgraph.server.api.ApiMethods;
+import io.raftgraph.server.json.ProtoJson;
+import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The four ways to send a write or a TTL request. */
 enum ClientInterface {
@@ -32,23 +32,33 @@ enum ClientInterface {
   Message sendRequest(TestCluster cluster, Message request) {
     ApiMethod method = ApiMethods.getByRequestType(request.getDescriptorForType());
     return switch (this) {
-      case JAVA -> request instanceof WriteRequest write
-          ? cluster.getClient().write(write)
-          : cluster.getClient().call(MessageMethods.createDescriptor(method), request);
+      case JAVA ->
+          request instanceof WriteRequest write
+              ? cluster.getClient().write(write)
+              : cluster.getClient().call(MessageMethods.createDescriptor(method), request);
       case GRPC -> sendThroughGrpc(cluster, method, request);
       case HTTP -> {
         HttpResult result = cluster.sendPost(1, "/v1/" + method.name(), ProtoJson.toText(request));
         assertThat(result.statusCode()).as(result.body()).isEqualTo(200);
         yield parseResponse(method, result.body());
       }
-      case CLI -> parseResponse(method, cluster.runCommand(createArguments(request)).requireSuccess().output());
+      case CLI ->
+          parseResponse(
+              method, cluster.runCommand(createArguments(request)).requireSuccess().output());
     };
   }
 
   private static Message sendThroughGrpc(TestCluster cluster, ApiMethod method, Message request) {
-    ManagedChannel channel = Grpc.newChannelBuilder(cluster.getLauncher().getNode(2).grpcAddress(), InsecureChannelCredentials.create()).build();
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(
+                cluster.getLauncher().getNode(2).grpcAddress(), InsecureChannelCredentials.create())
+            .build();
     try {
-      return ClientCalls.blockingUnaryCall(channel, MessageMethods.createDescriptor(method), CallOptions.DEFAULT.withDeadlineAfter(TestCluster.TIMEOUT), request);
+      return ClientCalls.blockingUnaryCall(
+          channel,
+          MessageMethods.createDescriptor(method),
+          CallOptions.DEFAULT.withDeadlineAfter(TestCluster.TIMEOUT),
+          request);
     } finally {
       channel.shutdownNow();
     }
@@ -57,7 +67,8 @@ enum ClientInterface {
   private static String[] createArguments(Message request) {
     List<String> command =
         switch (request) {
-          case EdgeTtl ttl when ttl.getTtlMs() == 0 -> List.of("admin", "ttl", "remove", ttl.getLabel());
+          case EdgeTtl ttl when ttl.getTtlMs() == 0 ->
+              List.of("admin", "ttl", "remove", ttl.getLabel());
           case EdgeTtl ttl -> List.of("admin", "ttl", "set", ttl.getLabel(), ttl.getTtlMs() + "ms");
           case ListEdgeTtlsRequest _ -> List.of("admin", "ttl", "list");
           default -> List.of("write", "--json", ProtoJson.toText(request));
@@ -66,6 +77,7 @@ enum ClientInterface {
   }
 
   private static Message parseResponse(ApiMethod method, String json) {
-    return ProtoJson.parse(json.getBytes(UTF_8), method.responsePrototype().newBuilderForType()).build();
+    return ProtoJson.parse(json.getBytes(UTF_8), method.responsePrototype().newBuilderForType())
+        .build();
   }
 }

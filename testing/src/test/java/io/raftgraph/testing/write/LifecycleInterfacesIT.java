@@ -1,29 +1,29 @@
 package io.raftgraph.testing.write;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import static io.raftgraph.testing.write.GraphFixture.createAccount;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.EdgeTtl;
-import java.util.List;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
-import java.util.Map;
 import io.raftgraph.protocol.v1.Mutation;
-import io.raftgraph.client.Mutations;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import io.raftgraph.protocol.v1.MutationResult.Outcome;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.raftgraph.testing.write.GraphFixture.createAccount;
-import static org.awaitility.Awaitility.await;
-
-import io.raftgraph.protocol.v1.Change.Cause;
-import io.raftgraph.protocol.v1.MutationResult.Outcome;
 import io.raftgraph.testing.process.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -49,13 +49,17 @@ class LifecycleInterfacesIT {
     VertexId hub = createAccount("expiring-" + api);
     EdgeTtl ttl = EdgeTtl.newBuilder().setLabel("session-" + api).setTtlMs(3_600_000).build();
     graph.putStar(hub, ttl.getLabel(), 10);
-    cluster.getClient().write(Mutations.putEdge(hub, ttl.getLabel(), createAccount("recent"), "", Map.of()));
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(hub, ttl.getLabel(), createAccount("recent"), "", Map.of()));
 
     assertThat(api.sendRequest(cluster, ttl)).isEqualTo(ttl);
 
     assertThat(listTtls(api)).containsExactly(ttl);
     await().atMost(TestCluster.TIMEOUT).until(() -> readDeletes(hub).size() >= 20);
-    assertThat(readDeletes(hub)).hasSize(20).allMatch(change -> change.getCause() == Cause.EXPIRY && change.hasBefore());
+    assertThat(readDeletes(hub))
+        .hasSize(20)
+        .allMatch(change -> change.getCause() == Cause.EXPIRY && change.hasBefore());
     assertThat(graph.countEdges(hub)).isEqualTo(1);
     api.sendRequest(cluster, ttl.toBuilder().clearTtlMs().build());
     assertThat(listTtls(api)).isEmpty();
@@ -67,7 +71,8 @@ class LifecycleInterfacesIT {
     VertexId hub = createAccount("selected-" + api);
     graph.putStar(hub, "paid", 10);
     graph.putStar(hub, "used", 10);
-    Mutation.Builder delete = Mutations.deleteEdges(hub, DeleteEdges.Direction.IN, List.of("paid")).toBuilder();
+    Mutation.Builder delete =
+        Mutations.deleteEdges(hub, DeleteEdges.Direction.IN, List.of("paid")).toBuilder();
     delete.getDeleteEdgesBuilder().setFromMs(3).setToMs(7);
 
     assertThat(sendMutation(api, delete.build())).isEqualTo(Outcome.DELETED);
@@ -85,10 +90,11 @@ class LifecycleInterfacesIT {
   void eachKindOfErasureOmitsBeforeImages(ClientInterface api) {
     VertexId hub = writeErasableVertex("erased-" + api);
 
-    for (Mutation delete : List.of(
-        Mutations.deleteEdge(hub, "owns", createAccount("owned"), ""),
-        Mutations.deleteEdges(hub, DeleteEdges.Direction.OUT, List.of()),
-        Mutations.deleteVertex(hub))) {
+    for (Mutation delete :
+        List.of(
+            Mutations.deleteEdge(hub, "owns", createAccount("owned"), ""),
+            Mutations.deleteEdges(hub, DeleteEdges.Direction.OUT, List.of()),
+            Mutations.deleteVertex(hub))) {
       assertThat(sendMutation(api, Mutations.withErasure(delete))).isEqualTo(Outcome.DELETED);
     }
 
@@ -99,9 +105,20 @@ class LifecycleInterfacesIT {
   void writeCommandErasesWithoutJson() {
     VertexId hub = writeErasableVertex("options");
 
-    cluster.runCommand("write", "--source=account:options", "--label=owns", "--target=account:owned", "--delete", "--erase").requireSuccess();
+    cluster
+        .runCommand(
+            "write",
+            "--source=account:options",
+            "--label=owns",
+            "--target=account:owned",
+            "--delete",
+            "--erase")
+        .requireSuccess();
     assertThat(graph.countEdges(hub)).isEqualTo(20);
-    cluster.runCommand("write", "--vertex=account:options", "--delete-edges=in", "--label=paid", "--erase").requireSuccess();
+    cluster
+        .runCommand(
+            "write", "--vertex=account:options", "--delete-edges=in", "--label=paid", "--erase")
+        .requireSuccess();
     assertThat(graph.countEdges(hub)).isEqualTo(16);
     cluster.runCommand("write", "--vertex=account:options", "--delete", "--erase").requireSuccess();
 
@@ -111,9 +128,11 @@ class LifecycleInterfacesIT {
   /** Writes a vertex with a property and 21 edges, of which 4 are incoming and "paid". */
   private static VertexId writeErasableVertex(String key) {
     VertexId hub = createAccount(key);
-    cluster.getClient().write(
-        Mutations.putVertex(hub, Map.of("name", "Ann")),
-        Mutations.putEdge(hub, "owns", createAccount("owned"), "", Map.of("share", 1)));
+    cluster
+        .getClient()
+        .write(
+            Mutations.putVertex(hub, Map.of("name", "Ann")),
+            Mutations.putEdge(hub, "owns", createAccount("owned"), "", Map.of("share", 1)));
     graph.putStar(hub, "paid", 9);
     graph.putStar(hub, "used", 11);
     return hub;
@@ -121,20 +140,34 @@ class LifecycleInterfacesIT {
 
   private static void assertErased(VertexId hub) {
     assertThat(cluster.getClient().get(hub).getFound()).isFalse();
-    assertThat(readDeletes(hub)).hasSize(2 * 21 + 1).allMatch(change -> change.getCause() == Cause.ERASURE && !change.hasBefore());
+    assertThat(readDeletes(hub))
+        .hasSize(2 * 21 + 1)
+        .allMatch(change -> change.getCause() == Cause.ERASURE && !change.hasBefore());
   }
 
   private static List<Change> readDeletes(VertexId vertex) {
-    return graph.readChanges(change -> !change.hasAfter()
-        && List.of(change.getVertex(), change.getEdge().getSource(), change.getEdge().getTarget()).contains(vertex));
+    return graph.readChanges(
+        change ->
+            !change.hasAfter()
+                && List.of(
+                        change.getVertex(),
+                        change.getEdge().getSource(),
+                        change.getEdge().getTarget())
+                    .contains(vertex));
   }
 
   private static List<EdgeTtl> listTtls(ClientInterface api) {
-    return ((ListEdgeTtlsResponse) api.sendRequest(cluster, ListEdgeTtlsRequest.getDefaultInstance())).getTtlsList();
+    return ((ListEdgeTtlsResponse)
+            api.sendRequest(cluster, ListEdgeTtlsRequest.getDefaultInstance()))
+        .getTtlsList();
   }
 
   private static Outcome sendMutation(ClientInterface api, Mutation mutation) {
-    WriteRequest request = WriteRequest.newBuilder().addMutations(mutation).setTimeoutMs((int) TestCluster.TIMEOUT.toMillis()).build();
+    WriteRequest request =
+        WriteRequest.newBuilder()
+            .addMutations(mutation)
+            .setTimeoutMs((int) TestCluster.TIMEOUT.toMillis())
+            .build();
     return ((WriteResponse) api.sendRequest(cluster, request)).getResults(0).getOutcome();
   }
 }

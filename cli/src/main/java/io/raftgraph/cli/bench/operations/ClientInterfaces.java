@@ -1,11 +1,10 @@
 package io.raftgraph.cli.bench.operations;
 
-import io.raftgraph.cli.MessageMethods;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
-import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
+import io.raftgraph.cli.MessageMethods;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
@@ -118,7 +117,8 @@ final class ClientInterfaces implements AutoCloseable {
   }
 
   private void sendThroughGrpc(Message request) {
-    MethodDescriptor<Message, Message> descriptor = MessageMethods.createDescriptor(findMethod(request));
+    MethodDescriptor<Message, Message> descriptor =
+        MessageMethods.createDescriptor(findMethod(request));
     ClientCalls.blockingServerStreamingCall(
             client.getChannel(node.getId()), descriptor, CallOptions.DEFAULT, request)
         .forEachRemaining(_ -> {});
