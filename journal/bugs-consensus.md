@@ -26,6 +26,12 @@
 | Override runs, 2 or more of 6,000 | **Divergence.** Two replicas had copied the log only up to the configuration before the override, and elected one another under it | Campaign only with an entry of the present epoch |
 | Simulator, 4 of 8,000 | With a small `repair.rate` a repair took over a minute. Each request reserved a whole chunk, and replies that ended with their segment were far smaller | Reserve the size of recent replies |
 | Override runs, seed 17500 | That first fix still deleted the replica once its group had three voters. After a power loss, recovery waited for it forever | Delete it only when a peer's applied configuration shows its removal |
+| Override runs, seed 51550 | **Divergence.** A power loss undid half of one replica's discard, while the other had forgotten the new epoch. The two resumed the replaced history | The new term is durable before any deletion. `override.md` has nine related bugs |
+| Simulator, seed 83397 | A shard stalled. Both followers needed entries of a corrupt segment of the leader, and the checkpoint that would supersede it needed their acknowledgement | A replica that cannot replace a segment writes a snapshot at its applied index, without a commit. A follower first applies the entries of its own WAL that a peer proves committed, which also saves the retained changes |
+| Override runs, seed 56750 | An override on a replica that was still backfilling lost the oldest entries. Only the leader gave them up, 5 s after its own backfill had reached them: a minute after a follower knew | Any replica reports such entries to the leader |
+| Reading the code for that one | **Retained changes were lost.** The leader gave up entries that a peer held in quarantined segments, because the backfill of that peer took over 5 s to reach them | A manifest says whether a quarantined segment holds the entry |
+| Override runs, 2 seeds | Giving up lost entries needed an answer from every member. A learner without a replica never answered, and its removal waited for the backfill | Only voters must answer |
+| Simulated disk, once it tracked mappings | A recycled snapshot file could be overwritten before its `munmap`. No reader was left, so nothing was damaged | Recycle it after the `munmap` |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |
 
@@ -57,11 +63,5 @@ A fourth change: seed 54340 waited for the log of an override that a power loss 
 from the applied entry, not from the replica's term. A model that did not write it found it as strict: the comparison of entries
 is unchanged, and a lasting override still advances the epoch with its first entry.
 
-## Open
-
-| Seed | Commit | Finding | Likely fix |
-|---|---|---|---|
-| 83397 | 9e83dc4 | A shard stalls. The leader's segment is corrupt, and both followers need later entries of that segment. Apparently no repair can use it, and the checkpoint that would supersede it cannot commit. The stall ended the run before the history check | Serve the intact records after the damage, or write a snapshot without a commit |
-| 51550, override run | 9e83dc4 | **Divergence in a replaced history.** A power loss undid one replica's deletion, while the other had deleted its data and forgotten the new epoch. With the overriding replica down, the two elected a leader in the old epoch | Persist the new epoch's term when discarding |
-| 56750, override run | 9e83dc4 | All three replicas wait for a backfill that stops advancing. Not traced | |
-| 28390, override run | b8eb11b | A move and its backfill had not ended at the timeout. Not traced; the seed passes at 9e83dc4, where it is another run | |
+Seed 28390 of the override runs at b8eb11b ended with an unfinished move and backfill. It was not replayed; the
+two backfill stalls above have that symptom.

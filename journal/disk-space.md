@@ -18,5 +18,8 @@ frees space; it now includes the largest replica. And expired log could wait 4 s
 One full follower now refuses the puts of its shards, although the other two could go on. That was preferred to losing a
 replica silently. Stopping the node resumes writes within 3 s.
 
+`memory.limit` had the same gap and now travels in the same report. Disks that are too full to store a vote leave a shard
+without a leader; the coordinator then turns `NO_QUORUM` into `STORAGE_FULL`, if a majority is connected and the reports explain it.
+
 Checked once: three nodes loaded 7.2M edges and ran payments for 70 s with default settings on a 252 GB file system with 5.7 GB free.
 Free space fell to 1.4 GB and recovered to 2.0 GB. No put was refused.

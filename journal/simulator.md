@@ -14,6 +14,11 @@ and then replayed a batch under another filter.
 A seed costs about 0.27 s of CPU, JIT compilation included (1,000 seeds: 276 s on a shared machine), for
 about 1,200 requests and 23 faults. The profile is flat.
 
+## Native memory
+
+The process grew by 0.4 MB per seed. Runs without crashes returned every pooled block (50 runs), so a running node does not leak. A
+simulated crash dropped the queued background tasks that free memory, and closing an engine kept the views of running bootstraps.
+
 ## Planted bugs
 
 Each bug was a temporary patch, run on seeds 1 to 1,000 just before commit cfac384. The counts leave out the

@@ -232,6 +232,9 @@ final class SegmentRestorer implements ReplicaListener {
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
     Receiver receiver = Receiver.of(replica);
     List<Integer> peers = receiver.selectPeers(replica.getRaft().configuration().members());
+    // Learners need not answer. An override turns dead voters into learners, whose removal waits
+    // for the backfill.
+    List<Integer> voters = receiver.selectPeers(replica.getRaft().configuration().voters());
     ManifestQuery.start(
         receiver,
         peers,
@@ -240,7 +243,7 @@ final class SegmentRestorer implements ReplicaListener {
           countMiss(
               replica,
               index,
-              manifests.size() == peers.size()
+              manifests.stream().map(Manifest::nodeId).toList().containsAll(voters)
                   && manifests.stream()
                       .allMatch(
                           manifest ->

@@ -3,18 +3,25 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's view of the disks of all nodes. Every replica of a shard stores the same data, so the
- * smallest disk decides what a leader admits and retains. A node that stops reporting is ignored.
+ * One loop's view of the disks and memory limits of all nodes. Every replica of a shard stores the
+ * same data, so the smallest disk decides what a leader admits and retains. A node that stops
+ * reporting is ignored.
  */
 public final class ClusterDisks {
   private static final MessageType DISK_REPORT = new MessageType(124);
@@ -22,7 +29,7 @@ public final class ClusterDisks {
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Report(long spareBytesPerReplica, long expiryNs) {}
+  private record Report(boolean isDiskFull, long spareBytesPerReplica, long expiryNs) {}
 
   private final EngineLoop loop;
   private final Topology topology;
@@ -30,6 +37,7 @@ public final class ClusterDisks {
   private final Map<Integer, Report> reportsByNode = new HashMap<>();
   private final BitSet fullPeers = new BitSet();
   private final BitSet shardPeers = new BitSet();
+  private BooleanSupplier isMemoryFull = () -> false;
   private long hostReplicaCount;
   private long nextReportNs;
   private boolean hasReportedFull;
@@ -47,31 +55,66 @@ public final class ClusterDisks {
           }
         });
     if (loop.getIndex() == 0) {
-      loop.getMessenger()
-          .register(
-              DISK_REPORT,
-              (nodeId, _, _, body) -> onReport(nodeId, body.readBoolean(), body.readVarint()));
+      loop.getMessenger().register(DISK_REPORT, (nodeId, _, _, body) -> onReport(nodeId, body));
       loop.scheduleRepeating(CHECK_INTERVAL_NS, this::sendReportIfDue);
     }
   }
 
-  /** Returns false if {@link #findFullNode} finds none for any shard. */
+  /** Sets the test of whether this node has reached {@code memory.limit}. */
+  public void setMemoryCheck(BooleanSupplier isMemoryFull) {
+    this.isMemoryFull = isMemoryFull;
+  }
+
+  /** Returns false if {@link #findFullError} finds none for any shard. */
   public boolean hasFullNode() {
-    return localDisk.isFull() || !fullPeers.isEmpty();
+    return isLocalNodeFull() || !fullPeers.isEmpty();
   }
 
   /**
-   * Returns a voter of {@code shard} whose disk is below its reserve, or {@link Topology#NO_NODE}.
+   * Returns STORAGE_FULL if a voter of {@code shard} is below its disk reserve or above its memory
+   * limit.
    */
-  public int findFullNode(int shard) {
+  public @Nullable ErrorDetail findFullError(int shard) {
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
-      if (nodeId == loop.getNodeId()
-          ? localDisk.isFull()
-          : findReport(nodeId) != null && fullPeers.get(nodeId)) {
-        return nodeId;
+      if (isDiskFull(nodeId)) {
+        return Errors.createDetail(
+            ErrorCode.STORAGE_FULL,
+            "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
+                .formatted(nodeId, shard));
+      }
+      if (nodeId == loop.getNodeId() ? isMemoryFull.getAsBoolean() : fullPeers.get(nodeId)) {
+        return Errors.createDetail(
+            ErrorCode.STORAGE_FULL,
+            "node %d, a replica of shard %d, has reached memory.limit; add memory or nodes, then retry"
+                .formatted(nodeId, shard));
       }
     }
-    return Topology.NO_NODE;
+    return null;
+  }
+
+  /**
+   * Returns STORAGE_FULL instead of a NO_QUORUM that full disks explain: they can store no vote or
+   * entry.
+   */
+  public ErrorDetail explainFailure(int shard, ErrorDetail failure) {
+    if (failure.getCode() != ErrorCode.NO_QUORUM || !hasFullNode()) {
+      return failure;
+    }
+    List<Integer> voters = topology.getPlacement(shard).getNodesList();
+    List<Integer> connected = voters.stream().filter(topology::isConnected).toList();
+    long writableCount = connected.stream().filter(nodeId -> !isDiskFull(nodeId)).count();
+    return connected.size() > voters.size() / 2 && writableCount <= voters.size() / 2
+        ? Objects.requireNonNullElse(findFullError(shard), failure)
+        : failure;
+  }
+
+  private boolean isLocalNodeFull() {
+    return localDisk.isFull() || isMemoryFull.getAsBoolean();
+  }
+
+  private boolean isDiskFull(int nodeId) {
+    Report report = findReport(nodeId);
+    return nodeId == loop.getNodeId() ? localDisk.isFull() : report != null && report.isDiskFull();
   }
 
   /** Returns the least free space above the reserve that one replica of {@code shard} has. */
@@ -95,8 +138,11 @@ public final class ClusterDisks {
     return report;
   }
 
-  private void onReport(int nodeId, boolean isFull, long spareBytesPerReplica) {
-    Report report = new Report(spareBytesPerReplica, loop.getNowNs() + REPORT_LIFETIME_NS);
+  private void onReport(int nodeId, WireReader body) {
+    Report report =
+        new Report(body.readBoolean(), body.readVarint(), loop.getNowNs() + REPORT_LIFETIME_NS);
+    // Earlier releases do not report their memory.
+    boolean isFull = report.isDiskFull() || (body.hasRemaining() && body.readBoolean());
     loop.getNode()
         .broadcast(
             target -> {
@@ -107,7 +153,7 @@ public final class ClusterDisks {
   }
 
   private void sendReportIfDue() {
-    boolean isFull = localDisk.isFull();
+    boolean isFull = isLocalNodeFull();
     if (isFull == hasReportedFull && loop.getNowNs() < nextReportNs) {
       return;
     }
@@ -117,8 +163,9 @@ public final class ClusterDisks {
           && (isFull || hasReportedFull || shardPeers.get(node.getId()))) {
         loop.getMessenger()
             .sendToLoop(node.getId(), 0, DISK_REPORT)
-            .writeBoolean(isFull)
-            .writeVarint(localDisk.getSpareBytes() / hostReplicaCount);
+            .writeBoolean(localDisk.isFull())
+            .writeVarint(localDisk.getSpareBytes() / hostReplicaCount)
+            .writeBoolean(isMemoryFull.getAsBoolean());
       }
     }
     hasReportedFull = isFull;

@@ -61,6 +61,14 @@ public interface Platform {
 
   void runInBackground(Pool pool, Runnable task);
 
+  /**
+   * Runs {@code task}, which only frees native memory, so it may also run after the engine has
+   * closed.
+   */
+  default void freeInBackground(Runnable task) {
+    runInBackground(Pool.BULK, task);
+  }
+
   /** Pauses the calling background task, to throttle it. */
   void pauseBackgroundTask(long durationNs);
 

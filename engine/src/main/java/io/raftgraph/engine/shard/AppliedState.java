@@ -109,7 +109,7 @@ public final class AppliedState implements AutoCloseable {
       arena.close();
       throw e;
     }
-    return Snapshot.open(file, () -> platform.runInBackground(Platform.Pool.BULK, arena::close));
+    return Snapshot.open(file, platform::freeInBackground, arena::close);
   }
 
   public ShardState getState() {

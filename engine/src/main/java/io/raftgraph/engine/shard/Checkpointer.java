@@ -184,7 +184,7 @@ final class Checkpointer {
             loop.getMeterRegistry().counter("raftgraph.checkpoints").increment();
           }
           snapshot.ifPresent(Snapshot::release);
-          platform.runInBackground(Platform.Pool.BULK, checkpoint.frozenState()::close);
+          platform.freeInBackground(checkpoint.frozenState()::close);
           finish();
         },
         failure -> {

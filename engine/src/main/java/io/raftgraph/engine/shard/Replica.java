@@ -3,7 +3,6 @@ package io.raftgraph.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.PreparedEntry;
 import io.raftgraph.graph.state.ShardState;
@@ -389,11 +388,12 @@ public final class Replica {
 
   /** Frees native memory after the loop has stopped. */
   void freeMemory() {
+    replicas.notifyListeners(listener -> listener.freeMemory(this));
     checkpointer.discardFailedCheckpoint();
     applied.close();
   }
 
   private void closeInBackground(AppliedState state) {
-    loop.getNode().getPlatform().runInBackground(Platform.Pool.BULK, state::close);
+    loop.getNode().getPlatform().freeInBackground(state::close);
   }
 }

@@ -9,6 +9,9 @@ public interface ReplicaListener {
   /** Called before the replica's state is freed. A new replica of the shard may open later. */
   default void onClosed(Replica replica) {}
 
+  /** Called instead of {@link #onClosed} when the engine closes. The loop has stopped. */
+  default void freeMemory(Replica replica) {}
+
   /** Called after a change of term, role, leader, configuration or {@link Replica#isLeader}. */
   default void onRoleChanged(Replica replica) {}
 

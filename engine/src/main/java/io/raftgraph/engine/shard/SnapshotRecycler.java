@@ -30,6 +30,10 @@ final class SnapshotRecycler {
   private final Node node;
   private final Platform platform;
   private final FileSystem fileSystem;
+
+  /** Deleting such a file costs no more than one truncation step, or than deleting a segment. */
+  private final long maxSmallFileBytes;
+
   private final List<SpareFile> spareFiles = new ArrayList<>();
 
   /** Deletes the files of the previous start. Blocks. */
@@ -37,6 +41,9 @@ final class SnapshotRecycler {
     this.node = node;
     platform = node.getPlatform();
     fileSystem = platform.getFileSystem();
+    maxSmallFileBytes =
+        Math.min(
+            Truncation.STEP_BYTES, node.getConfig().settings().get(ShardSettings.SEGMENT_SIZE));
     for (String name : fileSystem.list(DIRECTORY)) {
       platform.runInBackground(Platform.Pool.BULK, () -> deleteFile(DIRECTORY + "/" + name));
     }
@@ -47,7 +54,7 @@ final class SnapshotRecycler {
    * snapshot} is released. Blocks.
    */
   void retireFile(String path, Snapshot snapshot) {
-    if (snapshot.getSizeBytes() <= Truncation.STEP_BYTES || !fileSystem.exists(path)) {
+    if (snapshot.getSizeBytes() <= maxSmallFileBytes || !fileSystem.exists(path)) {
       return;
     }
     SpareFile spare =
@@ -70,6 +77,7 @@ final class SnapshotRecycler {
     if (spare != null) {
       fileSystem.rename(spare.path(), path);
       fileSystem.syncDirectory(DIRECTORY);
+      platform.getMeterRegistry().counter("raftgraph.checkpoints.recycled.files").increment();
     }
   }
 

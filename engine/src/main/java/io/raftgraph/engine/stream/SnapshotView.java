@@ -58,7 +58,7 @@ final class SnapshotView {
 
   void release() {
     if (--referenceCount == 0) {
-      platform.runInBackground(Platform.Pool.BULK, closeGraph);
+      platform.freeInBackground(closeGraph);
     }
   }
 }

@@ -54,6 +54,11 @@ final class SnapshotViews implements ReplicaListener {
 
   @Override
   public void onClosed(Replica replica) {
+    freeMemory(replica);
+  }
+
+  @Override
+  public void freeMemory(Replica replica) {
     getViews(replica).values().forEach(SnapshotView::release);
     viewsByShard.remove(replica.getShard());
   }

@@ -89,7 +89,7 @@ final class ShardPart extends ShardCall {
                 ("shard %d did not confirm the write within timeout_ms (%s), and may still apply"
                         + " it; retry with the same request_id")
                     .formatted(shard, code))
-            : failure;
+            : operation.explainFailure(shard, failure);
     operation.onPartCompleted();
   }
 }

@@ -5,12 +5,12 @@ import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.retention.ClusterDisks;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.BitSet;
 
 /** Decides whether a shard's leader evaluates a request that has no outcome yet. */
@@ -18,7 +18,7 @@ final class WriteAdmission {
   private static final long MAX_DELETION_BYTES = 4 << 20;
 
   private final ClusterClock clock;
-  private final MemoryLimit memoryLimit;
+
   private final ClusterDisks disks;
   private final long windowMs;
   private final long maxOutcomeBytes;
@@ -28,8 +28,8 @@ final class WriteAdmission {
   WriteAdmission(EngineLoop loop) {
     Settings settings = loop.getSettings();
     clock = loop.getServices().get(ClusterClock.class);
-    memoryLimit = MemoryLimit.install(loop);
     disks = loop.getServices().get(ClusterDisks.class);
+    disks.setMemoryCheck(MemoryLimit.install(loop)::isExceeded);
     windowMs = settings.get(Writes.DEDUPLICATION_WINDOW).toMillis();
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);
@@ -48,6 +48,10 @@ final class WriteAdmission {
   }
 
   void checkCapacity(Replica leader, MirrorSender sender, MutationSummary summary) {
+    if (summary.hasPut() && disks.hasFullNode()) {
+      checkStorage(leader.getShard());
+      summary.targetShards().stream().forEach(this::checkStorage);
+    }
     if (leader.getEvaluator().getPendingBytes() >= maxUncommittedBytes) {
       throw createOverloadError(leader, "uncommitted entries exceed write.uncommitted.size");
     }
@@ -58,31 +62,15 @@ final class WriteAdmission {
       throw createOverloadError(leader, "the queue of delete_vertex and delete_edges is full");
     }
     if (summary.hasPut()) {
-      checkStorage(leader, summary.targetShards());
+
       checkOutbox(leader, sender, summary.targetShards());
     }
   }
 
-  private void checkDisks(int shard) {
-    int fullNodeId = disks.findFullNode(shard);
-    if (fullNodeId != Topology.NO_NODE) {
-      throw new RaftGraphException(
-          ErrorCode.STORAGE_FULL,
-          "node %d, a replica of shard %d, has less free disk space than disk.reserve; free space or lower the retention, then retry"
-              .formatted(fullNodeId, shard));
-    }
-  }
-
-  private void checkStorage(Replica leader, BitSet targetShards) {
-    if (disks.hasFullNode()) {
-      checkDisks(leader.getShard());
-      targetShards.stream().forEach(this::checkDisks);
-    }
-    if (memoryLimit.isExceeded()) {
-      throw new RaftGraphException(
-          ErrorCode.STORAGE_FULL,
-          "the leader of shard %d has reached memory.limit; add memory or nodes, then retry"
-              .formatted(leader.getShard()));
+  private void checkStorage(int shard) {
+    ErrorDetail error = disks.findFullError(shard);
+    if (error != null) {
+      throw new RaftGraphException(error);
     }
   }
 

@@ -2,6 +2,7 @@ package io.raftgraph.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.retention.ClusterDisks;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -118,6 +119,14 @@ final class WriteOperation {
         .skip(partIndex)
         .findFirst()
         .orElseThrow();
+  }
+
+  ErrorDetail explainFailure(int shard, ErrorDetail failure) {
+    return coordinator
+        .getLoop()
+        .getServices()
+        .get(ClusterDisks.class)
+        .explainFailure(shard, failure);
   }
 
   void onPartCompleted() {

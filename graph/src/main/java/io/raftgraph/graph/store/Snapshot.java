@@ -4,6 +4,7 @@ import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ public final class Snapshot extends GraphView {
   public static final int FORMAT_VERSION = 4;
 
   static final Snapshot EMPTY =
-      new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty(), () -> {});
+      new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty(), Runnable::run, () -> {});
 
   final SnapshotContent content;
   final SnapshotFooter footer;
@@ -28,17 +29,20 @@ public final class Snapshot extends GraphView {
   private final ReferenceCount references;
   private volatile Runnable releaseListener = () -> {};
 
-  private Snapshot(SnapshotContent content, SnapshotFooter footer, Runnable unmap) {
+  private Snapshot(
+      SnapshotContent content, SnapshotFooter footer, Executor executor, Runnable unmap) {
     super(new Delta[0], footer.labels(), footer.propertyPrefixes());
     this.content = content;
     this.footer = footer;
     vertexSlotBytes = VertexTable.getSlotBytes(content.listIndex, footer.tableOffset());
     references =
         new ReferenceCount(
-            () -> {
-              unmap.run();
-              releaseListener.run();
-            });
+            () ->
+                executor.execute(
+                    () -> {
+                      unmap.run();
+                      releaseListener.run();
+                    }));
   }
 
   /**
@@ -48,9 +52,17 @@ public final class Snapshot extends GraphView {
    * @param unmap runs on the thread that releases the last reference, or at once if opening fails
    */
   public static Snapshot open(ChecksummedFile file, Runnable unmap) {
+    return open(file, Runnable::run, unmap);
+  }
+
+  /**
+   * Like {@link #open(ChecksummedFile, Runnable)}, but the last release runs {@code unmap} on
+   * {@code executor}.
+   */
+  public static Snapshot open(ChecksummedFile file, Executor executor, Runnable unmap) {
     try {
       SnapshotContent content = SnapshotContent.open(file);
-      return new Snapshot(content, SnapshotFooter.readFrom(content), unmap);
+      return new Snapshot(content, SnapshotFooter.readFrom(content), executor, unmap);
     } catch (RuntimeException e) {
       unmap.run();
       throw e;
@@ -71,7 +83,7 @@ public final class Snapshot extends GraphView {
     references.release();
   }
 
-  /** Sets the task that runs after the last reference is released. The caller holds a reference. */
+  /** Sets the task that runs after the file is unmapped. The caller holds a reference. */
   public void setReleaseListener(Runnable listener) {
     releaseListener = listener;
   }

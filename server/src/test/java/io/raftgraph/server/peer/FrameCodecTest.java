@@ -37,6 +37,22 @@ class FrameCodecTest {
   }
 
   @Test
+  void frameWithAnyFlippedBitIsNotDelivered() {
+    for (int bit = 0; bit < frame.length * Byte.SIZE; bit++) {
+      byte[] damaged = frame.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      EmbeddedChannel receiver = new EmbeddedChannel();
+      FrameCodec.install(
+          receiver, (payload, length) -> payloads.add(new String(payload, 0, length, UTF_8)));
+
+      receiver.writeInbound(Unpooled.wrappedBuffer(damaged, frame));
+
+      assertThat(payloads).as("payloads after a flip of bit %d", bit).isEmpty();
+      receiver.finishAndReleaseAll();
+    }
+  }
+
+  @Test
   void flippedBitClosesTheConnection() {
     frame[frame.length - 1] ^= 1;
 

@@ -90,6 +90,7 @@ final class SimulatedFile implements StorageFile {
     synchronized (fileSystem) {
       MemorySegment copy = arena.allocate(getSize(), MAPPING_ALIGNMENT);
       MemorySegment.copy(inode.getArray(), 0, copy, ValueLayout.JAVA_BYTE, 0, inode.getSize());
+      inode.addMapping(() -> processId == fileSystem.getProcessId() && arena.scope().isAlive());
       return copy.asReadOnly();
     }
   }

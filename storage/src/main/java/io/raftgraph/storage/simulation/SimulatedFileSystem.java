@@ -1,7 +1,5 @@
 package io.raftgraph.storage.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.file.StorageFullException;
@@ -43,9 +41,10 @@ public final class SimulatedFileSystem implements FileSystem {
       }
     }
 
+    /** A rename is atomic, so a sync of either directory makes it durable. */
     boolean isIn(String directory) {
-      return FileSystem.getParent(target != null ? target : requireNonNull(source))
-          .equals(directory);
+      return (source != null && FileSystem.getParent(source).equals(directory))
+          || (target != null && FileSystem.getParent(target).equals(directory));
     }
   }
 
@@ -60,6 +59,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private final Map<String, Object> lockOwners = new HashMap<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long mutationsUntilCrash = Long.MAX_VALUE;
+  private final Map<String, Integer> crashCountsByRenameDirectory = new HashMap<>();
   private boolean nextSyncFails;
   private int processId;
 
@@ -101,6 +101,10 @@ public final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public synchronized void rename(String source, String target) {
+    Integer mutationCount = crashCountsByRenameDirectory.remove(FileSystem.getParent(source));
+    if (mutationCount != null) {
+      scheduleCrash(mutationCount);
+    }
     applyChange(new DirectoryChange(source, target, getInode(source)));
   }
 
@@ -188,10 +192,16 @@ public final class SimulatedFileSystem implements FileSystem {
     mutationsUntilCrash = mutationCount;
   }
 
+  /** Calls {@link #scheduleCrash} just before the next rename of a file in {@code directory}. */
+  public synchronized void scheduleCrashAtRename(String directory, int mutationCount) {
+    crashCountsByRenameDirectory.put(directory, mutationCount);
+  }
+
   /** Closes all files, releases locks and cancels scheduled faults. Unsynced data stays cached. */
   public synchronized void crashProcess() {
     processId++;
     lockOwners.clear();
+    crashCountsByRenameDirectory.clear();
     mutationsUntilCrash = Long.MAX_VALUE;
     nextSyncFails = false;
   }

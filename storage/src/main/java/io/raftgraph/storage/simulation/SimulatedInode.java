@@ -3,6 +3,7 @@ package io.raftgraph.storage.simulation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class SimulatedInode {
 
   private final List<Modification> unsynced = new ArrayList<>();
   private final Content durable;
+  private final List<BooleanSupplier> mappings = new ArrayList<>();
   private Content cached;
 
   SimulatedInode(byte[] content) {
@@ -70,7 +72,19 @@ final class SimulatedInode {
     modify(new Modification(size, null));
   }
 
+  /**
+   * Forbids modifications while {@code isMapped} holds. A simulated mapping is a copy, which would
+   * hide them.
+   */
+  void addMapping(BooleanSupplier isMapped) {
+    mappings.add(isMapped);
+  }
+
   private void modify(Modification modification) {
+    mappings.removeIf(isMapped -> !isMapped.getAsBoolean());
+    if (!mappings.isEmpty()) {
+      throw new AssertionError("a file is modified while it is mapped");
+    }
     cached.apply(modification);
     unsynced.add(modification);
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,10 @@ final class Machine {
   final SimulatedFileSystem witnessDisk = new SimulatedFileSystem();
 
   @Nullable SimulatedProcess process;
+
+  /** Replaces the cluster's settings from the node's next start on. */
+  @Nullable Settings settings;
+
   long wallClockOffsetMs;
   long diskDelayNs;
 

@@ -2,12 +2,14 @@ package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorLink;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.raft.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * A run in which an operator overrides groups under faults, also while their majority lives. Saved
@@ -61,7 +63,10 @@ final class OverrideSimulation {
     faults.healCluster();
     clients.stopLoad();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
-    Convergence.awaitSettlement(cluster, clients, this::findUndeliveredOutboxes);
+    Convergence.awaitSettlement(
+        cluster,
+        clients,
+        () -> Stream.concat(findUndeliveredOutboxes().stream(), findDifferingMaps()).toList());
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
   }
@@ -91,6 +96,21 @@ final class OverrideSimulation {
             cluster.coverage.increment("override.accepted");
           }
         });
+  }
+
+  private Stream<String> findDifferingMaps() {
+    ClusterMap newest =
+        cluster
+            .findNewestTopology()
+            .map(topology -> topology.getClusterMap())
+            .orElse(ClusterMap.getDefaultInstance());
+    return newest.getNodesList().stream()
+        .map(node -> cluster.getMachine(node.getId()))
+        .filter(
+            machine ->
+                machine.process == null
+                    || !machine.process.getTopology().getClusterMap().equals(newest))
+        .map(machine -> machine + " lacks the newest map");
   }
 
   private List<String> findUndeliveredOutboxes() {

@@ -15,9 +15,11 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +42,7 @@ final class SimulatedProcess implements Platform {
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
   private final Set<Runnable> exitListeners = new LinkedHashSet<>();
   private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+  private final List<Runnable> pendingFrees = new ArrayList<>();
   private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
   private long monotonicOffsetNs;
@@ -61,7 +64,10 @@ final class SimulatedProcess implements Platform {
   }
 
   NodeConfig createConfig() {
-    return new NodeConfig(machine.nodeId, wakeTimesNs.length, cluster.settings);
+    return new NodeConfig(
+        machine.nodeId,
+        wakeTimesNs.length,
+        Objects.requireNonNullElse(machine.settings, cluster.settings));
   }
 
   void startEngine(Supplier<Engine> factory) {
@@ -159,6 +165,10 @@ final class SimulatedProcess implements Platform {
     if (engine != null) {
       engine.close();
     }
+    // The operating system would reclaim this memory.
+    while (!pendingFrees.isEmpty()) {
+      pendingFrees.removeLast().run();
+    }
     meterRegistry.forEachMeter(
         meter -> {
           if (meter instanceof Counter counter) {
@@ -238,6 +248,17 @@ final class SimulatedProcess implements Platform {
     long meanDelayNs =
         machine.diskDelayNs + (pool == Pool.IO ? 0 : 4 * cluster.profile.diskDelayNs());
     scheduler.scheduleRandomly(meanDelayNs, () -> runOnNode(task));
+  }
+
+  @Override
+  public void freeInBackground(Runnable task) {
+    pendingFrees.add(task);
+    runInBackground(
+        Pool.BULK,
+        () -> {
+          pendingFrees.remove(task);
+          task.run();
+        });
   }
 
   @Override

@@ -56,6 +56,19 @@ class HistoryLossTest {
     shard.healAndCheck();
   }
 
+  @Test
+  void survivorOfAnOverrideGivesUpEntriesWithoutTheDeadMembers() {
+    installSnapshot(follower, true);
+    shard.stopNode(leader);
+    shard.stopNode(otherFollower);
+    shard.forceLeader(follower, 0);
+
+    try (Simulation _ = shard.simulation) {
+      shard.runUntil(() -> shard.getFloorIndex(follower) > 1);
+      assertThat(shard.getFloorIndex(follower)).isEqualTo(getFirstIndex(follower));
+    }
+  }
+
   private void installSnapshot(Machine machine, boolean wipesDisk) {
     if (wipesDisk) {
       // Refused until the previously wiped node has recovered.

@@ -2,11 +2,8 @@ package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Message;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.ForceLeaderRequest;
-import java.util.ArrayList;
+import io.raftgraph.protocol.v1.MembershipChange;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -35,6 +32,35 @@ class OverrideFailureTest {
     }
   }
 
+  @Test
+  void mapOfOverriddenMetadataGroupSupersedesLaterVersionsOfTheOldHistory() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    SimulatedCluster cluster = shard.cluster;
+    Machine survivor = cluster.getMachine(3);
+    shard.stopNode(survivor);
+    shard.scheduler.runFor(2 * SECOND_NS);
+    for (int nodeId : List.of(2, 1, 2)) {
+      MembershipChange.Builder change = MembershipChange.newBuilder();
+      change.getPreferLeaderBuilder().setNode(nodeId);
+      ScriptedShard.callSuccessfully(cluster, cluster.getMachine(1), change.build());
+    }
+    shard.scheduler.runFor(SECOND_NS);
+    cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+    shard.startNode(survivor);
+    shard.forceLeader(survivor, 1);
+
+    cluster.getOtherMachines(survivor).forEach(shard::startNode);
+
+    shard.runUntil(
+        () ->
+            cluster.getProcesses().stream()
+                    .map(process -> process.getTopology().getClusterMap())
+                    .distinct()
+                    .count()
+                == 1);
+    shard.healAndCheck();
+  }
+
   private static void interruptDiscard(SimulatedCluster cluster, long powerLossDelayNs) {
     Scheduler scheduler = cluster.scheduler;
     Clients clients = new Clients(cluster);
@@ -47,7 +73,7 @@ class OverrideFailureTest {
     // The first override leaves nodes 1 and 2 as all the voters, so they can elect without node 3.
     cluster.crashNode(survivor, UNTIL_HEALED_NS);
     cluster.crashNode(cluster.getMachine(2), 3 * SECOND_NS);
-    overrideShard(cluster, first);
+    ScriptedShard.forceLeader(cluster, first, 0);
     assertThat(
             scheduler.runUntil(
                 () ->
@@ -64,7 +90,7 @@ class OverrideFailureTest {
 
     faults.injectFault(Fault.ISOLATION, survivor, 3 * SECOND_NS);
     survivor.downUntilNs = 0;
-    overrideShard(cluster, survivor);
+    ScriptedShard.forceLeader(cluster, survivor, 0);
     Replica replaced = first.process.findReplica(0);
     while (!replaced.isClosed()) {
       scheduler.runFor(DELAY_NS / 5);
@@ -79,17 +105,5 @@ class OverrideFailureTest {
     Convergence.awaitSettlement(cluster, clients, List::of);
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
-  }
-
-  private static void overrideShard(SimulatedCluster cluster, Machine machine) {
-    cluster.scheduler.runFor(2 * SECOND_NS);
-    List<Message> results = new ArrayList<>();
-    ClientConnection.sendRequest(
-        cluster,
-        machine.process,
-        ForceLeaderRequest.newBuilder().setNode(machine.nodeId).setAcceptDataLoss(true).build(),
-        results::add);
-    cluster.scheduler.runUntil(() -> !results.isEmpty(), SECOND_NS);
-    assertThat(results).singleElement().isNotInstanceOf(ErrorDetail.class);
   }
 }

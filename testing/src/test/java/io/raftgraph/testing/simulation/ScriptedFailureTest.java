@@ -3,6 +3,8 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -11,6 +13,7 @@ import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -122,6 +125,19 @@ class ScriptedFailureTest {
   }
 
   @Test
+  void powerLossAtEachStepOfSnapshotRecyclingDamagesNoSnapshot() {
+    for (int mutationCount = 0; mutationCount < 16; mutationCount++) {
+      runUntil(() -> follower.process != null);
+      SimulatedProcess process = follower.process;
+      follower.disk.scheduleCrashAtRename("recycled", mutationCount);
+      runUntil(() -> !process.isAlive());
+      cluster.cutPower(follower, 0);
+      assertThat(follower.disk.list("shards/0")).anyMatch(name -> name.endsWith(".snapshot"));
+    }
+    assertThat(coverage.getCounts()).doesNotContainKey("raftgraph.replicas.quarantined");
+  }
+
+  @Test
   void fullDisksRefuseWritesUntilSpaceReturns() {
     for (Machine machine : cluster.getMachines()) {
       simulation.faults.injectFault(Fault.FULL_DISK, machine, UNTIL_HEALED_NS);
@@ -130,6 +146,55 @@ class ScriptedFailureTest {
 
     assertThat(((ErrorDetail) callNode(leader, createWrite())).getCode())
         .isEqualTo(ErrorCode.STORAGE_FULL);
+  }
+
+  @Test
+  void fullDisksThatPreventAnElectionAreReportedAsStorageFull() {
+    for (Machine machine : cluster.getMachines()) {
+      simulation.faults.injectFault(Fault.FULL_DISK, machine, UNTIL_HEALED_NS);
+      machine.disk.setCapacityBytes(0);
+    }
+    // Elections use up the rest of the WAL files.
+    for (int round = 0; round < 200 && !findLeaders().isEmpty(); round++) {
+      cluster.network.resetConnections(findLeaders().getFirst());
+      scheduler.runFor(3 * SECOND_NS);
+    }
+
+    assertThat(findLeaders()).isEmpty();
+    for (Machine machine : cluster.getMachines()) {
+      assertThat(((ErrorDetail) callNode(machine, createWrite())).getCode())
+          .isEqualTo(ErrorCode.STORAGE_FULL);
+    }
+  }
+
+  @Test
+  void followerAtItsMemoryLimitRefusesPutsUntilItStops() {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.put("memory.limit", "1KiB");
+    follower.settings = new Settings(settings, Engine.SETTINGS);
+    cluster.crashNode(follower, 0);
+    scheduler.runFor(3 * SECOND_NS);
+    follower.settings = null;
+
+    ErrorDetail refusal = (ErrorDetail) callNode(leader, createWrite());
+    assertThat(refusal.getCode()).isEqualTo(ErrorCode.STORAGE_FULL);
+    assertThat(refusal.getMessage()).contains(follower.toString(), "memory.limit");
+
+    cluster.crashNode(follower, UNTIL_HEALED_NS);
+    scheduler.runFor(4 * SECOND_NS);
+    assertThat(callNode(leader, createWrite())).isInstanceOf(WriteResponse.class);
+  }
+
+  @Test
+  void throughputHoldsWhileANodeReturnsAfterTenMinutes() {
+    cluster.crashNode(follower, 600 * SECOND_NS);
+    long steadyWritesPerSecond = countSuccessfulWrites(600 * SECOND_NS) / 600;
+
+    for (int second = 0; second < 10; second++) {
+      assertThat(countSuccessfulWrites(SECOND_NS)).isGreaterThan(steadyWritesPerSecond / 2);
+    }
+    assertThat(coverage.getCounts()).containsKey("replica.state_replaced");
+    assertThat(follower.process.findReplica(0).getLagMs()).isLessThan(1000);
   }
 
   @Test
@@ -187,6 +252,12 @@ class ScriptedFailureTest {
     restoreLink.run();
 
     assertThat(result).isInstanceOf(WriteResponse.class);
+  }
+
+  private long countSuccessfulWrites(long durationNs) {
+    long initialCount = coverage.getCounts().get("write.ok");
+    scheduler.runFor(durationNs);
+    return coverage.getCounts().get("write.ok") - initialCount;
   }
 
   private Message createWrite() {

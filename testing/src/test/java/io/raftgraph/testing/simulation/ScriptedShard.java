@@ -3,8 +3,12 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -66,6 +70,30 @@ final class ScriptedShard {
         machine.process,
         simulation.clients.workload.createWritesOfAllVertices().getFirst(),
         _ -> {});
+  }
+
+  void forceLeader(Machine machine, int shard) {
+    forceLeader(cluster, machine, shard);
+  }
+
+  /** Waits until the replica has lost its leader, and runs the operator's override on it. */
+  static void forceLeader(SimulatedCluster cluster, Machine machine, int shard) {
+    cluster.scheduler.runFor(2 * SECOND_NS);
+    callSuccessfully(
+        cluster,
+        machine,
+        ForceLeaderRequest.newBuilder()
+            .setShard(shard)
+            .setNode(machine.nodeId)
+            .setAcceptDataLoss(true)
+            .build());
+  }
+
+  static void callSuccessfully(SimulatedCluster cluster, Machine machine, Message request) {
+    List<Message> results = new ArrayList<>();
+    ClientConnection.sendRequest(cluster, machine.process, request, results::add);
+    cluster.scheduler.runUntil(() -> !results.isEmpty(), SECOND_NS);
+    assertThat(results).singleElement().isNotInstanceOf(ErrorDetail.class);
   }
 
   double sumCounters(String name) {
