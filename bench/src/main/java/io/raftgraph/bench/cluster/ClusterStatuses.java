@@ -34,9 +34,7 @@ public final class ClusterStatuses {
   }
 
   private static boolean isCurrent(ReplicaStatus replica) {
-    return (replica.getRole() == ReplicaStatus.Role.LEADER
-            || replica.getRole() == ReplicaStatus.Role.FOLLOWER)
-        && !replica.hasRepair()
+    return ReplicaStatuses.isActiveVoter(replica)
         && replica.getLagEntries() <= MAX_CURRENT_LAG_ENTRIES;
   }
 }

@@ -20,10 +20,7 @@ public final class ClusterReadiness {
     return shard.getLeader() != 0
         && shard.getReplicasList().stream()
             .allMatch(
-                replica ->
-                    !replica.hasRepair()
-                        && (replica.getRole() == ReplicaStatus.Role.LEADER
-                            || replica.getRole() == ReplicaStatus.Role.FOLLOWER));
+                ReplicaStatuses::isActiveVoter);
   }
 
   /** Returns whether the node at {@code address} reports every shard as complete. */

@@ -91,9 +91,7 @@ public final class MembershipService {
   }
 
   private static boolean isCaughtUpVoter(ReplicaStatus replica) {
-    return (replica.getRole() == ReplicaStatus.Role.LEADER
-            || replica.getRole() == ReplicaStatus.Role.FOLLOWER)
-        && !replica.hasRepair()
+    return ReplicaStatuses.isActiveVoter(replica)
         && replica.getLagEntries() <= MAX_CAUGHT_UP_LAG_ENTRIES;
   }
 }

@@ -18,6 +18,7 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,13 @@ class OperationsIT {
     } finally {
       cluster.getNetwork().heal();
     }
+  }
+
+  @Test
+  void onlyTheOwnerCanReadADataDirectory() throws IOException {
+    Path dataDirectory = Path.of(cluster.getLauncher().getNode(1).dataDirectory());
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory))).isEqualTo("rwx------");
   }
 
   @Test
