@@ -8,8 +8,8 @@ import java.util.Map;
  * vote. Either is won with a majority of current voters, or with all voters.
  *
  * <p>Followers notice a leader's crash at the same instant. So that they do not split the vote, a
- * pre-candidate supports a rival only if the rival ranks higher, and then withdraws. Every second
- * attempt omits this tie-break, so that a rival that cannot win blocks nobody.
+ * pre-candidate supports another only if that has a higher priority, and then withdraws. Every
+ * second attempt omits this tie-break, so that a candidate that cannot win blocks nobody.
  */
 final class Election {
   private enum Phase {
@@ -24,7 +24,7 @@ final class Election {
   /** Whether each voter that supports this phase is current. */
   private final Map<Integer, Boolean> grants = new HashMap<>();
 
-  /** By rival, the last index at which this phase repeated its request. */
+  /** By candidate, the last index at which this phase repeated its request. */
   private final Map<Integer, Long> repeatedIndexes = new HashMap<>();
 
   private Phase phase = Phase.NONE;
@@ -122,11 +122,11 @@ final class Election {
           logOrder != 0
               ? logOrder
               : state.host.comparePreference(state.nodeId, envelope.senderId());
-      boolean outranksRival =
+      boolean hasHigherPriority =
           order < 0 || (order == 0 && state.incarnation() > envelope.senderIncarnation());
-      if (outranksRival) {
+      if (hasHigherPriority) {
         granted = false;
-        // The rival may have refused the first request because it still had a leader. It is
+        // The candidate may have refused the first request because it still had a leader. It is
         // repeated
         // once per log position: with different preferences, both sides would repeat it forever.
         Long repeatedIndex = repeatedIndexes.put(envelope.senderId(), state.log.lastIndex());

@@ -86,7 +86,7 @@ final class Followers {
 
   /**
    * Returns the last entry that every responsive member holds. Keeping entries in memory for a dead
-   * one would only burden the collector.
+   * one would only add garbage collection work.
    */
   long getReplicatedIndex() {
     long index = state.log.lastIndex();

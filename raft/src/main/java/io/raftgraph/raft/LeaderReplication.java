@@ -121,7 +121,7 @@ final class LeaderReplication {
   }
 
   /**
-   * A learner receives only committed entries. With the longest log it could veto a unanimous
+   * A learner receives only committed entries. With the longest log it could prevent a unanimous
    * election among replicas that count it as a voter, and it would not campaign itself.
    */
   private long getSendLimit(FollowerProgress member) {

@@ -138,7 +138,7 @@ public final class NodeStorage implements AutoCloseable {
       StorageOptions options) {
     String directory = ShardLog.getDirectory(shard);
     LogPosition end = recovery.getEnd();
-    // The WAL vouches for the other files: a missing, old or damaged one leaves a gap before it.
+    // The WAL validates the other files: a missing, old or damaged one leaves a gap before it.
     boolean hasGap = !walState.isReachedBy(end.index(), end.term());
     if (hasGap) {
       reportDataLoss(options, directory);
@@ -159,7 +159,7 @@ public final class NodeStorage implements AutoCloseable {
     LOG.warn("Saved data in {} is damaged or missing; it will be repaired from peers", directory);
   }
 
-  /** Returns what recovery found. {@link ShardLog#isCurrent} is the verdict for each replica. */
+  /** Returns what recovery found. {@link ShardLog#isCurrent} is the result for each replica. */
   public DiskState getDiskState() {
     return diskState;
   }

@@ -89,7 +89,8 @@ public final class ShardLog {
    */
   public void commitEntry(LogEntry entry, long timeMs) {
     segments.append(entry, timeMs);
-    // An entry that a repair copied is not in the WAL, which must not vouch for it before a sync.
+    // An entry that a repair copied is not in the WAL, which must not record it as durable before a
+    // sync.
     if (walState.startsWith(entry)) {
       walState.advanceBase(entry.index(), entry.term());
     }

@@ -1,5 +1,6 @@
 package io.raftgraph.bench.cluster;
 
+import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
 

@@ -3,8 +3,8 @@ package io.raftgraph.cli.cluster;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
-import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.protocol.v1.ShardStatus;
 import io.raftgraph.protocol.v1.StatusRequest;
@@ -18,9 +18,7 @@ public final class ClusterReadiness {
   /** Returns whether {@code shard} has a leader, and all its other replicas follow it. */
   public static boolean isComplete(ShardStatus shard) {
     return shard.getLeader() != 0
-        && shard.getReplicasList().stream()
-            .allMatch(
-                ReplicaStatuses::isActiveVoter);
+        && shard.getReplicasList().stream().allMatch(ReplicaStatuses::isActiveVoter);
   }
 
   /** Returns whether the node at {@code address} reports every shard as complete. */

@@ -55,7 +55,7 @@ public final class VertexWriteLoad {
   }
 
   /** Returns whether write p99 met its limit. Stops the load as soon as it cannot. */
-  public boolean awaitVerdict() throws InterruptedException {
+  public boolean awaitTrialResult() throws InterruptedException {
     long allowedMissCount = schedule.getRate() * schedule.getDuration().toSeconds() / 100;
     driver.awaitCompletion(() -> latencies.getMissCount() > allowedMissCount);
     return latencies.getMissCount() <= allowedMissCount;

@@ -65,7 +65,7 @@ public final class JRaftComparison implements Callable<Integer> {
               new VertexWriteLoad(
                   workload, schedule, nextValue.getAndAdd(schedule.getOperationCount()));
           load.start(store);
-          boolean passed = load.awaitVerdict();
+          boolean passed = load.awaitTrialResult();
           LatencySummary latency = load.awaitLatencies().summarizeAll();
           System.err.printf(
               "%s %d/s: p50 %.1f, p99 %.1f ms%n",

@@ -29,12 +29,12 @@ final class MembershipChanges {
       case PREFER_LEADER ->
           preferLeader(
               map, change.getPreferLeader().getShard(), change.getPreferLeader().getNode());
-      case CHANGE_NOT_SET -> check(false, "the request names no change");
+      case CHANGE_NOT_SET -> checkArgument(false, "the request names no change");
     }
   }
 
   private static void addNode(MapEditor map, NodeInfo node) {
-    check(
+    checkArgument(
         !map.hasNode(node.getId()) || map.getNode(node.getId()).equals(node),
         "the cluster already has another node with the id " + node.getId());
     checkAddresses(map, node);
@@ -44,7 +44,7 @@ final class MembershipChanges {
 
   private static void updateNode(MapEditor map, NodeInfo node) {
     String rack = map.getNode(node.getId()).getRack();
-    check(
+    checkArgument(
         rack.equals(node.getRack()),
         "node "
             + node.getId()
@@ -61,7 +61,7 @@ final class MembershipChanges {
       ShardPlacement target =
           ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)).build();
       for (int member : target.getNodesList()) {
-        check(
+        checkArgument(
             !map.getNode(member).getDraining()
                 || map.findDestinations(target, member).findAny().isPresent(),
             "no node can take the replicas of node "
@@ -74,34 +74,35 @@ final class MembershipChanges {
   }
 
   private static void removeNode(MapEditor map, int nodeId) {
-    check(
+    checkArgument(
         !Placement.holdsReplica(map.build(), nodeId),
         "node " + nodeId + " still holds replicas; drain it first");
     map.removeNode(nodeId);
   }
 
   private static void preferLeader(MapEditor map, int shard, int nodeId) {
-    check(shard >= 0 && shard < map.getShardCount(), "shard must be below " + map.getShardCount());
+    checkArgument(
+        shard >= 0 && shard < map.getShardCount(), "shard must be below " + map.getShardCount());
     List<Integer> nodes = map.getPlacements().get(shard).getNodesList();
-    check(
+    checkArgument(
         nodes.contains(nodeId),
         "shard " + shard + " has its replicas on the nodes " + nodes + ", not on node " + nodeId);
     map.preferLeader(shard, nodeId);
   }
 
   private static void checkAddresses(MapEditor map, NodeInfo node) {
-    check(
+    checkArgument(
         Stream.of(node.getPeerAddress(), node.getGrpcAddress())
             .allMatch(ADDRESS.asMatchPredicate()),
         "peer_address and grpc_address must have the form HOST:PORT");
     for (NodeInfo other : map.getNodes()) {
-      check(
+      checkArgument(
           other.getId() == node.getId() || !other.getPeerAddress().equals(node.getPeerAddress()),
           "node " + other.getId() + " already has this peer_address");
     }
   }
 
-  private static void check(boolean isValid, String message) {
+  private static void checkArgument(boolean isValid, String message) {
     if (!isValid) {
       throw new RaftGraphException(ErrorCode.INVALID_ARGUMENT, message);
     }

@@ -4,6 +4,7 @@ import io.raftgraph.engine.metadata.StatusService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ReplicaStatus;

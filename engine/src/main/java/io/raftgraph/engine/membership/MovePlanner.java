@@ -28,7 +28,7 @@ final class MovePlanner {
 
   void planMoves() {
     for (int shard = 0; shard < map.getPlacements().size(); shard++) {
-      abandonStuckMove(shard);
+      abandonStalledMove(shard);
       for (int nodeId : map.getPlacements().get(shard).getNodesList()) {
         if (mustEvacuate(nodeId)) {
           startMove(shard, nodeId, Integer.MAX_VALUE);
@@ -48,7 +48,7 @@ final class MovePlanner {
    * The destination becomes the leaving node, and the shard's leader restores the earlier members.
    * It keeps its replica until then, because it may already vote.
    */
-  private void abandonStuckMove(int shard) {
+  private void abandonStalledMove(int shard) {
     ShardPlacement placement = map.getPlacements().get(shard);
     int joiningNode = placement.getJoiningNode();
     if (joiningNode != Topology.NO_NODE

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  */
 final class ManifestQuery {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-  private static final long STRAGGLER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long LATE_REPLY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final List<Manifest> manifests = new ArrayList<>();
   private final Consumer<List<Manifest>> onResult;
@@ -43,7 +43,7 @@ final class ManifestQuery {
                   reply -> {
                     query.manifests.add(Manifest.read(reply));
                     if (query.manifests.getLast().isLeader()) {
-                      loop.schedule(STRAGGLER_TIMEOUT_NS, query::finish);
+                      loop.schedule(LATE_REPLY_TIMEOUT_NS, query::finish);
                     }
                     query.countAnswer();
                   },

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** One event loop's entrance to the WAL. Except where noted, only that loop calls it. */
+/** One event loop's interface to the WAL. Except where noted, only that loop calls it. */
 public final class WalAppender {
   private final WriteAheadLog wal;
   private final LongConsumer durabilityListener;

@@ -63,7 +63,7 @@ public final class WalRecovery {
       return DiskState.UNCONFIRMED;
     }
     // If the witness still names the previous incarnation, the last start crashed before it sent
-    // any message, and its first frame holds its verdict on every replica.
+    // any message, and its first frame holds the recovery result of every replica.
     boolean current =
         witness.incarnation() == control.incarnation()
             ? nextSequence > witness.sequence()

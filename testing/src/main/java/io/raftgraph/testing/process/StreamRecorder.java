@@ -55,7 +55,7 @@ final class StreamRecorder {
           .subscribe(request)
           .forEachRemaining(this::recordBatch);
     } catch (StatusRuntimeException | IllegalArgumentException e) {
-      // The node is down or was just removed. The history checker judges the errors in batches.
+      // The node is down or was just removed. The history checker validates the errors in batches.
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
     }
   }

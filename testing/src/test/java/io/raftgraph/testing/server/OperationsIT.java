@@ -133,7 +133,8 @@ class OperationsIT {
   void onlyTheOwnerCanReadADataDirectory() throws IOException {
     Path dataDirectory = Path.of(cluster.getLauncher().getNode(1).dataDirectory());
 
-    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory))).isEqualTo("rwx------");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory)))
+        .isEqualTo("rwx------");
   }
 
   @Test
