@@ -14,12 +14,15 @@ final class ClusterDestination implements ImportDestination {
   /** Batches are sent at each save, so frequent saves keep a limited rate free of bursts. */
   private static final long PACED_SAVE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final BatchWriter writer;
+  private static final int ROWS_PER_CLOCK_READ = 64;
+
+private final BatchWriter writer;
   private final ProgressFile progress;
   private final ImportTotals totals;
   private final RejectsFile rejects;
   private final @Nullable RateLimiter rateLimiter;
-  private long lastSaveNs = System.nanoTime();
+  private long addedRowCount;
+private long lastSaveNs = System.nanoTime();
   private @Nullable PendingSave pendingSave;
 
   /** Progress that can be saved once its requests are answered. Later rows do not wait for that. */
@@ -46,7 +49,8 @@ final class ClusterDestination implements ImportDestination {
       rateLimiter.acquire();
     }
     writer.addRow(row);
-    if (pendingSave != null) {
+if (rateLimiter == null && ++addedRowCount % ROWS_PER_CLOCK_READ != 0) { return; }
+if (pendingSave != null) {
       continueSave(pendingSave);
     } else if (System.nanoTime() - lastSaveNs
         >= (rateLimiter == null ? SAVE_INTERVAL_NS : PACED_SAVE_INTERVAL_NS)) {

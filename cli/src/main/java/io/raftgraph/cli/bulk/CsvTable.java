@@ -71,19 +71,15 @@ record CsvTable(
   public List<Row> parseRows(TextChunk chunk) {
     long lineOffset = chunk.firstLine() - 1;
     List<Row> rows = new ArrayList<>();
-    try {
+if (chunk.text().indexOf('"') < 0) {
+  UnquotedFields.splitLines(chunk.text(), delimiter, (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+  return rows;
+}
+try {
       for (Iterator<CsvRecord> records = parseRecords(chunk.text(), delimiter);
           records.hasNext(); ) {
         CsvRecord record = records.next();
-        List<String> fields = record.getFields();
-        if (countUsedFields(fields) > 0) {
-          rows.add(
-              new Row(
-                  lineOffset + record.getStartingLineNumber(),
-                  fields,
-                  List.of(),
-                  findSyntaxError(fields)));
-        }
+        addRow(lineOffset + record.getStartingLineNumber(), record.getFields(), rows);
       }
     } catch (CsvParseException e) {
       throw file.createError(
@@ -107,7 +103,12 @@ record CsvTable(
     return Math.max(recordEnd, ChunkReader.findLastLineEnd(text, offset, text.length()));
   }
 
-  private boolean isAtFieldStart(String text, int offset) {
+  private void addRow(long line, List<String> fields, List<Row> rows) {
+  int usedFieldCount = countUsedFields(fields);
+  if (usedFieldCount > 0) { rows.add(new Row(line, fields, List.of(), findSyntaxError(fields, usedFieldCount))); }
+}
+
+private boolean isAtFieldStart(String text, int offset) {
     for (int index = offset - 1; index >= 0; index--) {
       char character = text.charAt(index);
       if (character == delimiter || character == '\n' || character == '\r') {
@@ -128,10 +129,10 @@ record CsvTable(
     return quote < 0 ? text.length() : quote + 1;
   }
 
-  private @Nullable String findSyntaxError(List<String> fields) {
+  private @Nullable String findSyntaxError(List<String> fields, int usedFieldCount) {
     if (fields.size() < headers.size()
         || fields.size() > maxFieldCount
-        || countUsedFields(fields) > headers.size()) {
+        || usedFieldCount > headers.size()) {
       return "the row has " + fields.size() + " fields, but the header has " + headers.size();
     }
     boolean repeatsHeader =

@@ -19,7 +19,8 @@ final class TableAnalysis {
   private final List<Column> properties;
   private @Nullable Column timestamp;
 
-  private record AnalyzedChunk(TableStatistics statistics, List<Row> wellFormedRows) {}
+  /** {@code observedRows} are well-formed. Of edges, they are only the first and the last. */
+private record AnalyzedChunk(TableStatistics statistics, List<Row> observedRows) {}
 
   TableAnalysis(TableLayout layout, MappingOptions options) {
     this.layout = layout;
@@ -84,9 +85,9 @@ final class TableAnalysis {
             (rows, _) -> analyzeChunk(rows),
             chunk -> {
               statistics.addLaterRows(chunk.statistics);
-              keyWarnings.addRows(chunk.wellFormedRows);
+              keyWarnings.addRows(chunk.observedRows);
               if (layout.element() instanceof TableLayout.VertexMapping vertices) {
-                chunk.wellFormedRows.forEach(vertices.observer());
+                chunk.observedRows.forEach(vertices.observer());
               }
             });
     keyWarnings.reportWarnings(warnings);
@@ -102,6 +103,8 @@ final class TableAnalysis {
     List<Row> wellFormedRows = rows.stream().filter(row -> row.syntaxError() == null).toList();
     TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
     wellFormedRows.forEach(statistics::addRow);
-    return new AnalyzedChunk(statistics, wellFormedRows);
+    // The collector copies every row that waits for its chunk's turn.
+boolean needsAllRows = layout.element() instanceof TableLayout.VertexMapping || wellFormedRows.isEmpty();
+return new AnalyzedChunk(statistics, needsAllRows ? wellFormedRows : List.of(wellFormedRows.getFirst(), wellFormedRows.getLast()));
   }
 }
