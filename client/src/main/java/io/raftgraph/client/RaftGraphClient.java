@@ -46,7 +46,9 @@ import java.util.function.Supplier;
  * with it. Cancelling a future or interrupting a thread does not cancel the request.
  */
 public final class RaftGraphClient implements AutoCloseable {
-  private final ClientThreads threads;
+  private static final int IDENTITY_CAPACITY_BYTES = 48;
+
+private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
   private final Executor callbackExecutor;
@@ -159,12 +161,7 @@ public final class RaftGraphClient implements AutoCloseable {
    */
   public void sendEncoded(
       CallType type, long vertexHash, WireWriter request, ResponseHandler handler) {
-    byte[] prefix =
-        type == CallType.WRITE
-            ? addIdentity(WriteRequest.getDefaultInstance()).toByteArray()
-            : new byte[0];
-    byte[] encoded = Arrays.copyOf(prefix, prefix.length + request.size());
-    System.arraycopy(request.array(), 0, encoded, prefix.length, request.size());
+    byte[] encoded = type == CallType.WRITE ? prependIdentity(request) : request.toByteArray();
     dispatcher.submitCall(
         new PendingCall(type, vertexHash, Consistency.LEADER, encoded, timeoutMs, handler));
   }
@@ -281,7 +278,7 @@ public final class RaftGraphClient implements AutoCloseable {
   private WriteRequest addIdentity(WriteRequest request) {
     WriteRequest.Builder builder = request.toBuilder();
     if (request.getRequestId().isEmpty()) {
-      builder.setRequestId(requestIdPrefix + Long.toHexString(requestCount.incrementAndGet()));
+      builder.setRequestId(createRequestId());
       builder.setRequestIdIsUnique(true);
     }
     if (request.getFirstAttemptTimeMs() == 0) {
@@ -290,7 +287,22 @@ public final class RaftGraphClient implements AutoCloseable {
     return builder.build();
   }
 
-  private static String createRequestIdPrefix() {
+  /** The last occurrence of a field wins, so {@code request} may override these fields. */
+private byte[] prependIdentity(WireWriter request) {
+  WireWriter identity = new WireWriter(IDENTITY_CAPACITY_BYTES)
+      .writeVarintField(WriteRequest.FIRST_ATTEMPT_TIME_MS_FIELD_NUMBER, clock.getClusterTimeMs())
+      .writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 1)
+      .writeDelimitedTag(WriteRequest.REQUEST_ID_FIELD_NUMBER).writeString(createRequestId());
+  byte[] encoded = Arrays.copyOf(identity.array(), identity.size() + request.size());
+  System.arraycopy(request.array(), 0, encoded, identity.size(), request.size());
+  return encoded;
+}
+
+private String createRequestId() {
+  return requestIdPrefix + Long.toHexString(requestCount.incrementAndGet());
+}
+
+private static String createRequestIdPrefix() {
     byte[] randomBytes = new byte[12];
     new SecureRandom().nextBytes(randomBytes);
     return Base64.getUrlEncoder().encodeToString(randomBytes);
