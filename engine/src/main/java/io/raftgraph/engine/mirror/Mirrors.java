@@ -27,12 +27,15 @@ public final class Mirrors {
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
+private final LeaderScope<MirrorReceiver> receivers;
 
   private Mirrors(EngineLoop loop) {
     AtomicLong outboxBytes = new AtomicLong();
     loop.getMeterRegistry()
         .gauge("raftgraph.outbox.bytes", Tags.of("loop", "" + loop.getIndex()), outboxBytes);
     senders = new LeaderScope<>(loop, MirrorSender::new, MirrorSender::close);
+receivers = new LeaderScope<>(loop, MirrorReceiver::new, _ -> {});
+LeaderCalls.register(loop, MIRROR_BATCH, (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {
@@ -44,28 +47,10 @@ public final class Mirrors {
 
   public static void install(EngineLoop loop) {
     loop.getServices().add(Mirrors.class, new Mirrors(loop));
-    LeaderCalls.register(loop, MIRROR_BATCH, Mirrors::receiveBatch);
   }
 
   /** Returns the sender of {@code leader}, which must lead its shard. */
   public MirrorSender getSender(Replica leader) {
     return senders.get(leader);
-  }
-
-  /** Applies no admission control: two shards with full outboxes would deadlock. */
-  private static void receiveBatch(Replica leader, Caller caller, WireReader request) {
-    MirrorBatchHeader header = MirrorBatchHeader.decode(request);
-    if (!leader.getEvaluator().acceptMirrors(header, request)) {
-      throw new RaftGraphException(
-          ErrorCode.FENCED, "the received mirrors belong to another history epoch");
-    }
-    LeaderCalls.awaitCommit(
-        leader,
-        caller,
-        () ->
-            caller
-                .reply()
-                .writeVarint(leader.getState().getLink(header.sourceShard()).getReceivedVersion())
-                .writeVarint(BookmarkPositions.getAppliedPosition(leader)));
   }
 }
