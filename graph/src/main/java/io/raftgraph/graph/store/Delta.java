@@ -168,23 +168,23 @@ final class Delta {
     UnsafeApi.putLong(node + VERTEX_VERSION, version);
   }
 
-  void insertEdge(ListId list, EdgeRecord record) {
-    records.insert(findOrCreateList(list), record);
-    edgeCountChanges[ListId.getDirection(list.listKey()).ordinal()]++;
-  }
+  /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}. */
+void insertEdge(ListId list, long likelyNode, EdgeRecord record, CacheLineLoader loader) {
+long node = likelyNode != NULL && list.hasName(likelyNode + LIST_ID) ? likelyNode : findOrCreateList(list);
+records.insert(node, record, loader); edgeCountChanges[list.getDirectionOrdinal()]++; }
 
-  void removeEdge(ListId list, EdgeRecord position) {
+void removeEdge(ListId list, EdgeRecord position, CacheLineLoader loader) {
     long node = findOrCreateList(list);
     if (!records.remove(node, position)) {
       if (getTombstoneSet(node) == NULL) {
         UnsafeApi.putLong(node + LIST_TOMBSTONES, arena.allocateNode(RecordSets.SET_BYTES));
       }
-      tombstones.insert(getTombstoneSet(node), position);
+      tombstones.insert(getTombstoneSet(node), position, loader);
       // The copy saves a read of the degree one cache miss.
       UnsafeApi.putInt(
           node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombstoneSet(node)));
     }
-    edgeCountChanges[ListId.getDirection(list.listKey()).ordinal()]--;
+    edgeCountChanges[list.getDirectionOrdinal()]--;
   }
 
   long getAllocatedBytes() {

@@ -81,7 +81,9 @@ final class ListId {
     return listKey.wrap(array, offset, end() - offset);
   }
 
-  /** Compares the name with the off-heap string at {@code address}. */
+  int getDirectionOrdinal() { return array[Varints.skipDelimited(array, nameOffset)]; }
+
+/** Compares the name with the off-heap string at {@code address}. */
   boolean hasName(long address) {
     return OffHeapArena.equalsString(address, array, nameOffset, nameBytes);
   }

@@ -20,11 +20,12 @@ final class MutationApplier {
       ThreadLocal.withInitial(MutationApplier::new);
 
   /**
-   * For each edge mutation of the batch: its list id, and the node or block that it has reached.
+   * For each edge mutation of the batch: its list id, its node, and the block that it searches.
    */
   private final int[] idOffsets = new int[BATCH_SIZE];
 
-  private final long[] addresses = new long[BATCH_SIZE];
+  private final long[] nodes = new long[BATCH_SIZE];
+private final long[] blocks = new long[BATCH_SIZE];
   private final ListId list = new ListId();
   private final EdgeRecord record = new EdgeRecord();
   private final EdgeRecord position = new EdgeRecord();
@@ -43,9 +44,9 @@ final class MutationApplier {
     int end = offset + length;
     while (offset < end) {
       int batchEnd = applier.prefetchBatch(store, array, offset, end);
-      while (offset < batchEnd) {
-        offset = applier.applyMutation(store, array, offset);
-      }
+      for (int edgeIndex = 0; offset < batchEnd; ) {
+ long node = array[offset] == SET_VERTEX ? NULL : applier.nodes[edgeIndex++];
+ offset = applier.applyMutation(store, array, offset, node); }
     }
   }
 
@@ -76,8 +77,7 @@ final class MutationApplier {
 
   private void loadNodes(Delta delta, byte[] array, int edgeCount) {
     for (int index = 0; index < edgeCount; index++) {
-      addresses[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader);
-      if (addresses[index] == NULL) {
+      nodes[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader); if (nodes[index] == NULL) {
         delta.addVertexSlot(list.vertexHash, loader);
       }
     }
@@ -88,26 +88,26 @@ final class MutationApplier {
     int blockCount = 0;
     for (int index = 0; index < edgeCount; index++) {
       list.wrap(array, idOffsets[index]);
-      if (addresses[index] == NULL) {
+      if (nodes[index] == NULL) {
         delta.addVertexNode(list, loader);
         continue;
       }
       long block =
           delta.records.addInsertionTargets(
-              addresses[index], record.wrap(array, list.end()), loader);
+              nodes[index], record.wrap(array, list.end()), loader);
       if (block != NULL) {
-        addresses[blockCount++] = block;
+        blocks[blockCount++] = block;
       }
     }
     loader.loadAddresses();
     for (int index = 0; index < blockCount; index++) {
-      RecordBlocks.addContent(addresses[index], RecordSets.MAX_BLOCK_BYTES, loader);
+      RecordBlocks.addContent(blocks[index], RecordSets.MAX_BLOCK_BYTES, loader);
     }
     loader.loadAddresses();
   }
 
   /** Returns the offset of the next mutation. */
-  private int applyMutation(GraphStore store, byte[] array, int offset) {
+  private int applyMutation(GraphStore store, byte[] array, int offset, long likelyNode) {
     byte kind = array[offset];
     int bodyOffset = list.wrap(array, offset + 1).end();
     int end = Varints.skipDelimited(array, bodyOffset);
@@ -120,7 +120,7 @@ final class MutationApplier {
       removeExistingEdge(store);
     }
     if (kind != DELETE_EDGE) {
-      store.deltas[0].insertEdge(list, record);
+      store.deltas[0].insertEdge(list, likelyNode, record, loader);
     }
     return end;
   }
@@ -139,7 +139,7 @@ final class MutationApplier {
     EdgeRecord existing = listReader.findIdentity(encodePosition(0));
     if (existing != null) {
       listReader.markDeleted(existing);
-      store.deltas[0].removeEdge(list, encodePosition(existing.timestampMs));
+      store.deltas[0].removeEdge(list, encodePosition(existing.timestampMs), loader);
     }
   }
 

@@ -5,6 +5,7 @@ import static io.raftgraph.graph.store.OffHeapArena.NULL;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.UnsafeApi;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,10 @@ final class RecordSets {
 
   private final List<BlockTree> trees = new ArrayList<>();
 
-  private final DeltaRecordReader mutationReader = new DeltaRecordReader();
+  /** By tree: an upper bound of the timestamps of its keys. A newer position needs no search. */
+private final LongArrayList maxKeyTimestamps = new LongArrayList();
+
+private final DeltaRecordReader mutationReader = new DeltaRecordReader();
 
   RecordSets(OffHeapArena arena, SymbolTable labels, @Nullable OffHeapHashTable identityIndex) {
     this.arena = arena;
@@ -56,7 +60,7 @@ final class RecordSets {
 
   /** Returns the block whose range contains {@code position}, or the first one if it is null. */
   long findBlock(long set, @Nullable EdgeRecord position) {
-    if (position == null || !hasTree(set)) {
+    if (position == null || !hasTree(set) || position.timestampMs > maxKeyTimestamps.getLong(getTreeIndex(set))) {
       return set;
     }
     long block = getTree(set).findFloor(position);
@@ -103,30 +107,30 @@ final class RecordSets {
     if (hasTree(set)) {
       addIdentityTargets(set, record.hashIdentity(), loader);
     }
-    if (!precedesAll(set, record)) {
-      long block = findBlock(set, record);
-      loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES);
-      return block;
-    }
-    if (record.length() <= RecordBlocks.getFreeBytes(set)) {
-      loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length());
-    } else if (!hasTree(set)) {
-      RecordBlocks.addContent(set, MAX_BLOCK_BYTES, loader);
-    }
-    return NULL;
-  }
+    boolean isFirst = precedesAll(set, record);
+long block = isFirst ? set : findBlock(set, record);
+if (block != set) { loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES); return block; }
+if (record.length() <= RecordBlocks.getFreeBytes(set)) {
+  // A record that is out of order usually belongs among the first few.
+  int searchedBytes = isFirst ? 0 : Math.min(RecordBlocks.getSize(set), 2 * SEARCH_BATCH_BYTES);
+  loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length() + searchedBytes);
+} else {
+  RecordBlocks.addContent(set, isFirst && hasTree(set) ? SEARCH_BATCH_BYTES : MAX_BLOCK_BYTES, loader);
+}
+return NULL; }
 
-  void insert(long set, EdgeRecord record) {
+void insert(long set, EdgeRecord record, CacheLineLoader loader) {
     boolean isFirst = precedesAll(set, record);
     while (true) {
       long block = isFirst ? set : findBlock(set, record);
-      int offset = isFirst ? 0 : findOffset(block, record, mutationReader);
+      int offset = isFirst ? 0 : findInsertionOffset(block, record);
       int size = RecordBlocks.getSize(block);
       if (size == 0 || size + record.length() <= MAX_BLOCK_BYTES) {
         RecordBlocks.insertBytes(arena, block, offset, record.array, record.start, record.length());
         break;
       }
-      splitBlock(set, block, offset, record);
+      if (!hasTree(set)) { createTree(set, loader); }
+splitBlock(set, block, offset, record);
     }
     if (isFirst) {
       UnsafeApi.putLong(set + MAX_TIMESTAMP, record.timestampMs);
@@ -167,7 +171,13 @@ final class RecordSets {
         && reader.record.compare(position, labels) == 0;
   }
 
-  /** Returns the offset of the first record at or after {@code position}, or the block's size. */
+  /** Like {@link #findOffset}, but copies no record if the timestamps decide. */
+private int findInsertionOffset(long block, EdgeRecord record) {
+  int offset = RecordBlocks.skipNewerRecords(block, record.timestampMs);
+  return RecordBlocks.isEndOrOlder(block, offset, record.timestampMs) ? offset : findOffset(block, record, mutationReader);
+}
+
+/** Returns the offset of the first record at or after {@code position}, or the block's size. */
   private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
     int size = RecordBlocks.getSize(block);
     int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
@@ -182,9 +192,6 @@ final class RecordSets {
 
   /** Moves a suffix of {@code block} to a new block, to make room at {@code insertOffset}. */
   private void splitBlock(long set, long block, int insertOffset, EdgeRecord inserted) {
-    if (!hasTree(set)) {
-      createTree(set);
-    }
     int size = RecordBlocks.getSize(block);
     EdgeRecord boundary =
         mutationReader.open(block, 0, insertOffset == 0 ? SEARCH_BATCH_BYTES : size).record;
@@ -205,17 +212,28 @@ final class RecordSets {
     }
     RecordBlocks.setNext(newBlock, RecordBlocks.getNext(block));
     RecordBlocks.setNext(block, newBlock);
-    getTree(set).addBlock(appends ? inserted : boundary, newBlock);
-  }
+    EdgeRecord lowerBound = appends ? inserted : boundary;
+getTree(set).addBlock(lowerBound, newBlock);
+int treeIndex = getTreeIndex(set);
+maxKeyTimestamps.setLong(treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs)); }
 
-  private void createTree(long set) {
-    trees.add(new BlockTree(labels));
-    UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
-    mutationReader.open(set);
-    while (mutationReader.next()) {
-      indexIdentity(set, mutationReader.record);
-    }
+private void createTree(long set, CacheLineLoader loader) {
+  trees.add(new BlockTree(labels));
+  maxKeyTimestamps.addLong(Long.MIN_VALUE);
+  UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
+  if (identityIndex == null) { return; }
+  long[] keysAndTimestamps = new long[2 * getRecordCount(set)];
+  mutationReader.open(set);
+  for (int index = 0; mutationReader.next(); index += 2) {
+    keysAndTimestamps[index] = getIdentityKey(set, mutationReader.record.hashIdentity());
+    keysAndTimestamps[index + 1] = mutationReader.record.timestampMs;
+    identityIndex.addHomeSlot(keysAndTimestamps[index], loader);
   }
+  loader.loadAddresses();
+  for (int index = 0; index < keysAndTimestamps.length; index += 2) {
+    identityIndex.insert(keysAndTimestamps[index], keysAndTimestamps[index + 1]);
+  }
+}
 
   private void indexIdentity(long set, EdgeRecord record) {
     if (identityIndex != null && hasTree(set)) {
@@ -233,6 +251,7 @@ final class RecordSets {
   }
 
   private BlockTree getTree(long set) {
-    return trees.get(UnsafeApi.getInt(set + TREE_NUMBER) - 1);
-  }
+    return trees.get(getTreeIndex(set)); }
+
+private static int getTreeIndex(long set) { return UnsafeApi.getInt(set + TREE_NUMBER) - 1; }
 }
