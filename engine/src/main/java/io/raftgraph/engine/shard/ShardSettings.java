@@ -31,7 +31,7 @@ public final class ShardSettings {
       Setting.ofBoolean(
           "log.bulk.compression",
           true,
-          "Whether a leader compresses the log entries of large requests, such as imports.");
+          "Whether a leader shortens log entries with many changes, as those of imports.");
   public static final Setting<Long> SEGMENT_SIZE =
       Setting.ofSize(
           "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");

@@ -1,35 +1,35 @@
 package io.raftgraph.graph.log;
 
+import io.raftgraph.protocol.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.MalformedDataException;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import java.lang.ref.Cleaner;
 
 /**
- * Converts between plain and compressed payloads; see {@link EntryFormat}. Only a leader
+ * Converts between plain payloads and the shorter forms of {@link EntryFormat}. Only a leader
  * compresses, so replicas store equal bytes whatever their version of the library.
  */
 public final class EntryCompression {
-  /**
-   * Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work.
-   */
+  /** Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work. */
   private static final int MAX_RATIO = 8;
 
   private static final int LEVEL = 1;
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final ThreadLocal<EntryCompression> INSTANCES =
-      ThreadLocal.withInitial(EntryCompression::new);
+  private static final ThreadLocal<EntryCompression> INSTANCES = ThreadLocal.withInitial(EntryCompression::new);
 
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
-  private final WireWriter buffer = new WireWriter();
+  private final WireWriter bodyBuffer = new WireWriter();
+  private final WireWriter frameBuffer = new WireWriter();
+  private final EntryWriter plainWriter = new EntryWriter();
 
   private EntryCompression() {
     CLEANER.register(this, compressor::close);
@@ -41,97 +41,145 @@ public final class EntryCompression {
     Native.load();
   }
 
-  /** Returns the compressed form of the plain {@code payload}, or itself if that is not smaller. */
+  /** Returns the packed form of the plain {@code payload}, or itself if that is not smaller. */
+  public static byte[] pack(byte[] payload) {
+    Slice body = INSTANCES.get().packRecords(payload);
+    return body == null ? payload : createPayload(payload, EntryFormat.PACKED_VERSION, body);
+  }
+
+  /** Like {@link #pack}, but also applies zstd. */
   public static byte[] compress(byte[] payload) {
     EntryCompression instance = INSTANCES.get();
-    int recordBytes = payload.length - EntryFormat.HEADER_BYTES;
-    int capacity = (int) Zstd.compressBound(recordBytes);
-    WireWriter output =
-        instance.reserveBuffer(
-            EntryFormat.FRAME_OFFSET + capacity, payload, 0, EntryFormat.COMPRESSED_VERSION);
-    int frameBytes =
-        instance.compressor.compressByteArray(
-            output.array(),
-            EntryFormat.FRAME_OFFSET,
-            capacity,
-            payload,
-            EntryFormat.HEADER_BYTES,
-            recordBytes);
-    int length = EntryFormat.FRAME_OFFSET + frameBytes;
-    if (length >= payload.length) {
-      return payload;
+    Slice body = instance.packRecords(payload);
+    if (body != null) {
+      return createPayload(payload, EntryFormat.COMPRESSED_PACKED_VERSION, instance.compressFrame(body));
     }
-    output.setInt(EntryFormat.HEADER_BYTES, payload.length);
-    output.setInt(EntryFormat.HEADER_BYTES + Integer.BYTES, frameBytes);
-    byte[] compressed = new byte[Math.max(length, Math.ceilDiv(payload.length, MAX_RATIO))];
-    System.arraycopy(output.array(), 0, compressed, 0, length);
-    return compressed;
+    Slice records = new Slice().wrap(payload, EntryFormat.HEADER_BYTES, payload.length - EntryFormat.HEADER_BYTES);
+    return createPayload(payload, EntryFormat.COMPRESSED_VERSION, instance.compressFrame(records));
   }
+
+  
 
   /** Returns the length of the plain form of a data entry's {@code payload}. */
   public static int getExpandedLength(byte[] payload) {
-    return payload[0] == EntryFormat.COMPRESSED_VERSION
-        ? new WireReader(payload, EntryFormat.HEADER_BYTES, Integer.BYTES).readInt()
-        : payload.length;
+    return EntryFormat.isShortened(payload[0]) ? readPlainLength(Slice.of(payload)) : payload.length;
   }
 
-  /** Returns a data entry's {@code payload}, or a plain copy if it is compressed. */
+  /** Returns a data entry's {@code payload}, or a plain copy if it is not plain. */
   public static byte[] toPlainPayload(byte[] payload) {
-    return payload[0] == EntryFormat.COMPRESSED_VERSION
-        ? expand(Slice.of(payload)).toByteArray()
-        : payload;
+    return EntryFormat.isShortened(payload[0]) ? copyPlainPayload(Slice.of(payload)) : payload;
   }
 
   /**
-   * If the data entry's {@code payload} is compressed, points it at its plain form, which is valid
-   * until this thread next compresses or expands a payload. Returns {@code payload}.
+   * Points the data entry's {@code payload} at its plain form, which is valid until this thread next
+   * compresses or expands a payload. Returns {@code payload}.
    */
-  public static Slice expand(Slice payload) {
-    return payload.array()[payload.offset()] == EntryFormat.COMPRESSED_VERSION
-        ? payload.wrap(INSTANCES.get().decompress(payload))
-        : payload;
+  static Slice expand(Slice payload) {
+    if (EntryFormat.isPacked(getVersion(payload))) {
+      return payload.wrap(unpackRecords(payload));
+    }
+    if (getVersion(payload) != EntryFormat.COMPRESSED_VERSION) {
+      return payload;
+    }
+    WireWriter plain = INSTANCES.get().decompressFrame(payload);
+    checkPlainLength(payload, plain.size());
+    return payload.wrap(plain);
   }
 
-  private WireWriter decompress(Slice payload) {
-    WireReader input = new WireReader(payload.array(), payload.offset(), payload.length());
-    input.skip(EntryFormat.HEADER_BYTES);
-    int plainLength = input.readInt();
-    int frameBytes = input.readInt();
-    int recordBytes = plainLength - EntryFormat.HEADER_BYTES;
-    if (plainLength < EntryFormat.HEADER_BYTES || plainLength / MAX_RATIO > payload.length()) {
-      throw new MalformedDataException(
-          "a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
+  static byte[] copyPlainPayload(Slice payload) {
+    return EntryFormat.isPacked(getVersion(payload)) ? unpackRecords(payload) : expand(payload).toByteArray();
+  }
+
+  /** Returns the body of a packed {@code payload}, which is valid as long as a result of {@link #expand}. */
+  static Slice readPackedBody(Slice payload) {
+    if (getVersion(payload) == EntryFormat.PACKED_VERSION) {
+      return readContent(payload);
     }
-    WireWriter output =
-        reserveBuffer(plainLength, payload.array(), payload.offset(), EntryFormat.VERSION);
+    WireWriter output = INSTANCES.get().decompressFrame(payload);
+    return new Slice().wrap(output.array(), EntryFormat.HEADER_BYTES, output.size() - EntryFormat.HEADER_BYTES);
+  }
+
+  private static byte[] unpackRecords(Slice payload) {
+    EntryReader header = new EntryReader().wrap(payload.array(), payload.offset(), payload.length());
+    byte[] plain = PackedRecords.unpackRecords(header, readPackedBody(payload), INSTANCES.get().plainWriter);
+    checkPlainLength(payload, plain.length);
+    return plain;
+  }
+
+  /** Returns {@code plain} unless the payload with {@code content} is smaller. */
+  private static byte[] createPayload(byte[] plain, int version, Slice content) {
+    int length = EntryFormat.CONTENT_OFFSET + content.length();
+    if (length >= plain.length) {
+      return plain;
+    }
+    WireWriter output = new WireWriter(Math.max(length, Math.ceilDiv(plain.length, MAX_RATIO)));
+    copyHeader(Slice.of(plain), version, output).writeInt(plain.length).writeInt(content.length());
+    content.writeTo(output);
+    return output.array();
+  }
+
+  private static WireWriter copyHeader(Slice payload, int version, WireWriter output) {
+    return output.writeByte(version).writeRaw(payload.array(), payload.offset() + 1, EntryFormat.HEADER_BYTES - 1);
+  }
+
+  private static int getVersion(Slice payload) {
+    return payload.array()[payload.offset()];
+  }
+
+  private static WireReader openAt(Slice payload, int offset) {
+    return new WireReader(payload.array(), payload.offset() + offset, payload.length() - offset);
+  }
+
+  private static int readPlainLength(Slice payload) {
+    int plainLength = openAt(payload, EntryFormat.HEADER_BYTES).readInt();
+    if (plainLength < EntryFormat.HEADER_BYTES || plainLength / MAX_RATIO > payload.length()) {
+      throw new MalformedDataException("a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
+    }
+    return plainLength;
+  }
+
+  private static Slice readContent(Slice payload) {
+    WireReader input = openAt(payload, EntryFormat.HEADER_BYTES + Integer.BYTES);
+    int length = input.readInt();
+    return new Slice().wrap(payload.array(), input.skip(length), length);
+  }
+
+  private static void checkPlainLength(Slice payload, int actualLength) {
+    if (actualLength != readPlainLength(payload)) {
+      throw new MalformedDataException("a compressed entry expands to " + actualLength + " bytes; expected " + readPlainLength(payload));
+    }
+  }
+
+  private static WireWriter selectBuffer(WireWriter retained, int length) {
+    return length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(length) : retained.clear();
+  }
+
+  /** Returns null unless {@code payload} has a packed body that is shorter than its records. */
+  private @Nullable Slice packRecords(byte[] payload) {
+    WireWriter body = selectBuffer(bodyBuffer, payload.length);
+    boolean isPacked = PackedRecords.packRecords(payload, selectBuffer(frameBuffer, payload.length), body);
+    return isPacked && body.size() < payload.length - EntryFormat.HEADER_BYTES ? new Slice().wrap(body) : null;
+  }
+
+  private Slice compressFrame(Slice input) {
+    int capacity = (int) Zstd.compressBound(input.length());
+    WireWriter frame = selectBuffer(frameBuffer, capacity);
+    frame.reserve(capacity);
+    frame.truncate(compressor.compressByteArray(frame.array(), 0, capacity, input.array(), input.offset(), input.length()));
+    return new Slice().wrap(frame);
+  }
+
+  /** Returns a plain header, followed by the content of the frame of {@code payload}. */
+  private WireWriter decompressFrame(Slice payload) {
+    int capacity = readPlainLength(payload) - EntryFormat.HEADER_BYTES;
+    Slice frame = readContent(payload);
+    WireWriter output = copyHeader(payload, EntryFormat.VERSION, selectBuffer(bodyBuffer, capacity));
+    int offset = output.reserve(capacity);
     try {
-      int actualBytes =
-          decompressor.decompressByteArray(
-              output.array(),
-              EntryFormat.HEADER_BYTES,
-              recordBytes,
-              payload.array(),
-              input.skip(frameBytes),
-              frameBytes);
-      if (actualBytes != recordBytes) {
-        throw new MalformedDataException(
-            "a compressed entry holds "
-                + actualBytes
-                + " bytes of records; expected "
-                + recordBytes);
-      }
+      output.truncate(offset + decompressor.decompressByteArray(output.array(), offset, capacity, frame.array(), frame.offset(), frame.length()));
     } catch (ZstdException e) {
       throw new MalformedDataException("a compressed entry has an invalid frame", e);
     }
-    return output;
-  }
-
-  /** Returns a buffer of {@code length} bytes that starts with the header of a payload. */
-  private WireWriter reserveBuffer(int length, byte[] payload, int offset, int version) {
-    WireWriter output =
-        length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter(length) : buffer.clear();
-    output.writeByte(version).writeRaw(payload, offset + 1, EntryFormat.HEADER_BYTES - 1);
-    output.reserve(length - EntryFormat.HEADER_BYTES);
     return output;
   }
 }

@@ -27,7 +27,7 @@ public final class EntryReader {
 
   public EntryReader wrap(byte[] array, int offset, int length) {
     int version = input.wrap(array, offset, length).readByte();
-    isCompressed = version == EntryFormat.COMPRESSED_VERSION;
+    isCompressed = EntryFormat.isShortened(version);
     if (version != EntryFormat.VERSION && !isCompressed) {
       throw new MalformedDataException(
           "log entry format version " + version + " is unknown to this release");
@@ -73,7 +73,7 @@ public final class EntryReader {
           input.array(),
           input.position() - EntryFormat.HEADER_BYTES,
           input.remaining() + EntryFormat.HEADER_BYTES);
-      wrap(EntryCompression.expand(body).toByteArray());
+      wrap(EntryCompression.copyPlainPayload(body));
     }
     if (!input.hasRemaining()) {
       return false;

@@ -17,7 +17,7 @@ public enum HiddenRecord {
 
   private static final HiddenRecord[] KINDS = values();
 
-  final int code;
+  public final int code;
 
   HiddenRecord(int code) {
     this.code = code;

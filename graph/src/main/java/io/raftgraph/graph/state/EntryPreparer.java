@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryReader;
@@ -16,18 +17,14 @@ public final class EntryPreparer {
   /** Followed by the peer shard and the edge's version. */
   static final int IN_HALF = 0;
 
-  /**
-   * Followed by the same and the delimited change. Other tags are hidden records, with their body.
-   */
+  /** Followed by the same. Other tags are hidden records, with their body. */
   static final int OUT_HALF = 1;
 
   private final int shardCount;
   private final int shard;
   private final MutationBatch mutations;
   private final WireWriter effects = new WireWriter(0);
-  private final EntryReader entry = new EntryReader();
-  private final ChangeView change = new ChangeView();
-  private final Slice plain = new Slice();
+  private final EntryDecoder entry = new EntryDecoder();
 
   public EntryPreparer(ShardState state) {
     this.shardCount = state.getShardCount();
@@ -40,46 +37,31 @@ public final class EntryPreparer {
    */
   public void reserveCapacity(int payloadBytes) {
     mutations.reserveCapacity(payloadBytes - payloadBytes / 8);
-    effects.reserve(payloadBytes / 2 + payloadBytes / 8);
+    effects.reserve(payloadBytes / 6);
     effects.clear();
     // Takes the backlog's page faults off the thread that owns the state.
     BlockPool.SHARED.extendReserve();
   }
 
   public PreparedEntry prepareEntry(byte[] payload) {
-    EntryCompression.expand(plain.wrap(payload));
     int mutationsOffset = mutations.getSizeBytes();
     int effectsOffset = effects.size();
-    entry.wrap(plain.array(), plain.offset(), plain.length());
+    entry.wrap(payload);
     while (entry.nextRecord()) {
       if (entry.isChange()) {
-        prepareChange();
+        prepareChange(entry.change());
       } else {
-        entry.body().writeDelimited(effects.writeByte(entry.operationNumber()));
+        entry.hiddenBody().writeDelimited(effects.writeByte(entry.hiddenKind().code));
       }
     }
-    return new PreparedEntry(
-        plain.length(),
-        mutations,
-        mutationsOffset,
-        mutations.getSizeBytes(),
-        effects,
-        effectsOffset,
-        effects.size());
+    return new PreparedEntry(EntryCompression.getExpandedLength(payload), mutations, mutationsOffset, mutations.getSizeBytes(), effects, effectsOffset, effects.size());
   }
 
-  private void prepareChange() {
-    change.decode(entry.body()).applyTo(mutations);
-    int peerShard =
-        change.isVertex() ? shard : ShardState.getShardOf(change.getNeighbor(), shardCount);
+  private void prepareChange(ChangeView change) {
+    entry.applyTo(mutations);
+    int peerShard = MirrorLinks.getPeerShard(entry, shard, shardCount);
     if (peerShard != shard) {
-      effects
-          .writeByte(change.isInEdge() ? IN_HALF : OUT_HALF)
-          .writeVarint(peerShard)
-          .writeLong(change.edgeVersion);
-      if (!change.isInEdge()) {
-        entry.body().writeDelimited(effects);
-      }
+      effects.writeByte(change.isInEdge() ? IN_HALF : OUT_HALF).writeVarint(peerShard).writeLong(change.edgeVersion);
     }
   }
 }

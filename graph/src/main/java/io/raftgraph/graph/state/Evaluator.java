@@ -31,6 +31,9 @@ public final class Evaluator {
 
   private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
 
+/** With fewer changes, an entry's dictionary costs more time than it saves. */
+private static final int MIN_PACKED_CHANGE_COUNT = 6;
+
   private final ShardState state;
   private final LongSupplier clusterTimeMs;
   private final Runnable onEntryOpened;
@@ -87,7 +90,7 @@ public final class Evaluator {
   }
 
   /** Closes the open entry and returns its payload, which must be proposed next. */
-  public byte[] takeEntry(boolean compressesBulkEntry) {
+  public byte[] takeEntry(boolean isCompressionEnabled) {
     boolean isBulk =
         entry.size() >= MIN_BULK_ENTRY_BYTES
             && entry.changeCount() >= MIN_BULK_CHANGES_PER_CALL * Math.max(1, callCount);
@@ -95,7 +98,8 @@ public final class Evaluator {
     byte[] payload = entry.finish();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
-    return isBulk && compressesBulkEntry ? EntryCompression.compress(payload) : payload;
+    if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) { return payload; }
+return isBulk ? EntryCompression.compress(payload) : EntryCompression.pack(payload);
   }
 
   /** Returns the applied or pending outcome of the request with {@code key}. */
@@ -238,13 +242,16 @@ public final class Evaluator {
     return changes.getNextSequence();
   }
 
-  long getReceivedVersion(int sourceShard) {
+  /** Returns the encoded change with {@code sequence}, which is valid until the next call. */
+Slice getPendingChange(long sequence) { return changes.getChange(sequence); }
+
+long getReceivedVersion(int sourceShard) {
     return mirrors.getReceivedVersion(sourceShard);
   }
 
   void onEntryApplied(int payloadLength) {
     proposedBytes -= payloadLength;
-    changes.discardBefore(state.getNextSequence());
+    changes.onEntryApplied(state.getNextSequence());
   }
 
   void onOutcomeApplied() {

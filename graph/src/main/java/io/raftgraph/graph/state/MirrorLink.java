@@ -35,6 +35,9 @@ public final class MirrorLink {
   private long trimmedBytes;
   private long trimmedVersion;
   private long tailVersion;
+
+/** The version of the last mirror that was added while all earlier ones were trimmed; not replicated. */
+private long firstVersionAfterIdle;
   private long receivedVersion;
   private long peerIndex;
   private long peerEpoch;
@@ -94,10 +97,19 @@ public final class MirrorLink {
     output.writeRaw(outbox.array(), getBufferOffset(start), (int) (end.offset - start.offset));
   }
 
-  /** Returns the number of bytes added to the outbox. */
-  int append(long version, Slice change) {
-    int start = outbox.size();
-    tailVersion = version;
+  /** Adds a mirror, whose bytes must be {@link #append appended} before the outbox is read. */
+void advanceTail(long version) {
+  if (tailVersion == trimmedVersion) { firstVersionAfterIdle = version; }
+  tailVersion = version;
+}
+
+/** Returns a lower bound of the versions of the untrimmed mirrors. */
+long getFirstUntrimmedBound() {
+  return tailVersion == trimmedVersion ? Long.MAX_VALUE : Math.max(firstVersionAfterIdle, trimmedVersion + 1);
+}
+
+/** Returns the number of bytes added to the outbox. */
+int append(long version, Slice change) { int start = outbox.size();
     change.writeDelimited(outbox.writeVarint(version));
     return outbox.size() - start;
   }
@@ -122,19 +134,26 @@ public final class MirrorLink {
   void recordProgress(long savedVersion, long index) {
     peerIndex = Math.max(peerIndex, index);
     if (savedVersion > trimmedVersion) {
-      OutboxPosition head = advancePosition(getHead(), savedVersion, Long.MAX_VALUE);
-      Slice remaining =
-          new Slice().wrap(outbox.array(), getBufferOffset(head), (int) getBytesAfter(head));
-      // A busy link keeps its buffer. Its last trim leaves nothing, and so releases it.
-      boolean isBusy = !remaining.isEmpty() && outbox.size() > outbox.array().length / 4;
-      outbox =
-          outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy
-              ? new WireWriter(MAX_RETAINED_BUFFER_BYTES)
-              : outbox.clear();
-      remaining.writeTo(outbox);
-      trimmedVersion = head.version;
-      trimmedBytes = head.offset;
+      trimmedVersion = Math.min(savedVersion, tailVersion);
+      if (outbox.size() > 0) {
+        trimOutbox();
+      }
     }
+  }
+
+  private void trimOutbox() {
+    int byteCount = trimmedVersion == tailVersion ? outbox.size() : 0;
+    WireReader input = new WireReader(outbox.array(), byteCount, outbox.size() - byteCount);
+    while (input.hasRemaining() && input.readVarint() <= trimmedVersion) {
+      input.skip(input.readVarint32());
+      byteCount = input.position();
+    }
+    Slice remaining = new Slice().wrap(outbox.array(), byteCount, outbox.size() - byteCount);
+    // A busy link keeps its buffer. Its last trim leaves nothing, and so releases it.
+    boolean isBusy = !remaining.isEmpty() && outbox.size() > outbox.array().length / 4;
+    outbox = outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy ? new WireWriter(MAX_RETAINED_BUFFER_BYTES) : outbox.clear();
+    remaining.writeTo(outbox);
+    trimmedBytes += byteCount;
   }
 
   void encode(WireWriter output) {

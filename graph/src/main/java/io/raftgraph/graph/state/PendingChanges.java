@@ -1,9 +1,11 @@
 package io.raftgraph.graph.state;
 
+import java.util.function.ToLongFunction;
 import io.raftgraph.graph.log.EntryWriter;
-import io.raftgraph.graph.store.Slice;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import io.raftgraph.graph.store.Slice;
+import static java.util.Objects.requireNonNull;
 /**
  * The changes that a leader has evaluated but not yet applied: a ring indexed by sequence, with
  * hash chains by element that run from newer to older changes.
@@ -15,34 +17,46 @@ final class PendingChanges {
   /** Returned for a sequence when there is none. */
   static final long NONE = 0;
 
-  private static final int MIN_CAPACITY = 16;
+  /** The element hash of a change that no look-up finds. */
+static final long UNINDEXED = 0;
+
+private static final int MIN_CAPACITY = 16;
   private static final int MAX_IDLE_CAPACITY = 1 << 15;
 
-  private static final class Slot {
-    long elementHash;
-    long edgeOwnerHash;
-    long olderSequence;
-    int offset;
-    int length;
+  /** A ring that is mostly empty for this many entries is halved, so that it stays in the cache. */
+  private static final int SHRINK_ENTRY_COUNT = 256;
 
-    /** Null while the change is in the open entry. */
-    byte @Nullable [] payload;
-  }
+  private static final int ELEMENT_HASH = 0;
+  private static final int EDGE_OWNER_HASH = 1;
+  private static final int OLDER_SEQUENCE = 2;
+
+  /** The sequence of the first change of the entry. */
+  private static final int ENTRY_SEQUENCE = 3;
+
+  /** The offset in the entry's payload in the high half, and the length in the low half. */
+  private static final int EXTENT = 4;
+
+  private static final int SLOT_LONGS = 5;
 
   private final EntryWriter openEntry;
   private final Slice encoded = new Slice();
-  private Slot[] slots = new Slot[0];
-  private long[] newestSequenceByBucket = new long[0];
+  private int capacity = MIN_CAPACITY;
+  private long[] slots = new long[MIN_CAPACITY * SLOT_LONGS];
+  private long[] newestSequenceByBucket = new long[MIN_CAPACITY];
+
+  /** The payload of each closed entry, at the ring index of its first change. */
+  private byte[] @Nullable [] payloads = new byte[MIN_CAPACITY][];
+
   private long firstSequence;
   private long firstOpenSequence;
   private long nextSequence;
+  private int sparseEntryCount;
 
   PendingChanges(EntryWriter openEntry, long nextSequence) {
     this.openEntry = openEntry;
     this.firstSequence = nextSequence;
     this.firstOpenSequence = nextSequence;
     this.nextSequence = nextSequence;
-    resize(MIN_CAPACITY);
   }
 
   long getNextSequence() {
@@ -55,32 +69,32 @@ final class PendingChanges {
    * @param edgeOwnerHash for a put of an edge half, the hash of its owner; otherwise 0
    */
   void add(Slice change, long elementHash, long edgeOwnerHash) {
-    if (nextSequence - firstSequence == slots.length) {
-      resize(2 * slots.length);
+    if (nextSequence - firstSequence == capacity) {
+      resize(2 * capacity);
     }
-    Slot slot = getSlot(nextSequence);
-    slot.elementHash = elementHash;
-    slot.edgeOwnerHash = edgeOwnerHash;
-    slot.offset = change.offset();
-    slot.length = change.length();
+    int slot = getSlot(nextSequence);
+    slots[slot + ELEMENT_HASH] = elementHash;
+    slots[slot + EDGE_OWNER_HASH] = edgeOwnerHash;
+    slots[slot + ENTRY_SEQUENCE] = firstOpenSequence;
+    slots[slot + EXTENT] = ((long) change.offset() << Integer.SIZE) | change.length();
     linkSlot(nextSequence++);
   }
 
   /** Returns the sequence of the newest change with {@code elementHash}, or {@link #NONE}. */
   long findNewest(long elementHash) {
-    return followChain(newestSequenceByBucket[getBucket(elementHash)], elementHash);
+    return followChain(newestSequenceByBucket[getIndex(elementHash)], elementHash);
   }
 
   /** Returns the next older change with the element hash of {@code sequence}, or {@link #NONE}. */
   long findOlder(long sequence) {
-    Slot slot = getSlot(sequence);
-    return followChain(slot.olderSequence, slot.elementHash);
+    int slot = getSlot(sequence);
+    return followChain(slots[slot + OLDER_SEQUENCE], slots[slot + ELEMENT_HASH]);
   }
 
   /** Scans for the newest edge put before {@code sequence} that has {@code edgeOwnerHash}. */
   long findEdgePutBefore(long sequence, long edgeOwnerHash) {
     for (long candidate = sequence - 1; candidate >= firstSequence; candidate--) {
-      if (getSlot(candidate).edgeOwnerHash == edgeOwnerHash) {
+      if (slots[getSlot(candidate) + EDGE_OWNER_HASH] == edgeOwnerHash) {
         return candidate;
       }
     }
@@ -89,70 +103,94 @@ final class PendingChanges {
 
   /** Returns the encoded change, valid until the next call. */
   Slice getChange(long sequence) {
-    Slot slot = getSlot(sequence);
-    return encoded.wrap(
-        slot.payload == null ? openEntry.array() : slot.payload, slot.offset, slot.length);
+    Objects.checkIndex(sequence - firstSequence, nextSequence - firstSequence);
+    int slot = getSlot(sequence);
+    byte[] payload = sequence >= firstOpenSequence ? openEntry.array() : requireNonNull(payloads[getIndex(slots[slot + ENTRY_SEQUENCE])]);
+    long extent = slots[slot + EXTENT];
+    return encoded.wrap(payload, (int) (extent >>> Integer.SIZE), (int) extent);
   }
 
   /** Removes the changes from {@code sequence} on, which are all in the open entry. */
   void rollBack(long sequence) {
     while (nextSequence > sequence) {
-      Slot slot = getSlot(--nextSequence);
-      newestSequenceByBucket[getBucket(slot.elementHash)] = slot.olderSequence;
+      int slot = getSlot(--nextSequence);
+      if (slots[slot + ELEMENT_HASH] != UNINDEXED) {
+newestSequenceByBucket[getIndex(slots[slot + ELEMENT_HASH])] = slots[slot + OLDER_SEQUENCE]; } } }
+
+/** Replaces each {@link #UNINDEXED} element hash by the result of {@code hasher} for the encoded change. */
+void indexAllChanges(ToLongFunction<Slice> hasher) {
+  for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
+    if (slots[getSlot(sequence) + ELEMENT_HASH] == UNINDEXED) {
+      slots[getSlot(sequence) + ELEMENT_HASH] = hasher.applyAsLong(getChange(sequence));
     }
   }
+  resize(capacity);
+}
+
+boolean isPending(long sequence) { return sequence >= firstSequence; }
 
   void onEntryClosed(byte[] payload) {
-    while (firstOpenSequence < nextSequence) {
-      getSlot(firstOpenSequence++).payload = payload;
+    if (firstOpenSequence < nextSequence) {
+      payloads[getIndex(firstOpenSequence)] = payload;
+      firstOpenSequence = nextSequence;
     }
   }
 
-  void discardBefore(long sequence) {
-    while (firstSequence < sequence) {
-      getSlot(firstSequence++).payload = null;
+  /** Removes the oldest closed entry, which ends before {@code endSequence}. */
+  void onEntryApplied(long endSequence) {
+    sparseEntryCount = nextSequence - firstSequence < capacity / 8 ? sparseEntryCount + 1 : 0;
+    if (firstSequence < endSequence) {
+      payloads[getIndex(firstSequence)] = null;
+      firstSequence = endSequence;
     }
-    if (firstSequence == nextSequence && slots.length > MAX_IDLE_CAPACITY) {
+    if (firstSequence == nextSequence && capacity > MAX_IDLE_CAPACITY) {
       resize(MIN_CAPACITY);
+    } else if (sparseEntryCount >= SHRINK_ENTRY_COUNT && capacity > MIN_CAPACITY) {
+      resize(capacity / 2);
     }
   }
 
   private long followChain(long sequence, long elementHash) {
     while (sequence >= firstSequence) {
-      Slot slot = getSlot(sequence);
-      if (slot.elementHash == elementHash) {
+      int slot = getSlot(sequence);
+      if (slots[slot + ELEMENT_HASH] == elementHash) {
         return sequence;
       }
-      sequence = slot.olderSequence;
+      sequence = slots[slot + OLDER_SEQUENCE];
     }
     return NONE;
   }
 
-  private void resize(int capacity) {
-    Slot[] resized = new Slot[capacity];
-    for (long sequence = firstSequence; sequence < firstSequence + capacity; sequence++) {
-      resized[(int) sequence & (capacity - 1)] =
-          sequence < nextSequence ? getSlot(sequence) : new Slot();
-    }
-    slots = resized;
+  private void resize(int newCapacity) {
+    long[] oldSlots = slots;
+    byte[] @Nullable [] oldPayloads = payloads;
+    capacity = newCapacity;
+    sparseEntryCount = 0;
+    slots = new long[capacity * SLOT_LONGS];
+    payloads = new byte[capacity][];
     newestSequenceByBucket = new long[capacity];
     for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
+      int oldIndex = (int) sequence & (oldPayloads.length - 1);
+      System.arraycopy(oldSlots, oldIndex * SLOT_LONGS, slots, getSlot(sequence), SLOT_LONGS);
+      payloads[getIndex(sequence)] = oldPayloads[oldIndex];
       linkSlot(sequence);
     }
   }
 
   private void linkSlot(long sequence) {
-    Slot slot = getSlot(sequence);
-    int bucket = getBucket(slot.elementHash);
-    slot.olderSequence = newestSequenceByBucket[bucket];
+    int slot = getSlot(sequence);
+    if (slots[slot + ELEMENT_HASH] == UNINDEXED) { return; }
+int bucket = getIndex(slots[slot + ELEMENT_HASH]);
+    slots[slot + OLDER_SEQUENCE] = newestSequenceByBucket[bucket];
     newestSequenceByBucket[bucket] = sequence;
   }
 
-  private Slot getSlot(long sequence) {
-    return slots[(int) sequence & (slots.length - 1)];
+  private int getSlot(long sequence) {
+    return getIndex(sequence) * SLOT_LONGS;
   }
 
-  private int getBucket(long elementHash) {
-    return (int) elementHash & (newestSequenceByBucket.length - 1);
+  /** Returns the ring index of a sequence, or the bucket of a hash. */
+  private int getIndex(long sequenceOrHash) {
+    return (int) sequenceOrHash & (capacity - 1);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryReader;
@@ -35,16 +36,16 @@ public final class ShardState implements AutoCloseable {
   }
 
   private final int shard;
+private final int shardCount;
   private final GraphStore graph;
   private final OutcomeTable outcomes;
   private final SystemValueTable systemValues = new SystemValueTable();
-  private final @Nullable MirrorLink[] links;
+  private final MirrorLinks links;
   private final List<SystemValueListener> listeners = new ArrayList<>();
   private final ArrayDeque<SystemValueUpdate> unreportedUpdates = new ArrayDeque<>();
   private final EntryReader entry = new EntryReader();
-  private final ChangeView change = new ChangeView();
+  private final EntryDecoder records = new EntryDecoder();
   private final WireReader body = new WireReader();
-  private final Slice plainPayload = new Slice();
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
   private long nextSequence = 1;
@@ -81,7 +82,7 @@ public final class ShardState implements AutoCloseable {
     this.shard = shard;
     this.outcomes = outcomes;
     this.graph = graph;
-    this.links = new MirrorLink[shardCount];
+    this.shardCount = shardCount; this.links = new MirrorLinks(shard, shardCount);
   }
 
   /** Returns the sequence of the first change after {@code snapshot}. */
@@ -110,8 +111,7 @@ public final class ShardState implements AutoCloseable {
             prepared.mutations(), prepared.mutationsOffset(), prepared.mutationsEnd())) {
       applyEffects(prepared);
     } else {
-      applyRecords(EntryCompression.expand(plainPayload.wrap(payload)));
-    }
+      applyRecords(payload); } links.finishEntry(payload);
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plainLength - payload.length;
     if (evaluator != null) {
@@ -132,7 +132,7 @@ public final class ShardState implements AutoCloseable {
    * @param onEntryOpened called when the evaluator starts an entry; it must not take the entry yet
    */
   public Evaluator beginLeading(LongSupplier clusterTimeMs, Runnable onEntryOpened) {
-    evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
+    links.fillOutboxes(); evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
     return evaluator;
   }
 
@@ -146,12 +146,12 @@ public final class ShardState implements AutoCloseable {
   }
 
   public int getShardCount() {
-    return links.length;
+    return shardCount;
   }
 
   /** Returns the shard of the encoded {@code vertex} id. */
   public int getShardOf(Slice vertex) {
-    return getShardOf(vertex, links.length);
+    return getShardOf(vertex, shardCount);
   }
 
   static int getShardOf(Slice vertex, int shardCount) {
@@ -202,16 +202,10 @@ public final class ShardState implements AutoCloseable {
   }
 
   public @Nullable MirrorLink findLink(int peerShard) {
-    return links[peerShard];
-  }
+    return links.findLink(peerShard); }
 
-  public MirrorLink getLink(int peerShard) {
-    MirrorLink link = links[peerShard];
-    if (link == null) {
-      link = new MirrorLink();
-      links[peerShard] = link;
-    }
-    return link;
+/** Returns the link to {@code peerShard}. Only a leader may read the bytes of its outbox. */
+public MirrorLink getLink(int peerShard) { return links.getLink(peerShard);
   }
 
   public void setOutboxListener(@Nullable OutboxListener listener) {
@@ -255,13 +249,7 @@ public final class ShardState implements AutoCloseable {
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
     systemValues.encode(output);
-    for (int peerShard = 0; peerShard < links.length; peerShard++) {
-      MirrorLink link = links[peerShard];
-      // A leader's look-ups create unused links, which must not change the snapshot.
-      if (link != null && link.getTailVersion() + link.getReceivedVersion() > 0) {
-        link.encode(output.writeVarint(peerShard));
-      }
-    }
+    links.encode(output);
     return new FrozenState(frozenGraph, output.toByteArray(), outcomes.freeze());
   }
 
@@ -276,7 +264,9 @@ public final class ShardState implements AutoCloseable {
     outcomes.close();
   }
 
-  OutcomeTable getOutcomes() {
+  MirrorLinks getLinks() { return links; }
+
+OutcomeTable getOutcomes() {
     return outcomes;
   }
 
@@ -284,52 +274,57 @@ public final class ShardState implements AutoCloseable {
     return systemValues.getLastVersion();
   }
 
-  private void applyRecords(Slice plain) {
-    entry.wrap(plain.array(), 0, plain.length());
-    while (entry.nextRecord()) {
-      if (!entry.isChange()) {
-        applyHiddenRecord(entry.hiddenKind(), entry.body());
-        continue;
+  private void applyRecords(byte[] payload) {
+    ChangeView change = records.wrap(payload).change();
+    while (records.nextRecord()) {
+      if (records.isChange()) {
+        applyChange(change);
+      } else {
+        applyHiddenRecord(records.hiddenKind(), records.hiddenBody());
       }
-      change.decode(entry.body()).applyTo(graph.getMutations());
-      if (!change.isVertex()) {
-        deleteCount += change.isPut() ? 0 : 1;
-        updateLink(
-            getShardOf(change.getNeighbor()), change.isInEdge(), change.edgeVersion, entry.body());
-      }
+    }
+  }
+
+  private void applyChange(ChangeView change) {
+    records.applyTo(graph.getMutations());
+    if (!change.isVertex()) {
+      deleteCount += change.isPut() ? 0 : 1;
+      updateLink(getShardOf(records.neighbor()), change.isInEdge(), change.edgeVersion);
     }
   }
 
   /** Like {@link #applyRecords}, but leaves the graph as it is. */
   private void applyEffects(PreparedEntry prepared) {
-    WireReader effects =
-        new WireReader(
-            prepared.effects().array(),
-            prepared.effectsOffset(),
-            prepared.effectsEnd() - prepared.effectsOffset());
+    WireReader effects = new WireReader(prepared.effects().array(), prepared.effectsOffset(), prepared.effectsEnd() - prepared.effectsOffset());
     Slice encoded = new Slice();
     while (effects.hasRemaining()) {
       int tag = effects.readByte();
-      switch (tag) {
-        case EntryPreparer.IN_HALF ->
-            updateLink(effects.readVarint32(), true, effects.readLong(), encoded);
-        case EntryPreparer.OUT_HALF ->
-            updateLink(
-                effects.readVarint32(), false, effects.readLong(), encoded.readDelimited(effects));
-        default -> applyHiddenRecord(HiddenRecord.fromCode(tag), encoded.readDelimited(effects));
+      if (tag == EntryPreparer.IN_HALF || tag == EntryPreparer.OUT_HALF) {
+        updateLink(effects.readVarint32(), tag == EntryPreparer.IN_HALF, effects.readLong());
+      } else {
+        applyHiddenRecord(HiddenRecord.fromCode(tag), encoded.readDelimited(effects));
       }
     }
   }
 
-  private void updateLink(int peerShard, boolean isInEdge, long edgeVersion, Slice encodedChange) {
+  private void updateLink(int peerShard, boolean isInEdge, long edgeVersion) {
     if (peerShard == shard) {
       return;
     }
     if (isInEdge) {
       getLink(peerShard).setReceivedVersion(edgeVersion);
-      return;
+    } else if (evaluator == null) {
+      links.deferMirror(peerShard, edgeVersion);
+    } else {
+      // The version of an out half is the sequence of its change.
+      appendMirror(peerShard, edgeVersion, evaluator.getPendingChange(edgeVersion));
     }
-    int byteCount = getLink(peerShard).append(edgeVersion, encodedChange);
+  }
+
+  private void appendMirror(int peerShard, long version, Slice change) {
+    MirrorLink link = getLink(peerShard);
+    link.advanceTail(version);
+    int byteCount = link.append(version, change);
     if (outboxListener != null) {
       outboxListener.onMirrorAdded(peerShard, byteCount);
     }
@@ -349,7 +344,7 @@ public final class ShardState implements AutoCloseable {
         outcomes.expireThrough(outcomesExpiredThroughMs);
       }
       case MIRROR_PROGRESS ->
-          getLink(body.readVarint32()).recordProgress(body.readVarint(), body.readVarint());
+          links.recordProgress(body.readVarint32(), body.readVarint(), body.readVarint());
       case MIRROR_RESET -> getLink(body.readVarint32()).resetReceiving(body.readVarint());
       case SYSTEM_VALUE -> {
         SystemValueUpdate update = SystemValueUpdate.decode(body);

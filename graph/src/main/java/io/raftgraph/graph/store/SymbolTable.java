@@ -125,7 +125,7 @@ final class SymbolTable {
     }
   }
 
-  private Slice getEntry(int id, Slice result) {
+  Slice getEntry(int id, Slice result) {
     return result.wrap(entryBytes, entryOffsets[id], getEntryLength(id));
   }
 

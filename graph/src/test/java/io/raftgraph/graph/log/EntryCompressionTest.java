@@ -1,5 +1,8 @@
 package io.raftgraph.graph.log;
 
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,11 +55,15 @@ class EntryCompressionTest {
 
   @Test
   void incompressibleEntryStaysPlain() {
-    byte[] properties = new byte[100_000];
-    new Random(1).nextBytes(properties);
-    byte[] plain = createEntry(1, properties);
+    byte[] value = new byte[100_000];
+    new Random(1).nextBytes(value);
+    EntryWriter entry = new EntryWriter().begin(1_000, 1);
+entry.beginRecord(HiddenRecord.SYSTEM_VALUE).writeRaw(value);
+entry.endRecord();
+byte[] plain = entry.finish();
 
-    assertThat(EntryCompression.compress(plain)).isSameAs(plain);
+assertThat(EntryCompression.compress(plain)).isSameAs(plain);
+assertThat(EntryCompression.pack(plain)).isSameAs(plain);
   }
 
   @ParameterizedTest
@@ -64,8 +71,8 @@ class EntryCompressionTest {
       ints = {
         EntryFormat.HEADER_BYTES,
         EntryFormat.HEADER_BYTES + 3,
-        EntryFormat.FRAME_OFFSET - 1,
-        EntryFormat.FRAME_OFFSET
+        EntryFormat.CONTENT_OFFSET - 1,
+        EntryFormat.CONTENT_OFFSET
       })
   void wrongLengthOrFrameIsRefused(int offset) {
     byte[] compressed = EntryCompression.compress(createEntry(100, new byte[20]));
@@ -75,11 +82,12 @@ class EntryCompressionTest {
         .isInstanceOf(MalformedDataException.class);
   }
 
-  private static byte[] createEntry(int changeCount, byte[] properties) {
+  private static byte[] createEntry(int changeCount, byte[] value) {
     EntryWriter entry = new EntryWriter().begin(1_000, 1);
     ChangeView change = new ChangeView();
     change.operation = Operation.PUT_VERTEX;
-    change.after.wrap(properties);
+    Property property = Property.newBuilder().setName("note").setStringValue(new String(value, UTF_8)).build();
+change.after.wrap(PropertyMap.newBuilder().addProperties(property).build().toByteArray());
     for (int index = 0; index < changeCount; index++) {
       change.source.wrap(
           VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());

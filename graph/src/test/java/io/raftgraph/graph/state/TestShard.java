@@ -1,5 +1,6 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.EntryCompression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's state and a follower's state, with the log between them under a test's control. */
 final class TestShard implements AutoCloseable {
   final List<Change> stream = new ArrayList<>();
-  final ShardState follower;
+  ShardState follower;
   ShardState leader;
   Evaluator evaluator;
   long timeMs = 1_000;
@@ -87,7 +88,7 @@ final class TestShard implements AutoCloseable {
       return;
     }
     leader.apply(++appliedIndex, payload);
-    applyToFollower(payload);
+    applyToFollower(appliedIndex % 3 == 0 ? EntryCompression.toPlainPayload(payload) : payload);
     EntryReader reader = new EntryReader().wrap(payload);
     while (reader.nextChange()) {
       Change change = Change.parseFrom(reader.body().toByteArray());
@@ -126,7 +127,18 @@ final class TestShard implements AutoCloseable {
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 
-  static byte[] writeSnapshot(ShardState state) throws IOException {
+  /** Drops unapplied entries, and exchanges the roles of the two replicas. */
+void failOver() {
+  proposedEntries.clear();
+  ShardState oldLeader = leader;
+  oldLeader.stopLeading();
+  leader = follower;
+  follower = oldLeader;
+  preparer = new EntryPreparer(follower);
+  evaluator = leader.beginLeading(() -> timeMs, () -> {});
+}
+
+static byte[] writeSnapshot(ShardState state) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (FrozenState frozen = state.freeze()) {
       SnapshotWriter writer = new SnapshotWriter(frozen.graph(), frozen.sections(), output);

@@ -1,0 +1,137 @@
+package io.raftgraph.graph.state;
+
+import java.util.ArrayDeque;
+import io.raftgraph.graph.log.ChangeView;
+import io.raftgraph.graph.log.EntryDecoder;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.wire.WireWriter;
+/**
+ * The {@link MirrorLink}s of one replica.
+ *
+ * <p>Only a leader and a checkpoint read outboxes, and nearly every mirror is trimmed within a second.
+ * So a follower defers copying its mirrors: it retains their entries, and drops those once they are trimmed.
+ */
+final class MirrorLinks {
+  /** Beyond this, as when a target shard is unavailable, the oldest entries are copied. */
+  static final int MAX_DEFERRED_BYTES = 2 << 20;
+
+  /** Bounds the number of deferred entries, and so the time that {@link #fillOutboxes} takes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record DeferredEntry(byte[] payload, long lastVersion, int sizeBytes) {}
+
+  private final int shard;
+  private final @Nullable MirrorLink[] links;
+  private final ArrayDeque<DeferredEntry> deferredEntries = new ArrayDeque<>();
+  private long deferredBytes;
+
+  /** The version of the last deferred mirror of the entry that is being applied, or 0. */
+  private long lastDeferredVersion;
+
+  private boolean hasEntryTrimmed;
+
+  MirrorLinks(int shard, int shardCount) {
+    this.shard = shard;
+    this.links = new MirrorLink[shardCount];
+  }
+
+  /** Returns the shard that holds the other half of the current change; {@code shard} for a vertex. */
+  static int getPeerShard(EntryDecoder entry, int shard, int shardCount) {
+    return entry.change().isVertex() ? shard : ShardState.getShardOf(entry.neighbor(), shardCount);
+  }
+
+  @Nullable MirrorLink findLink(int peerShard) {
+    return links[peerShard];
+  }
+
+  MirrorLink getLink(int peerShard) {
+    MirrorLink link = links[peerShard];
+    if (link == null) {
+      link = new MirrorLink();
+      links[peerShard] = link;
+    }
+    return link;
+  }
+
+  long getDeferredBytes() { return deferredBytes; }
+
+/** Notes a mirror of the entry that is being applied. {@link #finishEntry} must follow. */
+  void deferMirror(int peerShard, long version) {
+    getLink(peerShard).advanceTail(version);
+    lastDeferredVersion = version;
+  }
+
+  void recordProgress(int peerShard, long savedVersion, long peerIndex) {
+    getLink(peerShard).recordProgress(savedVersion, peerIndex);
+    hasEntryTrimmed |= savedVersion > 0;
+  }
+
+  /** Ends the application of {@code payload}, which must not change afterwards. */
+  void finishEntry(byte[] payload) {
+    if (lastDeferredVersion > 0) {
+      int sizeBytes = payload.length + ENTRY_OVERHEAD_BYTES;
+      deferredEntries.add(new DeferredEntry(payload, lastDeferredVersion, sizeBytes));
+      deferredBytes += sizeBytes;
+      lastDeferredVersion = 0;
+    }
+    if (hasEntryTrimmed && deferredBytes > 0) {
+      discardTrimmedEntries();
+    }
+    hasEntryTrimmed = false;
+    if (deferredBytes > MAX_DEFERRED_BYTES) {
+      copyMirrors(MAX_DEFERRED_BYTES);
+    }
+  }
+
+  /** Makes each outbox hold all its untrimmed mirrors. */
+  void fillOutboxes() {
+    copyMirrors(0);
+  }
+
+  void encode(WireWriter output) {
+    fillOutboxes();
+    for (int peerShard = 0; peerShard < links.length; peerShard++) {
+      MirrorLink link = links[peerShard];
+      // A leader's look-ups create unused links, which must not change the snapshot.
+      if (link != null && link.getTailVersion() + link.getReceivedVersion() > 0) {
+        link.encode(output.writeVarint(peerShard));
+      }
+    }
+  }
+
+  private void discardTrimmedEntries() {
+    long firstVersion = Long.MAX_VALUE;
+    for (MirrorLink link : links) {
+      if (link != null) {
+        firstVersion = Math.min(firstVersion, link.getFirstUntrimmedBound());
+      }
+    }
+    while (!deferredEntries.isEmpty() && deferredEntries.element().lastVersion < firstVersion) {
+      removeOldestEntry();
+    }
+  }
+
+  private void copyMirrors(long maxRemainingBytes) {
+    EntryDecoder entry = new EntryDecoder();
+    while (deferredBytes > maxRemainingBytes) {
+      copyEntryMirrors(entry.wrap(removeOldestEntry()));
+    }
+  }
+
+  private void copyEntryMirrors(EntryDecoder entry) {
+    ChangeView change = entry.change();
+    while (entry.nextRecord()) {
+      int peerShard = entry.isChange() && !change.isInEdge() ? getPeerShard(entry, shard, links.length) : shard;
+      if (peerShard != shard && change.edgeVersion > getLink(peerShard).getTrimmedVersion()) {
+        getLink(peerShard).append(change.edgeVersion, entry.encodeChange());
+      }
+    }
+  }
+
+  private byte[] removeOldestEntry() {
+    DeferredEntry oldest = deferredEntries.remove();
+    deferredBytes -= oldest.sizeBytes;
+    return oldest.payload;
+  }
+}
