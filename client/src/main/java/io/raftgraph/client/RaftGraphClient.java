@@ -48,7 +48,7 @@ import java.util.function.Supplier;
 public final class RaftGraphClient implements AutoCloseable {
   private static final int IDENTITY_CAPACITY_BYTES = 48;
 
-private final ClientThreads threads;
+  private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
   private final Executor callbackExecutor;
@@ -288,21 +288,24 @@ private final ClientThreads threads;
   }
 
   /** The last occurrence of a field wins, so {@code request} may override these fields. */
-private byte[] prependIdentity(WireWriter request) {
-  WireWriter identity = new WireWriter(IDENTITY_CAPACITY_BYTES)
-      .writeVarintField(WriteRequest.FIRST_ATTEMPT_TIME_MS_FIELD_NUMBER, clock.getClusterTimeMs())
-      .writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 1)
-      .writeDelimitedTag(WriteRequest.REQUEST_ID_FIELD_NUMBER).writeString(createRequestId());
-  byte[] encoded = Arrays.copyOf(identity.array(), identity.size() + request.size());
-  System.arraycopy(request.array(), 0, encoded, identity.size(), request.size());
-  return encoded;
-}
+  private byte[] prependIdentity(WireWriter request) {
+    WireWriter identity =
+        new WireWriter(IDENTITY_CAPACITY_BYTES)
+            .writeVarintField(
+                WriteRequest.FIRST_ATTEMPT_TIME_MS_FIELD_NUMBER, clock.getClusterTimeMs())
+            .writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 1)
+            .writeDelimitedTag(WriteRequest.REQUEST_ID_FIELD_NUMBER)
+            .writeString(createRequestId());
+    byte[] encoded = Arrays.copyOf(identity.array(), identity.size() + request.size());
+    System.arraycopy(request.array(), 0, encoded, identity.size(), request.size());
+    return encoded;
+  }
 
-private String createRequestId() {
-  return requestIdPrefix + Long.toHexString(requestCount.incrementAndGet());
-}
+  private String createRequestId() {
+    return requestIdPrefix + Long.toHexString(requestCount.incrementAndGet());
+  }
 
-private static String createRequestIdPrefix() {
+  private static String createRequestIdPrefix() {
     byte[] randomBytes = new byte[12];
     new SecureRandom().nextBytes(randomBytes);
     return Base64.getUrlEncoder().encodeToString(randomBytes);

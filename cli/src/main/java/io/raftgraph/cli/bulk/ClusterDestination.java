@@ -16,13 +16,13 @@ final class ClusterDestination implements ImportDestination {
 
   private static final int ROWS_PER_CLOCK_READ = 64;
 
-private final BatchWriter writer;
+  private final BatchWriter writer;
   private final ProgressFile progress;
   private final ImportTotals totals;
   private final RejectsFile rejects;
   private final @Nullable RateLimiter rateLimiter;
   private long addedRowCount;
-private long lastSaveNs = System.nanoTime();
+  private long lastSaveNs = System.nanoTime();
   private @Nullable PendingSave pendingSave;
 
   /** Progress that can be saved once its requests are answered. Later rows do not wait for that. */
@@ -49,8 +49,10 @@ private long lastSaveNs = System.nanoTime();
       rateLimiter.acquire();
     }
     writer.addRow(row);
-if (rateLimiter == null && ++addedRowCount % ROWS_PER_CLOCK_READ != 0) { return; }
-if (pendingSave != null) {
+    if (rateLimiter == null && ++addedRowCount % ROWS_PER_CLOCK_READ != 0) {
+      return;
+    }
+    if (pendingSave != null) {
       continueSave(pendingSave);
     } else if (System.nanoTime() - lastSaveNs
         >= (rateLimiter == null ? SAVE_INTERVAL_NS : PACED_SAVE_INTERVAL_NS)) {

@@ -71,11 +71,14 @@ record CsvTable(
   public List<Row> parseRows(TextChunk chunk) {
     long lineOffset = chunk.firstLine() - 1;
     List<Row> rows = new ArrayList<>();
-if (chunk.text().indexOf('"') < 0) {
-  UnquotedFields.splitLines(chunk.text(), delimiter, (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
-  return rows;
-}
-try {
+    if (chunk.text().indexOf('"') < 0) {
+      UnquotedFields.splitLines(
+          chunk.text(),
+          delimiter,
+          (lineIndex, fields) -> addRow(chunk.firstLine() + lineIndex, fields, rows));
+      return rows;
+    }
+    try {
       for (Iterator<CsvRecord> records = parseRecords(chunk.text(), delimiter);
           records.hasNext(); ) {
         CsvRecord record = records.next();
@@ -104,11 +107,13 @@ try {
   }
 
   private void addRow(long line, List<String> fields, List<Row> rows) {
-  int usedFieldCount = countUsedFields(fields);
-  if (usedFieldCount > 0) { rows.add(new Row(line, fields, List.of(), findSyntaxError(fields, usedFieldCount))); }
-}
+    int usedFieldCount = countUsedFields(fields);
+    if (usedFieldCount > 0) {
+      rows.add(new Row(line, fields, List.of(), findSyntaxError(fields, usedFieldCount)));
+    }
+  }
 
-private boolean isAtFieldStart(String text, int offset) {
+  private boolean isAtFieldStart(String text, int offset) {
     for (int index = offset - 1; index >= 0; index--) {
       char character = text.charAt(index);
       if (character == delimiter || character == '\n' || character == '\r') {

@@ -20,7 +20,7 @@ final class TableAnalysis {
   private @Nullable Column timestamp;
 
   /** {@code observedRows} are well-formed. Of edges, they are only the first and the last. */
-private record AnalyzedChunk(TableStatistics statistics, List<Row> observedRows) {}
+  private record AnalyzedChunk(TableStatistics statistics, List<Row> observedRows) {}
 
   TableAnalysis(TableLayout layout, MappingOptions options) {
     this.layout = layout;
@@ -104,7 +104,12 @@ private record AnalyzedChunk(TableStatistics statistics, List<Row> observedRows)
     TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
     wellFormedRows.forEach(statistics::addRow);
     // The collector copies every row that waits for its chunk's turn.
-boolean needsAllRows = layout.element() instanceof TableLayout.VertexMapping || wellFormedRows.isEmpty();
-return new AnalyzedChunk(statistics, needsAllRows ? wellFormedRows : List.of(wellFormedRows.getFirst(), wellFormedRows.getLast()));
+    boolean needsAllRows =
+        layout.element() instanceof TableLayout.VertexMapping || wellFormedRows.isEmpty();
+    return new AnalyzedChunk(
+        statistics,
+        needsAllRows
+            ? wellFormedRows
+            : List.of(wellFormedRows.getFirst(), wellFormedRows.getLast()));
   }
 }

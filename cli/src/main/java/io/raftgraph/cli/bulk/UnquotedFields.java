@@ -1,9 +1,9 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.List;
-import org.agrona.collections.IntArrayList;
 import java.util.AbstractList;
+import java.util.List;
 import java.util.RandomAccess;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The fields of a line of delimited text that has no quotes. Each becomes a string only when it is
@@ -57,7 +57,10 @@ final class UnquotedFields extends AbstractList<String> implements RandomAccess 
     return offsets.length - 1;
   }
 
-  /** Returns the first offset of {@code character} from {@code start} on, or the length of {@code text}. */
+  /**
+   * Returns the first offset of {@code character} from {@code start} on, or the length of {@code
+   * text}.
+   */
   private static int findNext(String text, char character, int start, int previousResult) {
     int offset = previousResult >= start ? previousResult : text.indexOf(character, start);
     return offset < 0 ? text.length() : offset;

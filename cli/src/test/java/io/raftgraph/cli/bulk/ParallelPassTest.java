@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,20 +67,28 @@ class ParallelPassTest {
   }
 
   @ParameterizedTest
-@ValueSource(chars = {',', '\t'})
-void textWithoutQuotesGivesTheRowsOfTheGeneralParser(char delimiter) throws IOException {
-  CsvTable table = writeTable(delimiter, "");
-  List<String> tokens = List.of("id", "note", "é😀", "#", " ", "\u2003", "\u0001", ",", "\t", "\n", "\r");
-  Random random = new Random(delimiter);
-  for (int count = 0; count < 5000; count++) {
-    String text = random.ints(random.nextInt(16), 0, tokens.size()).mapToObj(tokens::get).collect(Collectors.joining());
+  @ValueSource(chars = {',', '\t'})
+  void textWithoutQuotesGivesTheRowsOfTheGeneralParser(char delimiter) throws IOException {
+    CsvTable table = writeTable(delimiter, "");
+    List<String> tokens =
+        List.of("id", "note", "é😀", "#", " ", "\u2003", "\u0001", ",", "\t", "\n", "\r");
+    Random random = new Random(delimiter);
+    for (int count = 0; count < 5000; count++) {
+      String text =
+          random
+              .ints(random.nextInt(16), 0, tokens.size())
+              .mapToObj(tokens::get)
+              .collect(Collectors.joining());
 
-    // The first line is blank, and its quotes select the general parser.
-    assertThat(table.parseRows(new TextChunk(text, 3))).as(text).isEqualTo(table.parseRows(new TextChunk("\"\"\n" + text, 2)));
+      // The first line is blank, and its quotes select the general parser.
+      assertThat(table.parseRows(new TextChunk(text, 3)))
+          .as(text)
+          .isEqualTo(table.parseRows(new TextChunk("\"\"\n" + text, 2)));
+    }
   }
-}
 
-@Test void lineEndThatStraddlesTwoChunksCountsOnce() throws IOException {
+  @Test
+  void lineEndThatStraddlesTwoChunksCountsOnce() throws IOException {
     CsvTable table =
         writeTable(',', "a," + "x".repeat(ChunkReader.CHUNK_CHARACTERS - 3) + "\r\nb,c\r\n");
     List<Row> rows = new ArrayList<>();

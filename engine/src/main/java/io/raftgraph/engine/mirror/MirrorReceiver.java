@@ -1,21 +1,23 @@
 package io.raftgraph.engine.mirror;
 
-import java.util.ArrayDeque;
-import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
-import io.raftgraph.graph.state.MirrorBatchHeader;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayDeque;
+
 /**
  * Receives the mirror batches of a shard during one term of leadership.
  *
- * <p>One bulk request sends a few kilobytes to every other shard, and an entry of that size costs more
- * in messages and compression than in changes. So a bulk batch waits while earlier entries commit, and
- * shares an entry with those that follow. A small batch never waits, and takes the waiting ones along.
+ * <p>One bulk request sends a few kilobytes to every other shard, and an entry of that size costs
+ * more in messages and compression than in changes. So a bulk batch waits while earlier entries
+ * commit, and shares an entry with those that follow. A small batch never waits, and takes the
+ * waiting ones along.
  */
 final class MirrorReceiver {
   private static final int MIN_BULK_BATCH_BYTES = 1 << 10;
@@ -44,7 +46,8 @@ final class MirrorReceiver {
       return;
     }
     waitingBytes += request.remaining();
-    waitingBatches.add(new WaitingBatch(caller, new WireReader(request.readRaw(request.remaining()))));
+    waitingBatches.add(
+        new WaitingBatch(caller, new WireReader(request.readRaw(request.remaining()))));
     if (!canWait) {
       releaseBatches();
     } else if (!isReleaseScheduled) {
@@ -71,10 +74,15 @@ final class MirrorReceiver {
   private static void acceptBatch(Replica leader, Caller caller, WireReader request) {
     MirrorBatchHeader header = MirrorBatchHeader.decode(request);
     if (!leader.getEvaluator().acceptMirrors(header, request)) {
-      throw new RaftGraphException(ErrorCode.FENCED, "the received mirrors belong to another history epoch");
+      throw new RaftGraphException(
+          ErrorCode.FENCED, "the received mirrors belong to another history epoch");
     }
-    LeaderCalls.awaitCommit(leader, caller,
-        () -> caller.reply()
+    LeaderCalls.awaitCommit(
+        leader,
+        caller,
+        () ->
+            caller
+                .reply()
                 .writeVarint(leader.getState().getLink(header.sourceShard()).getReceivedVersion())
                 .writeVarint(BookmarkPositions.getAppliedPosition(leader)));
   }

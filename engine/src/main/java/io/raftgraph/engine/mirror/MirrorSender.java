@@ -55,9 +55,15 @@ public final class MirrorSender {
    * or aborts it when leadership ends or soon after {@code deadlineNs}.
    */
   public void awaitSaved(BitSet targetShards, long deadlineNs, Waiter waiter) {
-    if (isClosed) { waiter.onAborted(); return; }
-if (targetShards.isEmpty()) { waiter.onReady(); return; }
-MirrorBarrier barrier = new MirrorBarrier(waiter, deadlineNs);
+    if (isClosed) {
+      waiter.onAborted();
+      return;
+    }
+    if (targetShards.isEmpty()) {
+      waiter.onReady();
+      return;
+    }
+    MirrorBarrier barrier = new MirrorBarrier(waiter, deadlineNs);
     for (int target = targetShards.nextSetBit(0);
         target >= 0;
         target = targetShards.nextSetBit(target + 1)) {

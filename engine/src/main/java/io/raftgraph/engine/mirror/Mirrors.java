@@ -1,7 +1,6 @@
 package io.raftgraph.engine.mirror;
 
 import io.micrometer.core.instrument.Tags;
-import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
@@ -9,9 +8,6 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorBatchHeader;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.wire.WireReader;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,15 +23,18 @@ public final class Mirrors {
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
-private final LeaderScope<MirrorReceiver> receivers;
+  private final LeaderScope<MirrorReceiver> receivers;
 
   private Mirrors(EngineLoop loop) {
     AtomicLong outboxBytes = new AtomicLong();
     loop.getMeterRegistry()
         .gauge("raftgraph.outbox.bytes", Tags.of("loop", "" + loop.getIndex()), outboxBytes);
     senders = new LeaderScope<>(loop, MirrorSender::new, MirrorSender::close);
-receivers = new LeaderScope<>(loop, MirrorReceiver::new, _ -> {});
-LeaderCalls.register(loop, MIRROR_BATCH, (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
+    receivers = new LeaderScope<>(loop, MirrorReceiver::new, _ -> {});
+    LeaderCalls.register(
+        loop,
+        MIRROR_BATCH,
+        (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {

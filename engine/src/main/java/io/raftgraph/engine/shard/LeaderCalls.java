@@ -22,12 +22,18 @@ public final class LeaderCalls {
     loop.getServices()
         .get(Replicas.class)
         .registerCallHandler(
-            type,
-            (replica, caller, request) -> dispatchCall(handler, replica, caller, request)); }
+            type, (replica, caller, request) -> dispatchCall(handler, replica, caller, request));
+  }
 
-/** Passes one call to {@code handler}, as described at {@link #register}. */
-public static void dispatchCall(ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
-if (replica.isWritable() && !replica.hasWaitingWork()) { runHandler(handler, replica, caller, request); } else { deferCall(handler, replica, caller, request); } }
+  /** Passes one call to {@code handler}, as described at {@link #register}. */
+  public static void dispatchCall(
+      ReplicaCallHandler handler, Replica replica, Caller caller, WireReader request) {
+    if (replica.isWritable() && !replica.hasWaitingWork()) {
+      runHandler(handler, replica, caller, request);
+    } else {
+      deferCall(handler, replica, caller, request);
+    }
+  }
 
   /** Runs {@code onCommitted} when everything evaluated so far is applied. */
   public static void awaitCommit(Replica leader, Caller caller, Runnable onCommitted) {

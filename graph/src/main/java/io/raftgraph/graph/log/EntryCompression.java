@@ -1,29 +1,32 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.protocol.wire.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.lang.ref.Cleaner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between plain payloads and the shorter forms of {@link EntryFormat}. Only a leader
  * compresses, so replicas store equal bytes whatever their version of the library.
  */
 public final class EntryCompression {
-  /** Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work. */
+  /**
+   * Padding keeps a payload within this ratio, so limits on log bytes still bound memory and work.
+   */
   private static final int MAX_RATIO = 8;
 
   private static final int LEVEL = 1;
   private static final int MAX_RETAINED_BUFFER_BYTES = 2 << 20;
   private static final Cleaner CLEANER = Cleaner.create();
-  private static final ThreadLocal<EntryCompression> INSTANCES = ThreadLocal.withInitial(EntryCompression::new);
+  private static final ThreadLocal<EntryCompression> INSTANCES =
+      ThreadLocal.withInitial(EntryCompression::new);
 
   private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(LEVEL);
   private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
@@ -52,17 +55,20 @@ public final class EntryCompression {
     EntryCompression instance = INSTANCES.get();
     Slice body = instance.packRecords(payload);
     if (body != null) {
-      return createPayload(payload, EntryFormat.COMPRESSED_PACKED_VERSION, instance.compressFrame(body));
+      return createPayload(
+          payload, EntryFormat.COMPRESSED_PACKED_VERSION, instance.compressFrame(body));
     }
-    Slice records = new Slice().wrap(payload, EntryFormat.HEADER_BYTES, payload.length - EntryFormat.HEADER_BYTES);
+    Slice records =
+        new Slice()
+            .wrap(payload, EntryFormat.HEADER_BYTES, payload.length - EntryFormat.HEADER_BYTES);
     return createPayload(payload, EntryFormat.COMPRESSED_VERSION, instance.compressFrame(records));
   }
 
-  
-
   /** Returns the length of the plain form of a data entry's {@code payload}. */
   public static int getExpandedLength(byte[] payload) {
-    return EntryFormat.isShortened(payload[0]) ? readPlainLength(Slice.of(payload)) : payload.length;
+    return EntryFormat.isShortened(payload[0])
+        ? readPlainLength(Slice.of(payload))
+        : payload.length;
   }
 
   /** Returns a data entry's {@code payload}, or a plain copy if it is not plain. */
@@ -71,8 +77,8 @@ public final class EntryCompression {
   }
 
   /**
-   * Points the data entry's {@code payload} at its plain form, which is valid until this thread next
-   * compresses or expands a payload. Returns {@code payload}.
+   * Points the data entry's {@code payload} at its plain form, which is valid until this thread
+   * next compresses or expands a payload. Returns {@code payload}.
    */
   static Slice expand(Slice payload) {
     if (EntryFormat.isPacked(getVersion(payload))) {
@@ -87,21 +93,29 @@ public final class EntryCompression {
   }
 
   static byte[] copyPlainPayload(Slice payload) {
-    return EntryFormat.isPacked(getVersion(payload)) ? unpackRecords(payload) : expand(payload).toByteArray();
+    return EntryFormat.isPacked(getVersion(payload))
+        ? unpackRecords(payload)
+        : expand(payload).toByteArray();
   }
 
-  /** Returns the body of a packed {@code payload}, which is valid as long as a result of {@link #expand}. */
+  /**
+   * Returns the body of a packed {@code payload}, which is valid as long as a result of {@link
+   * #expand}.
+   */
   static Slice readPackedBody(Slice payload) {
     if (getVersion(payload) == EntryFormat.PACKED_VERSION) {
       return readContent(payload);
     }
     WireWriter output = INSTANCES.get().decompressFrame(payload);
-    return new Slice().wrap(output.array(), EntryFormat.HEADER_BYTES, output.size() - EntryFormat.HEADER_BYTES);
+    return new Slice()
+        .wrap(output.array(), EntryFormat.HEADER_BYTES, output.size() - EntryFormat.HEADER_BYTES);
   }
 
   private static byte[] unpackRecords(Slice payload) {
-    EntryReader header = new EntryReader().wrap(payload.array(), payload.offset(), payload.length());
-    byte[] plain = PackedRecords.unpackRecords(header, readPackedBody(payload), INSTANCES.get().plainWriter);
+    EntryReader header =
+        new EntryReader().wrap(payload.array(), payload.offset(), payload.length());
+    byte[] plain =
+        PackedRecords.unpackRecords(header, readPackedBody(payload), INSTANCES.get().plainWriter);
     checkPlainLength(payload, plain.length);
     return plain;
   }
@@ -119,7 +133,9 @@ public final class EntryCompression {
   }
 
   private static WireWriter copyHeader(Slice payload, int version, WireWriter output) {
-    return output.writeByte(version).writeRaw(payload.array(), payload.offset() + 1, EntryFormat.HEADER_BYTES - 1);
+    return output
+        .writeByte(version)
+        .writeRaw(payload.array(), payload.offset() + 1, EntryFormat.HEADER_BYTES - 1);
   }
 
   private static int getVersion(Slice payload) {
@@ -133,7 +149,8 @@ public final class EntryCompression {
   private static int readPlainLength(Slice payload) {
     int plainLength = openAt(payload, EntryFormat.HEADER_BYTES).readInt();
     if (plainLength < EntryFormat.HEADER_BYTES || plainLength / MAX_RATIO > payload.length()) {
-      throw new MalformedDataException("a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
+      throw new MalformedDataException(
+          "a compressed entry of " + payload.length() + " bytes states the length " + plainLength);
     }
     return plainLength;
   }
@@ -146,7 +163,11 @@ public final class EntryCompression {
 
   private static void checkPlainLength(Slice payload, int actualLength) {
     if (actualLength != readPlainLength(payload)) {
-      throw new MalformedDataException("a compressed entry expands to " + actualLength + " bytes; expected " + readPlainLength(payload));
+      throw new MalformedDataException(
+          "a compressed entry expands to "
+              + actualLength
+              + " bytes; expected "
+              + readPlainLength(payload));
     }
   }
 
@@ -157,15 +178,20 @@ public final class EntryCompression {
   /** Returns null unless {@code payload} has a packed body that is shorter than its records. */
   private @Nullable Slice packRecords(byte[] payload) {
     WireWriter body = selectBuffer(bodyBuffer, payload.length);
-    boolean isPacked = PackedRecords.packRecords(payload, selectBuffer(frameBuffer, payload.length), body);
-    return isPacked && body.size() < payload.length - EntryFormat.HEADER_BYTES ? new Slice().wrap(body) : null;
+    boolean isPacked =
+        PackedRecords.packRecords(payload, selectBuffer(frameBuffer, payload.length), body);
+    return isPacked && body.size() < payload.length - EntryFormat.HEADER_BYTES
+        ? new Slice().wrap(body)
+        : null;
   }
 
   private Slice compressFrame(Slice input) {
     int capacity = (int) Zstd.compressBound(input.length());
     WireWriter frame = selectBuffer(frameBuffer, capacity);
     frame.reserve(capacity);
-    frame.truncate(compressor.compressByteArray(frame.array(), 0, capacity, input.array(), input.offset(), input.length()));
+    frame.truncate(
+        compressor.compressByteArray(
+            frame.array(), 0, capacity, input.array(), input.offset(), input.length()));
     return new Slice().wrap(frame);
   }
 
@@ -173,10 +199,14 @@ public final class EntryCompression {
   private WireWriter decompressFrame(Slice payload) {
     int capacity = readPlainLength(payload) - EntryFormat.HEADER_BYTES;
     Slice frame = readContent(payload);
-    WireWriter output = copyHeader(payload, EntryFormat.VERSION, selectBuffer(bodyBuffer, capacity));
+    WireWriter output =
+        copyHeader(payload, EntryFormat.VERSION, selectBuffer(bodyBuffer, capacity));
     int offset = output.reserve(capacity);
     try {
-      output.truncate(offset + decompressor.decompressByteArray(output.array(), offset, capacity, frame.array(), frame.offset(), frame.length()));
+      output.truncate(
+          offset
+              + decompressor.decompressByteArray(
+                  output.array(), offset, capacity, frame.array(), frame.offset(), frame.length()));
     } catch (ZstdException e) {
       throw new MalformedDataException("a compressed entry has an invalid frame", e);
     }

@@ -3,9 +3,11 @@ package io.raftgraph.graph.log;
 import io.raftgraph.graph.store.GraphMutations;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
- * A reusable cursor for applying the records of a payload. Unlike {@link EntryReader}, it neither copies
- * nor unpacks the payload, so it is valid only until its thread next compresses or expands one.
+ * A reusable cursor for applying the records of a payload. Unlike {@link EntryReader}, it neither
+ * copies nor unpacks the payload, so it is valid only until its thread next compresses or expands
+ * one.
  */
 public final class EntryDecoder {
   private final EntryReader plain = new EntryReader();
@@ -18,7 +20,9 @@ public final class EntryDecoder {
   public EntryDecoder wrap(byte[] payload) {
     isPacked = EntryFormat.isPacked(payload[0]);
     if (isPacked) {
-      packed.wrap(EntryCompression.readPackedBody(bytes.wrap(payload)), plain.wrap(payload).firstSequence());
+      packed.wrap(
+          EntryCompression.readPackedBody(bytes.wrap(payload)),
+          plain.wrap(payload).firstSequence());
     } else {
       EntryCompression.expand(bytes.wrap(payload));
       plain.wrap(bytes.array(), bytes.offset(), bytes.length());
@@ -49,7 +53,9 @@ public final class EntryDecoder {
     return isPacked ? packed.hiddenBody() : plain.body();
   }
 
-  /** Returns the current change, of which only the sequence, operation and edge version may be read. */
+  /**
+   * Returns the current change, of which only the sequence, operation and edge version may be read.
+   */
   public ChangeView change() {
     return change;
   }
@@ -59,7 +65,9 @@ public final class EntryDecoder {
     return isPacked ? packed.neighbor() : change.getNeighbor();
   }
 
-  /** Passes the effect of the current change to {@code graph}, which is the same for a whole entry. */
+  /**
+   * Passes the effect of the current change to {@code graph}, which is the same for a whole entry.
+   */
   public void applyTo(GraphMutations graph) {
     if (isPacked) {
       packed.applyTo(graph);

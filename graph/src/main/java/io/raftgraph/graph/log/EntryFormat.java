@@ -21,8 +21,8 @@ package io.raftgraph.graph.log;
 final class EntryFormat {
   static final int VERSION = 1;
   static final int COMPRESSED_VERSION = 2;
-static final int PACKED_VERSION = 3;
-static final int COMPRESSED_PACKED_VERSION = 4;
+  static final int PACKED_VERSION = 3;
+  static final int COMPRESSED_PACKED_VERSION = 4;
   static final int CHANGE_COUNT_OFFSET = 1 + 2 * Long.BYTES;
   static final int HEADER_BYTES = CHANGE_COUNT_OFFSET + Integer.BYTES;
   static final int CONTENT_OFFSET = HEADER_BYTES + 2 * Integer.BYTES;
@@ -33,7 +33,11 @@ static final int COMPRESSED_PACKED_VERSION = 4;
 
   private EntryFormat() {}
 
-static boolean isPacked(int version) { return version == PACKED_VERSION || version == COMPRESSED_PACKED_VERSION; }
+  static boolean isPacked(int version) {
+    return version == PACKED_VERSION || version == COMPRESSED_PACKED_VERSION;
+  }
 
-static boolean isShortened(int version) { return version == COMPRESSED_VERSION || isPacked(version); }
+  static boolean isShortened(int version) {
+    return version == COMPRESSED_VERSION || isPacked(version);
+  }
 }

@@ -1,13 +1,17 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.graph.store.ElementPacker;
 import io.raftgraph.graph.store.GraphMutations;
 import io.raftgraph.graph.store.PackedElement;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-/** Converts plain records to packed ones, and is a reusable cursor over those; see {@link EntryFormat}. */
+
+/**
+ * Converts plain records to packed ones, and is a reusable cursor over those; see {@link
+ * EntryFormat}.
+ */
 final class PackedRecords {
   private static final int OPERATION_MASK = 7;
   private static final int HAS_BEFORE = 8;
@@ -31,8 +35,8 @@ final class PackedRecords {
   }
 
   /**
-   * Appends the packed body of the plain {@code payload} to {@code output}, or returns false if it has none.
-   * Overwrites {@code buffer}.
+   * Appends the packed body of the plain {@code payload} to {@code output}, or returns false if it
+   * has none. Overwrites {@code buffer}.
    */
   static boolean packRecords(byte[] payload, WireWriter buffer, WireWriter output) {
     ElementPacker packer = new ElementPacker(buffer.clear());
@@ -83,7 +87,8 @@ final class PackedRecords {
     change.operation = OPERATIONS[flags & OPERATION_MASK];
     change.hasBefore = (flags & HAS_BEFORE) != 0;
     int offset = input.position();
-    input.skip(element.readElement(offset, !change.isVertex(), change.hasBefore, change.isPut()) - offset);
+    input.skip(
+        element.readElement(offset, !change.isVertex(), change.hasBefore, change.isPut()) - offset);
     change.edgeVersion = element.edgeVersion;
     return true;
   }
@@ -137,10 +142,14 @@ final class PackedRecords {
   }
 
   private static void packChange(ChangeView change, ElementPacker packer, WireWriter output) {
-    output.writeByte(change.operation.getNumber() | (change.hasBefore ? HAS_BEFORE : 0) | (change.cause.getNumber() << CAUSE_SHIFT));
+    output.writeByte(
+        change.operation.getNumber()
+            | (change.hasBefore ? HAS_BEFORE : 0)
+            | (change.cause.getNumber() << CAUSE_SHIFT));
     packer.writeVertex(change.getOwner());
     if (!change.isVertex()) {
-      packer.writeEdge(change.label, change.getNeighbor(), change.key, change.timestampMs, change.edgeVersion);
+      packer.writeEdge(
+          change.label, change.getNeighbor(), change.key, change.timestampMs, change.edgeVersion);
     }
     if (change.hasBefore) {
       packer.writeImage(change.before);

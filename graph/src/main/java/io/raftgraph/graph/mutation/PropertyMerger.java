@@ -20,13 +20,16 @@ public final class PropertyMerger {
 
   private final Slice empty = new Slice();
   private final Slice result = new Slice();
-  private final PropertyReader existing = new PropertyReader();
-  private final PropertyReader update = new PropertyReader();
+  private final PropertyNameCursor existing = new PropertyNameCursor();
+  private final PropertyNameCursor update = new PropertyNameCursor();
+  private final PropertyReader augend = new PropertyReader();
+  private final PropertyReader addend = new PropertyReader();
   private final WireWriter merged = new WireWriter();
   private final WireWriter incremented = new WireWriter();
 
   /**
-   * Returns the properties after {@code put}, which are valid until the next call.
+   * Returns the properties after {@code put}, which may refer to it and are valid until the next
+   * call.
    *
    * @param before null if the element does not exist
    * @throws RejectedException if an increment is impossible or the result is too large
@@ -43,39 +46,55 @@ public final class PropertyMerger {
   }
 
   private void merge(Slice base, Slice updates, boolean isIncrement, WireWriter output) {
+    if (base.isEmpty() && !hasRemoval(updates)) {
+      result.wrap(updates);
+      return;
+    }
     output.clear();
     boolean hasExisting = existing.wrap(base).next();
     update.wrap(updates);
     while (update.next()) {
-      for (;
-          hasExisting && existing.name().compareTo(update.name()) < 0;
-          hasExisting = existing.next()) {
-        existing.encoded().writeField(output, FIELD);
+      boolean isMatch = hasExisting && existing.name.equals(update.name);
+      while (hasExisting && !isMatch && existing.name.compareTo(update.name) < 0) {
+        existing.field.writeTo(output);
+        hasExisting = existing.next();
+        isMatch = hasExisting && existing.name.equals(update.name);
       }
-      boolean isMatch = hasExisting && existing.name().equals(update.name());
       if (isMatch && isIncrement) {
         writeSum(output);
-      } else if (update.kind() != KindCase.KIND_NOT_SET) {
-        update.encoded().writeField(output, FIELD);
+      } else if (update.hasValue()) {
+        update.field.writeTo(output);
       }
       if (isMatch) {
         hasExisting = existing.next();
       }
     }
     for (; hasExisting; hasExisting = existing.next()) {
-      existing.encoded().writeField(output, FIELD);
+      existing.field.writeTo(output);
     }
     result.wrap(output);
   }
 
+  private boolean hasRemoval(Slice updates) {
+    update.wrap(updates);
+    while (update.next()) {
+      if (!update.hasValue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void writeSum(WireWriter output) {
+    augend.wrap(existing.field).next();
+    addend.wrap(update.field).next();
     int start = output.beginDelimitedField(FIELD);
-    update.name().writeField(output, Property.NAME_FIELD_NUMBER);
-    if (existing.kind() == KindCase.INTEGER_VALUE && update.kind() == KindCase.INTEGER_VALUE) {
+    update.name.writeField(output, Property.NAME_FIELD_NUMBER);
+    if (augend.kind() == KindCase.INTEGER_VALUE && addend.kind() == KindCase.INTEGER_VALUE) {
       output.writeVarintField(
           Property.INTEGER_VALUE_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(addIntegers()));
     } else {
-      double sum = toDouble(existing) + toDouble(update);
+      double sum = toDouble(augend) + toDouble(addend);
       if (!Double.isFinite(sum)) {
         throw new RejectedException(Rejection.INCREMENT_OVERFLOW);
       }
@@ -86,7 +105,7 @@ public final class PropertyMerger {
 
   private long addIntegers() {
     try {
-      return Math.addExact(existing.integerValue(), update.integerValue());
+      return Math.addExact(augend.integerValue(), addend.integerValue());
     } catch (ArithmeticException _) {
       throw new RejectedException(Rejection.INCREMENT_OVERFLOW);
     }

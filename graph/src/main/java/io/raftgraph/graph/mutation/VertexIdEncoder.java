@@ -13,6 +13,7 @@ final class VertexIdEncoder {
   private final FieldCursor fields = new FieldCursor(VertexId.getDescriptor());
   private final Slice label = new Slice();
   private final Slice key = new Slice();
+  private final Slice lastOccurrence = new Slice();
   private final WireWriter output = new WireWriter();
 
   VertexIdEncoder(String field) {
@@ -27,7 +28,7 @@ final class VertexIdEncoder {
 
   /** Reads one occurrence of the field. As in protobuf, occurrences merge. */
   void mergeId(Slice encoded) {
-    fields.wrap(encoded);
+    fields.wrap(lastOccurrence.wrap(encoded));
     while (fields.next()) {
       (fields.fieldNumber() == VertexId.LABEL_FIELD_NUMBER ? label : key).wrap(fields.bytes());
     }
@@ -37,7 +38,21 @@ final class VertexIdEncoder {
   void finishId(Slice result) {
     FieldChecks.checkRequiredText(labelField, label, Limits.MAX_LABEL_BYTES);
     FieldChecks.checkRequiredText(keyField, key, Limits.MAX_KEY_BYTES);
-    VertexIds.write(label, key, output.clear());
-    result.wrap(output);
+    if (isCanonical(lastOccurrence)) {
+      result.wrap(lastOccurrence);
+    } else {
+      VertexIds.write(label, key, output.clear());
+      result.wrap(output);
+    }
+  }
+
+  /**
+   * Returns whether {@code encoded} is only the label and the key, each after a tag and a length
+   * byte.
+   */
+  private boolean isCanonical(Slice encoded) {
+    return label.offset() == encoded.offset() + 2
+        && key.offset() == label.end() + 2
+        && key.end() == encoded.end();
   }
 }

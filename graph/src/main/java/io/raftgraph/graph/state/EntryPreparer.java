@@ -1,12 +1,10 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
-import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.memory.BlockPool;
 import io.raftgraph.graph.store.MutationBatch;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 
 /**
@@ -54,14 +52,24 @@ public final class EntryPreparer {
         entry.hiddenBody().writeDelimited(effects.writeByte(entry.hiddenKind().code));
       }
     }
-    return new PreparedEntry(EntryCompression.getExpandedLength(payload), mutations, mutationsOffset, mutations.getSizeBytes(), effects, effectsOffset, effects.size());
+    return new PreparedEntry(
+        EntryCompression.getExpandedLength(payload),
+        mutations,
+        mutationsOffset,
+        mutations.getSizeBytes(),
+        effects,
+        effectsOffset,
+        effects.size());
   }
 
   private void prepareChange(ChangeView change) {
     entry.applyTo(mutations);
     int peerShard = MirrorLinks.getPeerShard(entry, shard, shardCount);
     if (peerShard != shard) {
-      effects.writeByte(change.isInEdge() ? IN_HALF : OUT_HALF).writeVarint(peerShard).writeLong(change.edgeVersion);
+      effects
+          .writeByte(change.isInEdge() ? IN_HALF : OUT_HALF)
+          .writeVarint(peerShard)
+          .writeLong(change.edgeVersion);
     }
   }
 }

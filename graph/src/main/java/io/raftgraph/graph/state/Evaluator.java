@@ -31,8 +31,8 @@ public final class Evaluator {
 
   private static final int MIN_BULK_ENTRY_BYTES = 2 << 10;
 
-/** With fewer changes, an entry's dictionary costs more time than it saves. */
-private static final int MIN_PACKED_CHANGE_COUNT = 6;
+  /** With fewer changes, an entry's dictionary costs more time than it saves. */
+  private static final int MIN_PACKED_CHANGE_COUNT = 6;
 
   private final ShardState state;
   private final LongSupplier clusterTimeMs;
@@ -98,8 +98,10 @@ private static final int MIN_PACKED_CHANGE_COUNT = 6;
     byte[] payload = entry.finish();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
-    if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) { return payload; }
-return isBulk ? EntryCompression.compress(payload) : EntryCompression.pack(payload);
+    if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) {
+      return payload;
+    }
+    return isBulk ? EntryCompression.compress(payload) : EntryCompression.pack(payload);
   }
 
   /** Returns the applied or pending outcome of the request with {@code key}. */
@@ -243,9 +245,11 @@ return isBulk ? EntryCompression.compress(payload) : EntryCompression.pack(paylo
   }
 
   /** Returns the encoded change with {@code sequence}, which is valid until the next call. */
-Slice getPendingChange(long sequence) { return changes.getChange(sequence); }
+  Slice getPendingChange(long sequence) {
+    return changes.getChange(sequence);
+  }
 
-long getReceivedVersion(int sourceShard) {
+  long getReceivedVersion(int sourceShard) {
     return mirrors.getReceivedVersion(sourceShard);
   }
 

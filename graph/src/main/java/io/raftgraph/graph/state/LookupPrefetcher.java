@@ -53,8 +53,7 @@ final class LookupPrefetcher {
             mutation.label,
             mutation.target,
             mutation.key);
-      }
-      if (mutation.isPut()) {
+      } else if (mutation.isPut()) {
         prefetcher.addVertexLookup(graph, mutation.vertex);
       }
     }

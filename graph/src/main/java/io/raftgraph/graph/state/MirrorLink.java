@@ -36,8 +36,12 @@ public final class MirrorLink {
   private long trimmedVersion;
   private long tailVersion;
 
-/** The version of the last mirror that was added while all earlier ones were trimmed; not replicated. */
-private long firstVersionAfterIdle;
+  /**
+   * The version of the last mirror that was added while all earlier ones were trimmed; not
+   * replicated.
+   */
+  private long firstVersionAfterIdle;
+
   private long receivedVersion;
   private long peerIndex;
   private long peerEpoch;
@@ -98,18 +102,23 @@ private long firstVersionAfterIdle;
   }
 
   /** Adds a mirror, whose bytes must be {@link #append appended} before the outbox is read. */
-void advanceTail(long version) {
-  if (tailVersion == trimmedVersion) { firstVersionAfterIdle = version; }
-  tailVersion = version;
-}
+  void advanceTail(long version) {
+    if (tailVersion == trimmedVersion) {
+      firstVersionAfterIdle = version;
+    }
+    tailVersion = version;
+  }
 
-/** Returns a lower bound of the versions of the untrimmed mirrors. */
-long getFirstUntrimmedBound() {
-  return tailVersion == trimmedVersion ? Long.MAX_VALUE : Math.max(firstVersionAfterIdle, trimmedVersion + 1);
-}
+  /** Returns a lower bound of the versions of the untrimmed mirrors. */
+  long getFirstUntrimmedBound() {
+    return tailVersion == trimmedVersion
+        ? Long.MAX_VALUE
+        : Math.max(firstVersionAfterIdle, trimmedVersion + 1);
+  }
 
-/** Returns the number of bytes added to the outbox. */
-int append(long version, Slice change) { int start = outbox.size();
+  /** Returns the number of bytes added to the outbox. */
+  int append(long version, Slice change) {
+    int start = outbox.size();
     change.writeDelimited(outbox.writeVarint(version));
     return outbox.size() - start;
   }
@@ -151,7 +160,10 @@ int append(long version, Slice change) { int start = outbox.size();
     Slice remaining = new Slice().wrap(outbox.array(), byteCount, outbox.size() - byteCount);
     // A busy link keeps its buffer. Its last trim leaves nothing, and so releases it.
     boolean isBusy = !remaining.isEmpty() && outbox.size() > outbox.array().length / 4;
-    outbox = outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy ? new WireWriter(MAX_RETAINED_BUFFER_BYTES) : outbox.clear();
+    outbox =
+        outbox.array().length > MAX_RETAINED_BUFFER_BYTES && !isBusy
+            ? new WireWriter(MAX_RETAINED_BUFFER_BYTES)
+            : outbox.clear();
     remaining.writeTo(outbox);
     trimmedBytes += byteCount;
   }

@@ -1,15 +1,17 @@
 package io.raftgraph.graph.state;
 
-import java.util.ArrayDeque;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryDecoder;
-import org.jspecify.annotations.Nullable;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The {@link MirrorLink}s of one replica.
  *
- * <p>Only a leader and a checkpoint read outboxes, and nearly every mirror is trimmed within a second.
- * So a follower defers copying its mirrors: it retains their entries, and drops those once they are trimmed.
+ * <p>Only a leader and a checkpoint read outboxes, and nearly every mirror is trimmed within a
+ * second. So a follower defers copying its mirrors: it retains their entries, and drops those once
+ * they are trimmed.
  */
 final class MirrorLinks {
   /** Beyond this, as when a target shard is unavailable, the oldest entries are copied. */
@@ -36,7 +38,9 @@ final class MirrorLinks {
     this.links = new MirrorLink[shardCount];
   }
 
-  /** Returns the shard that holds the other half of the current change; {@code shard} for a vertex. */
+  /**
+   * Returns the shard that holds the other half of the current change; {@code shard} for a vertex.
+   */
   static int getPeerShard(EntryDecoder entry, int shard, int shardCount) {
     return entry.change().isVertex() ? shard : ShardState.getShardOf(entry.neighbor(), shardCount);
   }
@@ -54,9 +58,11 @@ final class MirrorLinks {
     return link;
   }
 
-  long getDeferredBytes() { return deferredBytes; }
+  long getDeferredBytes() {
+    return deferredBytes;
+  }
 
-/** Notes a mirror of the entry that is being applied. {@link #finishEntry} must follow. */
+  /** Notes a mirror of the entry that is being applied. {@link #finishEntry} must follow. */
   void deferMirror(int peerShard, long version) {
     getLink(peerShard).advanceTail(version);
     lastDeferredVersion = version;
@@ -122,7 +128,8 @@ final class MirrorLinks {
   private void copyEntryMirrors(EntryDecoder entry) {
     ChangeView change = entry.change();
     while (entry.nextRecord()) {
-      int peerShard = entry.isChange() && !change.isInEdge() ? getPeerShard(entry, shard, links.length) : shard;
+      int peerShard =
+          entry.isChange() && !change.isInEdge() ? getPeerShard(entry, shard, links.length) : shard;
       if (peerShard != shard && change.edgeVersion > getLink(peerShard).getTrimmedVersion()) {
         getLink(peerShard).append(change.edgeVersion, entry.encodeChange());
       }

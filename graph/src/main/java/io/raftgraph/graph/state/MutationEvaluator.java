@@ -100,7 +100,7 @@ final class MutationEvaluator {
     Element edge = checkCondition(put, findEdge(put));
     Slice after = merger.applyPut(edge == null ? null : edge.properties, put);
     if (edge == null) {
-      graph.ensureVertex(put.vertex);
+      graph.ensureOwner(put.vertex);
       long timestampMs = put.hasTimestamp ? put.timestampMs : entry.loggedTimeMs();
       results.addResult(Outcome.CREATED, appendEdgeChange(put, null, after, timestampMs));
       return;

@@ -1,11 +1,13 @@
 package io.raftgraph.graph.state;
 
-import java.util.function.ToLongFunction;
-import io.raftgraph.graph.log.EntryWriter;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.raftgraph.graph.store.Slice;
 import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.graph.log.EntryWriter;
+import io.raftgraph.graph.store.Slice;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The changes that a leader has evaluated but not yet applied: a ring indexed by sequence, with
  * hash chains by element that run from newer to older changes.
@@ -18,9 +20,9 @@ final class PendingChanges {
   static final long NONE = 0;
 
   /** The element hash of a change that no look-up finds. */
-static final long UNINDEXED = 0;
+  static final long UNINDEXED = 0;
 
-private static final int MIN_CAPACITY = 16;
+  private static final int MIN_CAPACITY = 16;
   private static final int MAX_IDLE_CAPACITY = 1 << 15;
 
   /** A ring that is mostly empty for this many entries is halved, so that it stays in the cache. */
@@ -105,7 +107,10 @@ private static final int MIN_CAPACITY = 16;
   Slice getChange(long sequence) {
     Objects.checkIndex(sequence - firstSequence, nextSequence - firstSequence);
     int slot = getSlot(sequence);
-    byte[] payload = sequence >= firstOpenSequence ? openEntry.array() : requireNonNull(payloads[getIndex(slots[slot + ENTRY_SEQUENCE])]);
+    byte[] payload =
+        sequence >= firstOpenSequence
+            ? openEntry.array()
+            : requireNonNull(payloads[getIndex(slots[slot + ENTRY_SEQUENCE])]);
     long extent = slots[slot + EXTENT];
     return encoded.wrap(payload, (int) (extent >>> Integer.SIZE), (int) extent);
   }
@@ -115,19 +120,27 @@ private static final int MIN_CAPACITY = 16;
     while (nextSequence > sequence) {
       int slot = getSlot(--nextSequence);
       if (slots[slot + ELEMENT_HASH] != UNINDEXED) {
-newestSequenceByBucket[getIndex(slots[slot + ELEMENT_HASH])] = slots[slot + OLDER_SEQUENCE]; } } }
-
-/** Replaces each {@link #UNINDEXED} element hash by the result of {@code hasher} for the encoded change. */
-void indexAllChanges(ToLongFunction<Slice> hasher) {
-  for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
-    if (slots[getSlot(sequence) + ELEMENT_HASH] == UNINDEXED) {
-      slots[getSlot(sequence) + ELEMENT_HASH] = hasher.applyAsLong(getChange(sequence));
+        newestSequenceByBucket[getIndex(slots[slot + ELEMENT_HASH])] = slots[slot + OLDER_SEQUENCE];
+      }
     }
   }
-  resize(capacity);
-}
 
-boolean isPending(long sequence) { return sequence >= firstSequence; }
+  /**
+   * Replaces each {@link #UNINDEXED} element hash by the result of {@code hasher} for the encoded
+   * change.
+   */
+  void indexAllChanges(ToLongFunction<Slice> hasher) {
+    for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
+      if (slots[getSlot(sequence) + ELEMENT_HASH] == UNINDEXED) {
+        slots[getSlot(sequence) + ELEMENT_HASH] = hasher.applyAsLong(getChange(sequence));
+      }
+    }
+    resize(capacity);
+  }
+
+  boolean isPending(long sequence) {
+    return sequence >= firstSequence;
+  }
 
   void onEntryClosed(byte[] payload) {
     if (firstOpenSequence < nextSequence) {
@@ -179,8 +192,10 @@ boolean isPending(long sequence) { return sequence >= firstSequence; }
 
   private void linkSlot(long sequence) {
     int slot = getSlot(sequence);
-    if (slots[slot + ELEMENT_HASH] == UNINDEXED) { return; }
-int bucket = getIndex(slots[slot + ELEMENT_HASH]);
+    if (slots[slot + ELEMENT_HASH] == UNINDEXED) {
+      return;
+    }
+    int bucket = getIndex(slots[slot + ELEMENT_HASH]);
     slots[slot + OLDER_SEQUENCE] = newestSequenceByBucket[bucket];
     newestSequenceByBucket[bucket] = sequence;
   }

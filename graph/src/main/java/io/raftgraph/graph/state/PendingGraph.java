@@ -39,6 +39,17 @@ final class PendingGraph {
   private final ChangeView vertexChange = new ChangeView();
   private final Slice noProperties = new Slice();
 
+  /** Whether the last {@link #findEdge} saw an applied edge of its owner. */
+  private boolean hasOwnerAppliedEdge;
+
+  /**
+   * Only deletions and overrides look up in halves, so those are indexed from the first look-up on.
+   */
+  private boolean indexesInHalves;
+
+  /** At least the sequence of each delete of a vertex in this term. */
+  private long lastVertexDeleteSequence;
+
   PendingGraph(GraphStore applied, EntryWriter entry, PendingChanges changes) {
     this.applied = applied;
     this.entry = entry;
@@ -57,13 +68,14 @@ final class PendingGraph {
   @Nullable Element findEdge(
       Slice owner, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (findPendingEdge(owner, direction, label, neighbor, key)) {
+      hasOwnerAppliedEdge = false;
       return pending.isPut()
           ? foundEdge.set(pending.edgeVersion, pending.timestampMs, pending.after)
           : null;
     }
-    return edges.find(applied, owner, direction, label, neighbor, key)
-        ? foundEdge.set(edges.version(), edges.timestampMs(), edges.properties())
-        : null;
+    boolean exists = edges.find(applied, owner, direction, label, neighbor, key);
+    hasOwnerAppliedEdge = edges.degree() > 0;
+    return exists ? foundEdge.set(edges.version(), edges.timestampMs(), edges.properties()) : null;
   }
 
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
@@ -76,7 +88,7 @@ final class PendingGraph {
         return true;
       }
     }
-    long ownerHash = cursor.vertex().hash64() | 1;
+    long ownerHash = hashVertex(cursor.vertex());
     ChangeView put = new ChangeView();
     for (long sequence = changes.findEdgePutBefore(changes.getNextSequence(), ownerHash);
         sequence != PendingChanges.NONE;
@@ -93,7 +105,21 @@ final class PendingGraph {
 
   /** Appends a put of {@code vertex} without properties, unless the vertex exists. */
   void ensureVertex(Slice vertex) {
-    if (findPendingVertex(vertex) ? !pending.isPut() : applied.getVertexVersion(vertex) == 0) {
+    ensureVertex(vertex, false);
+  }
+
+  /** Like {@link #ensureVertex}, for the {@code owner} of the last {@link #findEdge}. */
+  void ensureOwner(Slice owner) {
+    ensureVertex(owner, hasOwnerAppliedEdge);
+  }
+
+  /** A vertex has a row for as long as it has an edge half. */
+  private void ensureVertex(Slice vertex, boolean hasAppliedEdge) {
+    boolean exists = hasAppliedEdge || applied.containsEndpoint(vertex);
+    if ((!exists || changes.isPending(lastVertexDeleteSequence)) && findPendingVertex(vertex)) {
+      exists = pending.isPut();
+    }
+    if (!exists) {
       appendVertexChange(vertex, null, noProperties, Cause.WRITE);
     }
   }
@@ -104,16 +130,21 @@ final class PendingGraph {
     vertexChange.operation = after == null ? Operation.DELETE_VERTEX : Operation.PUT_VERTEX;
     vertexChange.source.wrap(vertex);
     setImages(vertexChange, before, after, cause);
-    changes.add(entry.appendChange(vertexChange), vertex.hash64(), 0);
+    changes.add(entry.appendChange(vertexChange), hashVertex(vertex), 0);
+    if (after == null) {
+      lastVertexDeleteSequence = vertexChange.sequence;
+    }
     return vertexChange.sequence;
   }
 
   void appendEdgeChange(ChangeView change) {
-    long ownerHash = change.getOwner().hash64();
+    long ownerHash = hashVertex(change.getOwner());
     changes.add(
         entry.appendChange(change),
-        hashEdge(ownerHash, change.label, change.getNeighbor(), change.key),
-        change.isPut() ? ownerHash | 1 : 0);
+        change.isInEdge() && !indexesInHalves
+            ? PendingChanges.UNINDEXED
+            : hashEdge(ownerHash, change.label, change.getNeighbor(), change.key),
+        change.isPut() ? ownerHash : 0);
   }
 
   /** Appends the in half of {@code outChange}, which it modifies, and first a missing target. */
@@ -139,7 +170,7 @@ final class PendingGraph {
 
   /** Decodes the newest pending change of {@code vertex}, if any, into {@link #pending}. */
   private boolean findPendingVertex(Slice vertex) {
-    for (long sequence = changes.findNewest(vertex.hash64());
+    for (long sequence = changes.findNewest(hashVertex(vertex));
         sequence != PendingChanges.NONE;
         sequence = changes.findOlder(sequence)) {
       if (pending.decode(changes.getChange(sequence)).isVertex() && pending.source.equals(vertex)) {
@@ -152,7 +183,11 @@ final class PendingGraph {
   /** Decodes the newest pending change of an edge half, if any, into {@link #pending}. */
   private boolean findPendingEdge(
       Slice owner, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
-    for (long sequence = changes.findNewest(hashEdge(owner.hash64(), label, neighbor, key));
+    if (direction == EdgeDirection.IN && !indexesInHalves) {
+      indexesInHalves = true;
+      changes.indexAllChanges(this::hashInHalf);
+    }
+    for (long sequence = changes.findNewest(hashEdge(hashVertex(owner), label, neighbor, key));
         sequence != PendingChanges.NONE;
         sequence = changes.findOlder(sequence)) {
       if (!pending.decode(changes.getChange(sequence)).isVertex()
@@ -167,10 +202,21 @@ final class PendingGraph {
     return false;
   }
 
+  private long hashInHalf(Slice change) {
+    pending.decode(change);
+    return hashEdge(hashVertex(pending.target), pending.label, pending.source, pending.key);
+  }
+
+  /** Returns a negative hash, which differs from 0 and {@link PendingChanges#UNINDEXED}. */
+  private static long hashVertex(Slice vertex) {
+    return vertex.hash64() | Long.MIN_VALUE;
+  }
+
   private static long hashEdge(long ownerHash, Slice label, Slice neighbor, Slice key) {
-    return ownerHash
-        ^ Long.rotateLeft(label.hash64(), 13)
-        ^ Long.rotateLeft(neighbor.hash64(), 29)
-        ^ Long.rotateLeft(key.hash64(), 47);
+    return (ownerHash
+            ^ Long.rotateLeft(label.hash64(), 13)
+            ^ Long.rotateLeft(neighbor.hash64(), 29)
+            ^ Long.rotateLeft(key.hash64(), 47))
+        | Long.MIN_VALUE;
   }
 }

@@ -1,8 +1,8 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
+import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.outcome.OutcomeTable;
@@ -36,7 +36,7 @@ public final class ShardState implements AutoCloseable {
   }
 
   private final int shard;
-private final int shardCount;
+  private final int shardCount;
   private final GraphStore graph;
   private final OutcomeTable outcomes;
   private final SystemValueTable systemValues = new SystemValueTable();
@@ -82,7 +82,8 @@ private final int shardCount;
     this.shard = shard;
     this.outcomes = outcomes;
     this.graph = graph;
-    this.shardCount = shardCount; this.links = new MirrorLinks(shard, shardCount);
+    this.shardCount = shardCount;
+    this.links = new MirrorLinks(shard, shardCount);
   }
 
   /** Returns the sequence of the first change after {@code snapshot}. */
@@ -111,7 +112,9 @@ private final int shardCount;
             prepared.mutations(), prepared.mutationsOffset(), prepared.mutationsEnd())) {
       applyEffects(prepared);
     } else {
-      applyRecords(payload); } links.finishEntry(payload);
+      applyRecords(payload);
+    }
+    links.finishEntry(payload);
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plainLength - payload.length;
     if (evaluator != null) {
@@ -132,7 +135,8 @@ private final int shardCount;
    * @param onEntryOpened called when the evaluator starts an entry; it must not take the entry yet
    */
   public Evaluator beginLeading(LongSupplier clusterTimeMs, Runnable onEntryOpened) {
-    links.fillOutboxes(); evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
+    links.fillOutboxes();
+    evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
     return evaluator;
   }
 
@@ -202,10 +206,12 @@ private final int shardCount;
   }
 
   public @Nullable MirrorLink findLink(int peerShard) {
-    return links.findLink(peerShard); }
+    return links.findLink(peerShard);
+  }
 
-/** Returns the link to {@code peerShard}. Only a leader may read the bytes of its outbox. */
-public MirrorLink getLink(int peerShard) { return links.getLink(peerShard);
+  /** Returns the link to {@code peerShard}. Only a leader may read the bytes of its outbox. */
+  public MirrorLink getLink(int peerShard) {
+    return links.getLink(peerShard);
   }
 
   public void setOutboxListener(@Nullable OutboxListener listener) {
@@ -264,9 +270,11 @@ public MirrorLink getLink(int peerShard) { return links.getLink(peerShard);
     outcomes.close();
   }
 
-  MirrorLinks getLinks() { return links; }
+  MirrorLinks getLinks() {
+    return links;
+  }
 
-OutcomeTable getOutcomes() {
+  OutcomeTable getOutcomes() {
     return outcomes;
   }
 
@@ -295,7 +303,11 @@ OutcomeTable getOutcomes() {
 
   /** Like {@link #applyRecords}, but leaves the graph as it is. */
   private void applyEffects(PreparedEntry prepared) {
-    WireReader effects = new WireReader(prepared.effects().array(), prepared.effectsOffset(), prepared.effectsEnd() - prepared.effectsOffset());
+    WireReader effects =
+        new WireReader(
+            prepared.effects().array(),
+            prepared.effectsOffset(),
+            prepared.effectsEnd() - prepared.effectsOffset());
     Slice encoded = new Slice();
     while (effects.hasRemaining()) {
       int tag = effects.readByte();

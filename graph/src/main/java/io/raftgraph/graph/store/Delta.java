@@ -169,11 +169,16 @@ final class Delta {
   }
 
   /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}. */
-void insertEdge(ListId list, long likelyNode, EdgeRecord record, CacheLineLoader loader) {
-long node = likelyNode != NULL && list.hasName(likelyNode + LIST_ID) ? likelyNode : findOrCreateList(list);
-records.insert(node, record, loader); edgeCountChanges[list.getDirectionOrdinal()]++; }
+  void insertEdge(ListId list, long likelyNode, EdgeRecord record, CacheLineLoader loader) {
+    long node =
+        likelyNode != NULL && list.hasName(likelyNode + LIST_ID)
+            ? likelyNode
+            : findOrCreateList(list);
+    records.insert(node, record, loader);
+    edgeCountChanges[list.getDirectionOrdinal()]++;
+  }
 
-void removeEdge(ListId list, EdgeRecord position, CacheLineLoader loader) {
+  void removeEdge(ListId list, EdgeRecord position, CacheLineLoader loader) {
     long node = findOrCreateList(list);
     if (!records.remove(node, position)) {
       if (getTombstoneSet(node) == NULL) {

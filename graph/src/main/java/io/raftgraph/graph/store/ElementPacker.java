@@ -2,6 +2,7 @@ package io.raftgraph.graph.store;
 
 import com.google.protobuf.CodedOutputStream;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /** Writes the elements of one log entry in the form that {@link PackedElement} reads. */
 public final class ElementPacker {
   private final SymbolTable symbols = new SymbolTable();
@@ -40,7 +41,10 @@ public final class ElementPacker {
     output.endDelimited(start);
   }
 
-  /** Returns false if the output is unusable, because a label was too long or the dictionary is full. */
+  /**
+   * Returns false if the output is unusable, because a label was too long or the dictionary is
+   * full.
+   */
   public boolean isOutputValid() {
     return !hasRefusedLabel && symbols.getEntryCount() < SymbolTable.MAX_ENTRY_COUNT;
   }

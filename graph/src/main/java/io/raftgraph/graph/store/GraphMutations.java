@@ -30,11 +30,11 @@ public interface GraphMutations {
       Slice properties);
 
   /** Like {@link #putVertex}. All elements of an entry must go to the same receiver. */
-void putPackedVertex(PackedElement element, long version);
+  void putPackedVertex(PackedElement element, long version);
 
-/** Like {@link #putEdge} if {@code mayExist}, and otherwise like {@link #insertEdge}. */
-void putPackedEdge(PackedElement element, EdgeDirection direction, boolean mayExist);
+  /** Like {@link #putEdge} if {@code mayExist}, and otherwise like {@link #insertEdge}. */
+  void putPackedEdge(PackedElement element, EdgeDirection direction, boolean mayExist);
 
-/** Removes an edge half, if it exists. */
+  /** Removes an edge half, if it exists. */
   void deleteEdge(Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key);
 }

@@ -60,6 +60,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     return rowFinder.findVersion(this, vertex, hash);
   }
 
+  /**
+   * Returns whether {@code vertex} has a row, provided that every edge half was added and removed
+   * while its vertex had one. Unlike {@link #getVertexVersion}, it stops at the first layer that
+   * names the vertex.
+   */
+  public boolean containsEndpoint(Slice vertex) {
+    checkOpen();
+    int hash = VertexIds.hash(vertex);
+    applyQueueFor(hash, false);
+    return rowFinder.containsEndpoint(this, vertex, hash);
+  }
+
   /** Returns the receiver of this store's mutations, which is valid until the store is closed. */
   public GraphMutations getMutations() {
     return queue;

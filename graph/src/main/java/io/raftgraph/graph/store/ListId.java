@@ -81,9 +81,11 @@ final class ListId {
     return listKey.wrap(array, offset, end() - offset);
   }
 
-  int getDirectionOrdinal() { return array[Varints.skipDelimited(array, nameOffset)]; }
+  int getDirectionOrdinal() {
+    return array[Varints.skipDelimited(array, nameOffset)];
+  }
 
-/** Compares the name with the off-heap string at {@code address}. */
+  /** Compares the name with the off-heap string at {@code address}. */
   boolean hasName(long address) {
     return OffHeapArena.equalsString(address, array, nameOffset, nameBytes);
   }

@@ -19,13 +19,11 @@ final class MutationApplier {
   private static final ThreadLocal<MutationApplier> INSTANCES =
       ThreadLocal.withInitial(MutationApplier::new);
 
-  /**
-   * For each edge mutation of the batch: its list id, its node, and the block that it searches.
-   */
+  /** For each edge mutation of the batch: its list id, its node, and the block that it searches. */
   private final int[] idOffsets = new int[BATCH_SIZE];
 
   private final long[] nodes = new long[BATCH_SIZE];
-private final long[] blocks = new long[BATCH_SIZE];
+  private final long[] blocks = new long[BATCH_SIZE];
   private final ListId list = new ListId();
   private final EdgeRecord record = new EdgeRecord();
   private final EdgeRecord position = new EdgeRecord();
@@ -45,8 +43,9 @@ private final long[] blocks = new long[BATCH_SIZE];
     while (offset < end) {
       int batchEnd = applier.prefetchBatch(store, array, offset, end);
       for (int edgeIndex = 0; offset < batchEnd; ) {
- long node = array[offset] == SET_VERTEX ? NULL : applier.nodes[edgeIndex++];
- offset = applier.applyMutation(store, array, offset, node); }
+        long node = array[offset] == SET_VERTEX ? NULL : applier.nodes[edgeIndex++];
+        offset = applier.applyMutation(store, array, offset, node);
+      }
     }
   }
 
@@ -77,7 +76,8 @@ private final long[] blocks = new long[BATCH_SIZE];
 
   private void loadNodes(Delta delta, byte[] array, int edgeCount) {
     for (int index = 0; index < edgeCount; index++) {
-      nodes[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader); if (nodes[index] == NULL) {
+      nodes[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader);
+      if (nodes[index] == NULL) {
         delta.addVertexSlot(list.vertexHash, loader);
       }
     }
@@ -93,8 +93,7 @@ private final long[] blocks = new long[BATCH_SIZE];
         continue;
       }
       long block =
-          delta.records.addInsertionTargets(
-              nodes[index], record.wrap(array, list.end()), loader);
+          delta.records.addInsertionTargets(nodes[index], record.wrap(array, list.end()), loader);
       if (block != NULL) {
         blocks[blockCount++] = block;
       }

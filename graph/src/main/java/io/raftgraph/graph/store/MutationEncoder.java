@@ -84,24 +84,30 @@ abstract sealed class MutationEncoder implements GraphMutations
   }
 
   @Override
-public void putPackedVertex(PackedElement element, long version) {
-  beginVertex(element.vertex);
-  element.writeStoredProperties(propertyPrefixes, output.writeVarint(version));
-  endMutation(SET_VERTEX);
-}
+  public void putPackedVertex(PackedElement element, long version) {
+    beginVertex(element.vertex);
+    element.writeStoredProperties(propertyPrefixes, output.writeVarint(version));
+    endMutation(SET_VERTEX);
+  }
 
-@Override
-public void putPackedEdge(PackedElement element, EdgeDirection direction, boolean mayExist) {
-  byte kind = mayExist ? PUT_EDGE : INSERT_EDGE;
-  beforeEdgeChange(element.vertex, direction, element.label, element.neighbor, element.key);
-  idOffset = ListId.writeId(element.vertex, direction, element.internLabel(labels), element.label, output.writeByte(kind));
-  bodyOffset = EdgeRecord.beginRecord(element.timestampMs, output);
-  element.writeIdentity(labels, output);
-  element.writeStoredProperties(propertyPrefixes, output.writeVarint(element.edgeVersion));
-  endMutation(kind);
-}
+  @Override
+  public void putPackedEdge(PackedElement element, EdgeDirection direction, boolean mayExist) {
+    byte kind = mayExist ? PUT_EDGE : INSERT_EDGE;
+    beforeEdgeChange(element.vertex, direction, element.label, element.neighbor, element.key);
+    idOffset =
+        ListId.writeId(
+            element.vertex,
+            direction,
+            element.internLabel(labels),
+            element.label,
+            output.writeByte(kind));
+    bodyOffset = EdgeRecord.beginRecord(element.timestampMs, output);
+    element.writeIdentity(labels, output);
+    element.writeStoredProperties(propertyPrefixes, output.writeVarint(element.edgeVersion));
+    endMutation(kind);
+  }
 
-/** Runs before a mutation of an edge half is encoded. It may replace {@link #output}. */
+  /** Runs before a mutation of an edge half is encoded. It may replace {@link #output}. */
   void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
 
@@ -109,10 +115,14 @@ public void putPackedEdge(PackedElement element, EdgeDirection direction, boolea
   abstract void finishMutation(byte kind, int vertexHash);
 
   private void writeVertex(Slice vertex, long version, Slice properties) {
-    beginVertex(vertex); endPut(SET_VERTEX, version, properties); }
+    beginVertex(vertex);
+    endPut(SET_VERTEX, version, properties);
+  }
 
-private void beginVertex(Slice vertex) {
-idOffset = ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX)); bodyOffset = output.beginDelimited(); }
+  private void beginVertex(Slice vertex) {
+    idOffset = ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX));
+    bodyOffset = output.beginDelimited();
+  }
 
   private void beginEdge(
       byte kind,

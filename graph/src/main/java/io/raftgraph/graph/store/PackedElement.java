@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * A reusable reader of the vertices and edge halves of a packed log entry:
  *
@@ -15,8 +16,8 @@ import io.raftgraph.protocol.wire.WireWriter;
  * image   = delimited stored properties
  * </pre>
  *
- * Ids and property symbols refer to the entry's own dictionary. Keys and values have the layout of an
- * {@link EdgeRecord}, so a store copies them, and looks up each symbol only once per entry.
+ * Ids and property symbols refer to the entry's own dictionary. Keys and values have the layout of
+ * an {@link EdgeRecord}, so a store copies them, and looks up each symbol only once per entry.
  */
 public final class PackedElement {
   /** The roles of a dictionary entry. The same bytes can have several. */
@@ -77,7 +78,10 @@ public final class PackedElement {
     return expandImage(afterOffset, output);
   }
 
-  /** Returns {@code labels.intern(label)}. All calls for one entry must pass the tables of one store. */
+  /**
+   * Returns {@code labels.intern(label)}. All calls for one entry must pass the tables of one
+   * store.
+   */
   int internLabel(SymbolTable labels) {
     int index = ROLE_COUNT * labelId + EDGE_LABEL;
     return storeIds[index] > 0 ? storeIds[index] - 1 : internSymbol(index, label, labels);
@@ -90,7 +94,8 @@ public final class PackedElement {
       writeAfterSymbol(storeIds[index] - 1, neighborKeyOffset, key.end(), output);
     } else {
       Slice neighborLabel = VertexIds.getLabel(neighbor, new Slice());
-      EdgeRecord.writeIdentity(internSymbol(index, neighborLabel, labels), neighborLabel, neighbor, key, output);
+      EdgeRecord.writeIdentity(
+          internSymbol(index, neighborLabel, labels), neighborLabel, neighbor, key, output);
     }
   }
 
@@ -109,7 +114,8 @@ public final class PackedElement {
         continue;
       }
       int id = Varints.readInt(source, start) >>> 1;
-      offset = PropertyCodec.skipValue(entries[symbols.getEntryOffset(id + 1) - 1], source, valueOffset);
+      offset =
+          PropertyCodec.skipValue(entries[symbols.getEntryOffset(id + 1) - 1], source, valueOffset);
       int storeId = storeIds[ROLE_COUNT * id + PROPERTY_PREFIX] - 1;
       if (storeId == SymbolTable.ABSENT) {
         writeUnknownProperty(id, start, offset, prefixes, output);
@@ -119,8 +125,11 @@ public final class PackedElement {
     }
   }
 
-  private void writeUnknownProperty(int id, int start, int end, SymbolTable prefixes, WireWriter output) {
-    int storeId = internSymbol(ROLE_COUNT * id + PROPERTY_PREFIX, symbols.getEntry(id, new Slice()), prefixes);
+  private void writeUnknownProperty(
+      int id, int start, int end, SymbolTable prefixes, WireWriter output) {
+    int storeId =
+        internSymbol(
+            ROLE_COUNT * id + PROPERTY_PREFIX, symbols.getEntry(id, new Slice()), prefixes);
     int valueOffset = Varints.skip(array, start);
     if (storeId != SymbolTable.ABSENT) {
       writeAfterSymbol(storeId, valueOffset, end, output);
@@ -143,7 +152,8 @@ public final class PackedElement {
     int symbol = 2 * storeId;
     int target = output.reserve((symbol > Byte.MAX_VALUE ? 2 : 1) + end - start);
     byte[] bytes = output.array();
-    ShortRanges.appendRange(array, start, end - start, bytes, WireWriter.setVarint(bytes, target, symbol));
+    ShortRanges.appendRange(
+        array, start, end - start, bytes, WireWriter.setVarint(bytes, target, symbol));
   }
 
   private void readEdge() {
@@ -189,7 +199,13 @@ public final class PackedElement {
   }
 
   private WireWriter expandImage(int offset, WireWriter output) {
-    PropertyCodec.expand(array, Varints.skip(array, offset), Varints.skipDelimited(array, offset), symbols, PropertyMap.PROPERTIES_FIELD_NUMBER, output);
+    PropertyCodec.expand(
+        array,
+        Varints.skip(array, offset),
+        Varints.skipDelimited(array, offset),
+        symbols,
+        PropertyMap.PROPERTIES_FIELD_NUMBER,
+        output);
     return output;
   }
 }

@@ -51,7 +51,9 @@ final class RecordBlocks {
       UnsafeApi.putInt(block + CAPACITY, capacity);
     }
     long content = getContent(block);
-    if (offset > 0) { UnsafeApi.copyMemory(content, content - length, offset); }
+    if (offset > 0) {
+      UnsafeApi.copyMemory(content, content - length, offset);
+    }
     OffHeapArena.copyFromHeap(source, sourceOffset, length, content - length + offset);
     UnsafeApi.putInt(block + SIZE, size + length);
   }
@@ -85,14 +87,19 @@ final class RecordBlocks {
     return offset;
   }
 
-  /** Returns true if {@code offset} is the end, and usually if its record is older than {@code timestampMs}. */
-static boolean isEndOrOlder(long block, int offset, long timestampMs) {
-  if (offset == getSize(block)) { return true; }
-  long word = UnsafeApi.getLong(getContent(block) + offset);
-  return EdgeRecord.hasShortHead(word) && EdgeRecord.decodeTimestamp(word) < timestampMs;
-}
+  /**
+   * Returns true if {@code offset} is the end, and usually if its record is older than {@code
+   * timestampMs}.
+   */
+  static boolean isEndOrOlder(long block, int offset, long timestampMs) {
+    if (offset == getSize(block)) {
+      return true;
+    }
+    long word = UnsafeApi.getLong(getContent(block) + offset);
+    return EdgeRecord.hasShortHead(word) && EdgeRecord.decodeTimestamp(word) < timestampMs;
+  }
 
-static void addContent(long block, int maxBytes, CacheLineLoader loader) {
+  static void addContent(long block, int maxBytes, CacheLineLoader loader) {
     loader.addRange(getContent(block), Math.min(getSize(block), maxBytes));
   }
 

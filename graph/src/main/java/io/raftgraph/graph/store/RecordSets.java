@@ -36,9 +36,9 @@ final class RecordSets {
   private final List<BlockTree> trees = new ArrayList<>();
 
   /** By tree: an upper bound of the timestamps of its keys. A newer position needs no search. */
-private final LongArrayList maxKeyTimestamps = new LongArrayList();
+  private final LongArrayList maxKeyTimestamps = new LongArrayList();
 
-private final DeltaRecordReader mutationReader = new DeltaRecordReader();
+  private final DeltaRecordReader mutationReader = new DeltaRecordReader();
 
   RecordSets(OffHeapArena arena, SymbolTable labels, @Nullable OffHeapHashTable identityIndex) {
     this.arena = arena;
@@ -60,7 +60,9 @@ private final DeltaRecordReader mutationReader = new DeltaRecordReader();
 
   /** Returns the block whose range contains {@code position}, or the first one if it is null. */
   long findBlock(long set, @Nullable EdgeRecord position) {
-    if (position == null || !hasTree(set) || position.timestampMs > maxKeyTimestamps.getLong(getTreeIndex(set))) {
+    if (position == null
+        || !hasTree(set)
+        || position.timestampMs > maxKeyTimestamps.getLong(getTreeIndex(set))) {
       return set;
     }
     long block = getTree(set).findFloor(position);
@@ -108,18 +110,24 @@ private final DeltaRecordReader mutationReader = new DeltaRecordReader();
       addIdentityTargets(set, record.hashIdentity(), loader);
     }
     boolean isFirst = precedesAll(set, record);
-long block = isFirst ? set : findBlock(set, record);
-if (block != set) { loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES); return block; }
-if (record.length() <= RecordBlocks.getFreeBytes(set)) {
-  // A record that is out of order usually belongs among the first few.
-  int searchedBytes = isFirst ? 0 : Math.min(RecordBlocks.getSize(set), 2 * SEARCH_BATCH_BYTES);
-  loader.addRange(RecordBlocks.getContent(set) - record.length(), record.length() + searchedBytes);
-} else {
-  RecordBlocks.addContent(set, isFirst && hasTree(set) ? SEARCH_BATCH_BYTES : MAX_BLOCK_BYTES, loader);
-}
-return NULL; }
+    long block = isFirst ? set : findBlock(set, record);
+    if (block != set) {
+      loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES);
+      return block;
+    }
+    if (record.length() <= RecordBlocks.getFreeBytes(set)) {
+      // A record that is out of order usually belongs among the first few.
+      int searchedBytes = isFirst ? 0 : Math.min(RecordBlocks.getSize(set), 2 * SEARCH_BATCH_BYTES);
+      loader.addRange(
+          RecordBlocks.getContent(set) - record.length(), record.length() + searchedBytes);
+    } else {
+      RecordBlocks.addContent(
+          set, isFirst && hasTree(set) ? SEARCH_BATCH_BYTES : MAX_BLOCK_BYTES, loader);
+    }
+    return NULL;
+  }
 
-void insert(long set, EdgeRecord record, CacheLineLoader loader) {
+  void insert(long set, EdgeRecord record, CacheLineLoader loader) {
     boolean isFirst = precedesAll(set, record);
     while (true) {
       long block = isFirst ? set : findBlock(set, record);
@@ -129,8 +137,10 @@ void insert(long set, EdgeRecord record, CacheLineLoader loader) {
         RecordBlocks.insertBytes(arena, block, offset, record.array, record.start, record.length());
         break;
       }
-      if (!hasTree(set)) { createTree(set, loader); }
-splitBlock(set, block, offset, record);
+      if (!hasTree(set)) {
+        createTree(set, loader);
+      }
+      splitBlock(set, block, offset, record);
     }
     if (isFirst) {
       UnsafeApi.putLong(set + MAX_TIMESTAMP, record.timestampMs);
@@ -172,12 +182,14 @@ splitBlock(set, block, offset, record);
   }
 
   /** Like {@link #findOffset}, but copies no record if the timestamps decide. */
-private int findInsertionOffset(long block, EdgeRecord record) {
-  int offset = RecordBlocks.skipNewerRecords(block, record.timestampMs);
-  return RecordBlocks.isEndOrOlder(block, offset, record.timestampMs) ? offset : findOffset(block, record, mutationReader);
-}
+  private int findInsertionOffset(long block, EdgeRecord record) {
+    int offset = RecordBlocks.skipNewerRecords(block, record.timestampMs);
+    return RecordBlocks.isEndOrOlder(block, offset, record.timestampMs)
+        ? offset
+        : findOffset(block, record, mutationReader);
+  }
 
-/** Returns the offset of the first record at or after {@code position}, or the block's size. */
+  /** Returns the offset of the first record at or after {@code position}, or the block's size. */
   private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
     int size = RecordBlocks.getSize(block);
     int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
@@ -213,27 +225,31 @@ private int findInsertionOffset(long block, EdgeRecord record) {
     RecordBlocks.setNext(newBlock, RecordBlocks.getNext(block));
     RecordBlocks.setNext(block, newBlock);
     EdgeRecord lowerBound = appends ? inserted : boundary;
-getTree(set).addBlock(lowerBound, newBlock);
-int treeIndex = getTreeIndex(set);
-maxKeyTimestamps.setLong(treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs)); }
+    getTree(set).addBlock(lowerBound, newBlock);
+    int treeIndex = getTreeIndex(set);
+    maxKeyTimestamps.setLong(
+        treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs));
+  }
 
-private void createTree(long set, CacheLineLoader loader) {
-  trees.add(new BlockTree(labels));
-  maxKeyTimestamps.addLong(Long.MIN_VALUE);
-  UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
-  if (identityIndex == null) { return; }
-  long[] keysAndTimestamps = new long[2 * getRecordCount(set)];
-  mutationReader.open(set);
-  for (int index = 0; mutationReader.next(); index += 2) {
-    keysAndTimestamps[index] = getIdentityKey(set, mutationReader.record.hashIdentity());
-    keysAndTimestamps[index + 1] = mutationReader.record.timestampMs;
-    identityIndex.addHomeSlot(keysAndTimestamps[index], loader);
+  private void createTree(long set, CacheLineLoader loader) {
+    trees.add(new BlockTree(labels));
+    maxKeyTimestamps.addLong(Long.MIN_VALUE);
+    UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
+    if (identityIndex == null) {
+      return;
+    }
+    long[] keysAndTimestamps = new long[2 * getRecordCount(set)];
+    mutationReader.open(set);
+    for (int index = 0; mutationReader.next(); index += 2) {
+      keysAndTimestamps[index] = getIdentityKey(set, mutationReader.record.hashIdentity());
+      keysAndTimestamps[index + 1] = mutationReader.record.timestampMs;
+      identityIndex.addHomeSlot(keysAndTimestamps[index], loader);
+    }
+    loader.loadAddresses();
+    for (int index = 0; index < keysAndTimestamps.length; index += 2) {
+      identityIndex.insert(keysAndTimestamps[index], keysAndTimestamps[index + 1]);
+    }
   }
-  loader.loadAddresses();
-  for (int index = 0; index < keysAndTimestamps.length; index += 2) {
-    identityIndex.insert(keysAndTimestamps[index], keysAndTimestamps[index + 1]);
-  }
-}
 
   private void indexIdentity(long set, EdgeRecord record) {
     if (identityIndex != null && hasTree(set)) {
@@ -251,7 +267,10 @@ private void createTree(long set, CacheLineLoader loader) {
   }
 
   private BlockTree getTree(long set) {
-    return trees.get(getTreeIndex(set)); }
+    return trees.get(getTreeIndex(set));
+  }
 
-private static int getTreeIndex(long set) { return UnsafeApi.getInt(set + TREE_NUMBER) - 1; }
+  private static int getTreeIndex(long set) {
+    return UnsafeApi.getInt(set + TREE_NUMBER) - 1;
+  }
 }

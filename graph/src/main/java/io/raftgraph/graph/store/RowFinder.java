@@ -26,6 +26,17 @@ final class RowFinder {
     return header.find(view.getSnapshot(), id, hash) ? header.version : 0;
   }
 
+  /** See {@link GraphStore#containsEndpoint}. */
+  boolean containsEndpoint(GraphView view, Slice id, int hash) {
+    for (Delta delta : view.deltas) {
+      long node = delta.findVertex(id, hash);
+      if (node != NULL) {
+        return Delta.getVersion(node) != 0;
+      }
+    }
+    return header.find(view.getSnapshot(), id, hash) && header.version != 0;
+  }
+
   /**
    * Points {@code result} at the stored properties of the row that was found last in {@code view}.
    */

@@ -1,13 +1,13 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PropertyMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Operation;
+import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -58,12 +58,12 @@ class EntryCompressionTest {
     byte[] value = new byte[100_000];
     new Random(1).nextBytes(value);
     EntryWriter entry = new EntryWriter().begin(1_000, 1);
-entry.beginRecord(HiddenRecord.SYSTEM_VALUE).writeRaw(value);
-entry.endRecord();
-byte[] plain = entry.finish();
+    entry.beginRecord(HiddenRecord.SYSTEM_VALUE).writeRaw(value);
+    entry.endRecord();
+    byte[] plain = entry.finish();
 
-assertThat(EntryCompression.compress(plain)).isSameAs(plain);
-assertThat(EntryCompression.pack(plain)).isSameAs(plain);
+    assertThat(EntryCompression.compress(plain)).isSameAs(plain);
+    assertThat(EntryCompression.pack(plain)).isSameAs(plain);
   }
 
   @ParameterizedTest
@@ -86,8 +86,9 @@ assertThat(EntryCompression.pack(plain)).isSameAs(plain);
     EntryWriter entry = new EntryWriter().begin(1_000, 1);
     ChangeView change = new ChangeView();
     change.operation = Operation.PUT_VERTEX;
-    Property property = Property.newBuilder().setName("note").setStringValue(new String(value, UTF_8)).build();
-change.after.wrap(PropertyMap.newBuilder().addProperties(property).build().toByteArray());
+    Property property =
+        Property.newBuilder().setName("note").setStringValue(new String(value, UTF_8)).build();
+    change.after.wrap(PropertyMap.newBuilder().addProperties(property).build().toByteArray());
     for (int index = 0; index < changeCount; index++) {
       change.source.wrap(
           VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());

@@ -1,15 +1,15 @@
 package io.raftgraph.graph.state;
 
-import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.graph.log.EntryCompression;
-import java.io.IOException;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
-import org.junit.jupiter.api.Test;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.lang.ref.WeakReference;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class MirrorLinksTest {
   private static final int SHARD_COUNT = 3;
@@ -42,11 +42,13 @@ class MirrorLinksTest {
     for (int round = 0; round < 100; round++) {
       putEdges();
       trimLink(1);
-      assertThat(follower.getLinks().getDeferredBytes()).isLessThanOrEqualTo(MirrorLinks.MAX_DEFERRED_BYTES);
+      assertThat(follower.getLinks().getDeferredBytes())
+          .isLessThanOrEqualTo(MirrorLinks.MAX_DEFERRED_BYTES);
     }
     MirrorLink link = leader.getLink(2);
     assertThat(link.getBytesAfter(link.getHead())).isGreaterThan(MirrorLinks.MAX_DEFERRED_BYTES);
-    evaluator.recordMirrorProgress(2, link.advancePosition(link.getHead(), Long.MAX_VALUE, 50_000).version(), 1);
+    evaluator.recordMirrorProgress(
+        2, link.advancePosition(link.getHead(), Long.MAX_VALUE, 50_000).version(), 1);
     applyOpenEntry();
 
     assertThat(TestShard.writeSnapshot(follower)).isEqualTo(TestShard.writeSnapshot(leader));
@@ -55,10 +57,14 @@ class MirrorLinksTest {
   private void putEdges() {
     WireWriter mutations = new WireWriter();
     for (int count = 0; count < 100; count++) {
-      String text = "put_edge {source <s> label: 'paid' target <t%d> key: '%s'}".formatted(edgeCount++, "k".repeat(1000));
+      String text =
+          "put_edge {source <s> label: 'paid' target <t%d> key: '%s'}"
+              .formatted(edgeCount++, "k".repeat(1000));
       TestMutations.validateMutation(TestMutations.parseMutation(text)).encode(mutations);
     }
-    evaluator.evaluate(new RequestIdentity(new RequestKey(edgeCount, edgeCount), 0, 0), new WireReader(mutations.toByteArray()));
+    evaluator.evaluate(
+        new RequestIdentity(new RequestKey(edgeCount, edgeCount), 0, 0),
+        new WireReader(mutations.toByteArray()));
     applyOpenEntry();
   }
 

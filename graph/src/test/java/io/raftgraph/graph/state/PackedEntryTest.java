@@ -1,17 +1,18 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.protocol.v1.Change;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
-import java.io.IOException;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
-import java.util.Random;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,7 +32,8 @@ class PackedEntryTest {
     "20000, 10, 6000, false",
     "40, 250, 300, false"
   })
-  void allFormsOfAnEntryGiveTheSameChangesAndSnapshot(int nameCount, int maxLabelLength, int changesPerEntry, boolean isPacked) throws IOException {
+  void allFormsOfAnEntryGiveTheSameChangesAndSnapshot(
+      int nameCount, int maxLabelLength, int changesPerEntry, boolean isPacked) throws IOException {
     this.nameCount = nameCount;
     this.maxLabelLength = maxLabelLength;
     try (ShardState expected = new ShardState(0, SHARD_COUNT);
@@ -57,7 +59,8 @@ class PackedEntryTest {
     for (int count = 0; count < changeCount; count++) {
       entry.appendChange(createChange(entry.nextSequence()));
       if (random.nextInt(50) == 0) {
-        SystemValueUpdate.of("key", entry.nextSequence(), new byte[random.nextInt(300)]).encode(entry.beginRecord(HiddenRecord.SYSTEM_VALUE));
+        SystemValueUpdate.of("key", entry.nextSequence(), new byte[random.nextInt(300)])
+            .encode(entry.beginRecord(HiddenRecord.SYSTEM_VALUE));
         entry.endRecord();
       }
     }
@@ -82,7 +85,11 @@ class PackedEntryTest {
   }
 
   private byte[] createVertex() {
-    return VertexId.newBuilder().setLabel(createName(maxLabelLength)).setKey("k" + createText()).build().toByteArray();
+    return VertexId.newBuilder()
+        .setLabel(createName(maxLabelLength))
+        .setKey("k" + createText())
+        .build()
+        .toByteArray();
   }
 
   private byte[] createProperties() {

@@ -72,7 +72,10 @@ class ShardStateModelTest {
           source, shards.get(random.nextInt(3)), 100 * random.nextInt(3), random.nextInt(1, 1000));
       advanceLog(source, random);
       if (random.nextInt(60) == 0) {
-        source.restartLeader(); } else if (random.nextInt(30) == 0) { source.failOver(); }
+        source.restartLeader();
+      } else if (random.nextInt(30) == 0) {
+        source.failOver();
+      }
     }
     for (TestShard source : shards) {
       for (TestShard target : shards) {

@@ -1,9 +1,9 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.EntryCompression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -128,17 +128,17 @@ final class TestShard implements AutoCloseable {
   }
 
   /** Drops unapplied entries, and exchanges the roles of the two replicas. */
-void failOver() {
-  proposedEntries.clear();
-  ShardState oldLeader = leader;
-  oldLeader.stopLeading();
-  leader = follower;
-  follower = oldLeader;
-  preparer = new EntryPreparer(follower);
-  evaluator = leader.beginLeading(() -> timeMs, () -> {});
-}
+  void failOver() {
+    proposedEntries.clear();
+    ShardState oldLeader = leader;
+    oldLeader.stopLeading();
+    leader = follower;
+    follower = oldLeader;
+    preparer = new EntryPreparer(follower);
+    evaluator = leader.beginLeading(() -> timeMs, () -> {});
+  }
 
-static byte[] writeSnapshot(ShardState state) throws IOException {
+  static byte[] writeSnapshot(ShardState state) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (FrozenState frozen = state.freeze()) {
       SnapshotWriter writer = new SnapshotWriter(frozen.graph(), frozen.sections(), output);

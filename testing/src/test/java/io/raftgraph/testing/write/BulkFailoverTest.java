@@ -1,19 +1,20 @@
 package io.raftgraph.testing.write;
 
-import java.util.ArrayList;
-import io.raftgraph.testing.simulation.BlockingCluster;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphDigest;
 import io.raftgraph.graph.store.GraphStore;
-import java.util.stream.IntStream;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.raftgraph.client.Mutations;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.raftgraph.protocol.v1.WriteRequest;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +26,8 @@ final class BulkFailoverTest {
   @ValueSource(ints = {3, 6, 9, 12})
   void halvesOfBulkWritesAgreeAfterALeaderIsCutOff(int requestsBeforeCut) {
     try (BlockingCluster cluster = new BlockingCluster(requestsBeforeCut, Map.of())) {
-      List<WriteRequest> requests = IntStream.range(0, REQUEST_COUNT).mapToObj(BulkFailoverTest::createRequest).toList();
+      List<WriteRequest> requests =
+          IntStream.range(0, REQUEST_COUNT).mapToObj(BulkFailoverTest::createRequest).toList();
       int isolatedNode = cluster.findLeader(0).orElseThrow();
       int coordinator = isolatedNode % BlockingCluster.NODE_COUNT + 1;
       List<CompletableFuture<byte[]>> responses = new ArrayList<>();
@@ -41,24 +43,40 @@ final class BulkFailoverTest {
       cluster.healNetwork();
 
       for (int nodeId : List.of(coordinator, isolatedNode)) {
-        cluster.runUntil(() -> countHalves(cluster, nodeId) == 2L * REQUEST_COUNT * EDGES_PER_REQUEST);
-        assertThat(getGraphs(cluster, nodeId).map(GraphDigest::compute).mapToLong(digest -> digest.outEdgeHash() - digest.inEdgeHash()).sum()).isZero();
+        cluster.runUntil(
+            () -> countHalves(cluster, nodeId) == 2L * REQUEST_COUNT * EDGES_PER_REQUEST);
+        assertThat(
+                getGraphs(cluster, nodeId)
+                    .map(GraphDigest::compute)
+                    .mapToLong(digest -> digest.outEdgeHash() - digest.inEdgeHash())
+                    .sum())
+            .isZero();
       }
     }
   }
 
   private static long countHalves(BlockingCluster cluster, int nodeId) {
-    return getGraphs(cluster, nodeId).mapToLong(graph -> graph.getEdgeCount(EdgeDirection.OUT) + graph.getEdgeCount(EdgeDirection.IN)).sum();
+    return getGraphs(cluster, nodeId)
+        .mapToLong(
+            graph -> graph.getEdgeCount(EdgeDirection.OUT) + graph.getEdgeCount(EdgeDirection.IN))
+        .sum();
   }
 
   private static Stream<GraphStore> getGraphs(BlockingCluster cluster, int nodeId) {
-    return IntStream.range(0, BlockingCluster.SHARD_COUNT).mapToObj(shard -> cluster.getReplica(nodeId, shard).getState().getGraph());
+    return IntStream.range(0, BlockingCluster.SHARD_COUNT)
+        .mapToObj(shard -> cluster.getReplica(nodeId, shard).getState().getGraph());
   }
 
   private static WriteRequest createRequest(int number) {
     WriteRequest.Builder request = WriteRequest.newBuilder().setTimeoutMs(30_000);
     for (int index = 0; index < EDGES_PER_REQUEST; index++) {
-      request.addMutations(Mutations.putEdge(GraphFixture.createAccount("s" + index % 50), "paid", GraphFixture.createAccount("t" + index), "k" + number, Map.of("amount", index)));
+      request.addMutations(
+          Mutations.putEdge(
+              GraphFixture.createAccount("s" + index % 50),
+              "paid",
+              GraphFixture.createAccount("t" + index),
+              "k" + number,
+              Map.of("amount", index)));
     }
     return request.build();
   }
