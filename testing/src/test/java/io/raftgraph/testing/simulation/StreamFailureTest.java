@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -242,21 +241,22 @@ class StreamFailureTest {
   }
 
   @Test
-  void tailCacheRestartsAfterARepairFromSegmentsSkipsEntries() {
+  void tailCacheRestartsAfterASnapshotSkipsEntries() {
     RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
     putVertex("before");
     runUntil(() -> subscriber.getSequence() == 1);
     String token = subscriber.getToken();
     Runnable heal = isolate(follower);
-    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "k" + index).toList();
-    keys.subList(0, 30).forEach(this::putVertex);
+    writeHistory(40);
+    scheduler.runFor(SECOND_NS / 2);
     heal.run();
-    runUntil(() -> subscriber.getSequence() == 31);
-    keys.subList(30, 40).forEach(this::putVertex);
-    runUntil(() -> subscriber.getSequence() == 41);
+    runUntil(() -> follower.process.findReplica(0).getState().getNextSequence() == 42);
+    putVertex("after");
 
-    assertThat(coverage.getCounts()).doesNotContainKey("replica.state_replaced");
-    assertThat(getKeys(readToEnd(follower, createResumeRequest(token)))).isEqualTo(keys);
+    assertThat(coverage.getCounts()).containsKey("replica.state_replaced");
+    assertThat(getKeys(readToEnd(follower, createResumeRequest(token))))
+        .hasSize(41)
+        .endsWith("after");
   }
 
   @Test
