@@ -33,6 +33,7 @@ class LogDamageTest {
     log.sync();
     long lastByteOffset = LogPosition.ENCODED_SIZE + log.getEnd().offset() - 1;
     damagedLeader.disk.flipBit("shards/0/00000000000000000001.segment", lastByteOffset * Byte.SIZE);
+    damagedLeader.hasFlippedBit = true;
     shard.startNode(laggingFollower);
     shard.runUntil(() -> shard.getReplica(damagedLeader).getRaft().isLeader());
   }
