@@ -146,6 +146,9 @@ public final class LocalCluster {
         .anyMatch(
             node ->
                 isRunning(node.id())
+                    // LocalFileSystem would create a missing directory without the node's
+                    // permissions.
+                    && Files.isDirectory(Path.of(node.dataDirectory()))
                     && MetadataImage.load(
                             new LocalFileSystem(Path.of(node.dataDirectory())), node.id())
                         .isPresent());
