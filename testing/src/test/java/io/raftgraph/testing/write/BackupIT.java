@@ -81,7 +81,7 @@ class BackupIT {
       assertThat(readPaidEdges(target)).hasSize(5000).isEqualTo(edges);
       assertThat(Elements.toMap(target.getClient().get(HUB).getPropertiesList()))
           .isEqualTo(PROPERTIES);
-      assertThat(target.runCommand("admin", "ttl", "list").output()).contains("live: 720h");
+      assertThat(target.runCommand("admin", "ttl", "list").output()).contains("live: 30d");
       assertThat(target.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body())
           .contains("TOKEN_HISTORY_MISMATCH");
     }
