@@ -1,5 +1,8 @@
 package io.raftgraph.bench.payments;
 
+import java.util.stream.LongStream;
+import java.lang.ref.Reference;
+
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.check.AnswerChecker;
@@ -38,7 +41,12 @@ public final class PaymentRun {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
-  /** The measurements of a finished run. */
+  /** Per payment per second: twice what is allocated between two collections. */
+private static final long HEAP_BYTES_PER_RATE = 40 << 10;
+
+private static final int FILLER_BYTES = 250 << 10;
+
+/** The measurements of a finished run. */
   public record Result(
       PaymentLoad load,
       LatencySeries deliveryLatencies,
@@ -70,7 +78,8 @@ public final class PaymentRun {
             session.getOptions().generator(),
             MAX_CLOCK_SKEW,
             session.getHistory());
-    consumers = new ConsumerFleet(session, schedule, load, violations);
+    growHeap(schedule.getRate());
+consumers = new ConsumerFleet(session, schedule, load, violations);
     List<RaftGraphTarget> targets =
         session.getRequestClients().stream()
             .map(client -> new RaftGraphTarget(client, workload.getDataSet().getKeys(), violations))
@@ -91,7 +100,20 @@ public final class PaymentRun {
     load.start(targets);
   }
 
-  public Schedule getSchedule() {
+  /** Commits the heap that the run's garbage needs. Page faults would otherwise stall the threads that measure latency. */
+private static void growHeap(int rate) {
+  Runtime runtime = Runtime.getRuntime();
+  runtime.gc();
+  long availableBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+  Reference.reachabilityFence(
+      LongStream.range(0, Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)
+          .parallel()
+          .mapToObj(_ -> new byte[FILLER_BYTES])
+          .toList());
+  runtime.gc();
+}
+
+public Schedule getSchedule() {
     return schedule;
   }
 
