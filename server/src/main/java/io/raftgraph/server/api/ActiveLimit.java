@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 final class ActiveLimit {
   static final long EPOCH_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final int maxActiveCount;
+  private static final int SPARE_CAPACITY_DIVISOR = 3;
+
+private final int maxActiveCount;
   private long epoch;
   private int currentEpochCount;
   private int previousEpochCount;
@@ -21,17 +23,24 @@ final class ActiveLimit {
 
   /** Makes an admitted request active, unless too many are. */
   boolean tryActivate(long nowNs) {
+  if (countActiveRequests(nowNs) >= maxActiveCount) { return false; }
+  currentEpochCount++;
+  return true;
+}
+
+/** Returns whether so few requests are active that another one hardly delays them. */
+boolean hasSpareCapacity(long nowNs) {
+  return SPARE_CAPACITY_DIVISOR * countActiveRequests(nowNs) < maxActiveCount;
+}
+
+private int countActiveRequests(long nowNs) {
     long currentEpoch = Math.floorDiv(nowNs, EPOCH_NS);
     if (currentEpoch != epoch) {
       previousEpochCount = currentEpoch == epoch + 1 ? currentEpochCount : 0;
       currentEpochCount = 0;
       epoch = currentEpoch;
     }
-    if (currentEpochCount + previousEpochCount >= maxActiveCount) {
-      return false;
-    }
-    currentEpochCount++;
-    return true;
+    return currentEpochCount + previousEpochCount;
   }
 
   /** Ends an active request. The argument equals that of its {@link #tryActivate}. */

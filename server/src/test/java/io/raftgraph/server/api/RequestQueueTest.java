@@ -1,5 +1,6 @@
 package io.raftgraph.server.api;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -7,13 +8,18 @@ import org.junit.jupiter.api.Test;
 
 class RequestQueueTest {
   @Test
-  void shortQueueIsServedInOrderAndBacklogNewestFirst() {
-    RequestQueue<String> queue = new RequestQueue<>();
-    List.of("first", "second", "third").forEach(request -> queue.add(0, request));
+  void shortQueueIsServedInOrderAndBacklogAfterLaterRequests() {
+  RequestQueue<String> queue = new RequestQueue<>();
+  List.of("first", "second", "third").forEach(request -> queue.add(0, request));
+  queue.deferBacklog(RequestQueue.MAX_IN_ORDER_DELAY_NS);
+  assertThat(queue.removeNext()).isEqualTo("first");
+  long laterNs = RequestQueue.MAX_IN_ORDER_DELAY_NS + 1;
+  queue.deferBacklog(laterNs);
+  assertThat(queue.hasRecentRequest()).isFalse();
+  List.of("fourth", "fifth").forEach(request -> queue.add(laterNs, request));
+  assertThat(Stream.generate(queue::removeNext).limit(3)).containsExactly("fourth", "fifth", "third");
 
-    assertThat(queue.removeNext(1)).isEqualTo("first");
-    assertThat(queue.removeNext(RequestQueue.MAX_IN_ORDER_DELAY_NS + 1)).isEqualTo("third");
-    assertThat(queue.hasExpiredRequest(RequestQueue.MAX_DELAY_NS)).isFalse();
+assertThat(queue.hasExpiredRequest(RequestQueue.MAX_DELAY_NS)).isFalse();
     assertThat(queue.hasExpiredRequest(RequestQueue.MAX_DELAY_NS + 1)).isTrue();
   }
 }
