@@ -34,8 +34,7 @@ final class HeapWarmUp {
   private HeapWarmUp() {}
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
-  static void start(BooleanSupplier isCatchingUp) {
-    Thread.ofPlatform()
+  static Thread start(BooleanSupplier isCatchingUp) { return Thread.ofPlatform()
         .name("heap-warm-up")
         .daemon()
         .priority(Thread.MIN_PRIORITY)

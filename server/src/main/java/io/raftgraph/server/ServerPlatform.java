@@ -49,6 +49,7 @@ final class ServerPlatform implements Platform {
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
+private volatile @Nullable Thread heapWarmUp;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
@@ -102,7 +103,7 @@ final class ServerPlatform implements Platform {
     }
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
     peers.start();
-    HeapWarmUp.start(
+    heapWarmUp = HeapWarmUp.start(
         engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
   }
 
@@ -122,7 +123,9 @@ final class ServerPlatform implements Platform {
   }
 
   @Override
-  public long getWallTimeMs() {
+public boolean isGrowingHeap() { Thread thread = heapWarmUp; return thread != null && thread.isAlive(); }
+
+@Override public long getWallTimeMs() {
     return System.currentTimeMillis();
   }
 
