@@ -1,8 +1,5 @@
 package io.raftgraph.bench.payments;
 
-import java.util.stream.LongStream;
-import java.lang.ref.Reference;
-
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.check.AnswerChecker;
@@ -19,6 +16,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +41,11 @@ public final class PaymentRun {
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
   /** Per payment per second: twice what is allocated between two collections. */
-private static final long HEAP_BYTES_PER_RATE = 40 << 10;
+  private static final long HEAP_BYTES_PER_RATE = 40 << 10;
 
-private static final int FILLER_BYTES = 250 << 10;
+  private static final int FILLER_BYTES = 250 << 10;
 
-/** The measurements of a finished run. */
+  /** The measurements of a finished run. */
   public record Result(
       PaymentLoad load,
       LatencySeries deliveryLatencies,
@@ -79,7 +78,7 @@ private static final int FILLER_BYTES = 250 << 10;
             MAX_CLOCK_SKEW,
             session.getHistory());
     growHeap(schedule.getRate());
-consumers = new ConsumerFleet(session, schedule, load, violations);
+    consumers = new ConsumerFleet(session, schedule, load, violations);
     List<RaftGraphTarget> targets =
         session.getRequestClients().stream()
             .map(client -> new RaftGraphTarget(client, workload.getDataSet().getKeys(), violations))
@@ -100,20 +99,23 @@ consumers = new ConsumerFleet(session, schedule, load, violations);
     load.start(targets);
   }
 
-  /** Commits the heap that the run's garbage needs. Page faults would otherwise stall the threads that measure latency. */
-private static void growHeap(int rate) {
-  Runtime runtime = Runtime.getRuntime();
-  runtime.gc();
-  long availableBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
-  Reference.reachabilityFence(
-      LongStream.range(0, Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)
-          .parallel()
-          .mapToObj(_ -> new byte[FILLER_BYTES])
-          .toList());
-  runtime.gc();
-}
+  /**
+   * Commits the heap that the run's garbage needs. Page faults would otherwise stall the threads
+   * that measure latency.
+   */
+  private static void growHeap(int rate) {
+    Runtime runtime = Runtime.getRuntime();
+    runtime.gc();
+    long availableBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
+    Reference.reachabilityFence(
+        LongStream.range(0, Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)
+            .parallel()
+            .mapToObj(_ -> new byte[FILLER_BYTES])
+            .toList());
+    runtime.gc();
+  }
 
-public Schedule getSchedule() {
+  public Schedule getSchedule() {
     return schedule;
   }
 

@@ -9,11 +9,17 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs a consumer's retries after an exponential backoff with full jitter. Retries with the same
- * failure count share a delay, so the shards of a failed node reconnect in one request.
+ * Runs a consumer's retries after an exponential backoff with jitter. Retries with the same failure
+ * count share a delay, so the shards of a failed node reconnect in one request.
  */
 final class RetryScheduler {
-  private static final long FIRST_BACKOFF_MS = 40;
+  /**
+   * After a crash, the other nodes first need their CPUs for elections and the requests that
+   * waited.
+   */
+  private static final long MIN_DELAY_MS = 50;
+
+  private static final long FIRST_BACKOFF_MS = 300;
   private static final long MAX_BACKOFF_MS = 1000;
 
   private final ScheduledExecutorService ioExecutor;
@@ -34,7 +40,7 @@ final class RetryScheduler {
             tasksByFailureCount.remove(failureCount);
             tasks.forEach(Runnable::run);
           },
-          ThreadLocalRandom.current().nextLong(boundMs),
+          ThreadLocalRandom.current().nextLong(MIN_DELAY_MS, boundMs),
           TimeUnit.MILLISECONDS);
     }
   }

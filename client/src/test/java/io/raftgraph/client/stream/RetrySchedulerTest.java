@@ -31,9 +31,9 @@ class RetrySchedulerTest {
     executor.shutdownNow();
   }
 
-  /** 1,000 uniform delays miss a quarter of the range with a probability below 1e-124. */
+  /** 1,000 uniform delays miss a quarter of the range with a probability below 1e-45. */
   @ParameterizedTest
-  @CsvSource({"0, 40", "1, 80", "4, 640", "5, 1000", "64, 1000"})
+  @CsvSource({"0, 300", "1, 600", "2, 1000", "64, 1000"})
   void delaysCoverTheWholeBackoffRange(int failureCount, long expectedBoundMs) {
     for (int index = 0; index < 1000; index++) {
       scheduler.scheduleRetry(failureCount, () -> {});

@@ -142,6 +142,6 @@ final class PeerLink {
         },
         redialDelayMs,
         TimeUnit.MILLISECONDS);
-    redialDelayMs = Math.min(2 * redialDelayMs, MAX_REDIAL_DELAY_MS);
+    redialDelayMs = Math.min(4 * redialDelayMs, MAX_REDIAL_DELAY_MS);
   }
 }
