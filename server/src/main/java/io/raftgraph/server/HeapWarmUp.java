@@ -34,7 +34,8 @@ final class HeapWarmUp {
   private HeapWarmUp() {}
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
-  static Thread start(BooleanSupplier isCatchingUp) { return Thread.ofPlatform()
+  static Thread start(BooleanSupplier isCatchingUp) {
+    return Thread.ofPlatform()
         .name("heap-warm-up")
         .daemon()
         .priority(Thread.MIN_PRIORITY)

@@ -49,7 +49,7 @@ final class ServerPlatform implements Platform {
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
-private volatile @Nullable Thread heapWarmUp;
+  private volatile @Nullable Thread heapWarmUp;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
@@ -103,8 +103,9 @@ private volatile @Nullable Thread heapWarmUp;
     }
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
     peers.start();
-    heapWarmUp = HeapWarmUp.start(
-        engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
+    heapWarmUp =
+        HeapWarmUp.start(
+            engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
   }
 
   @Override
@@ -123,9 +124,13 @@ private volatile @Nullable Thread heapWarmUp;
   }
 
   @Override
-public boolean isGrowingHeap() { Thread thread = heapWarmUp; return thread != null && thread.isAlive(); }
+  public boolean isGrowingHeap() {
+    Thread thread = heapWarmUp;
+    return thread != null && thread.isAlive();
+  }
 
-@Override public long getWallTimeMs() {
+  @Override
+  public long getWallTimeMs() {
     return System.currentTimeMillis();
   }
 

@@ -16,7 +16,6 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,11 +105,11 @@ public final class PaymentRun {
     Runtime runtime = Runtime.getRuntime();
     runtime.gc();
     long availableBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
-    Reference.reachabilityFence(
-        LongStream.range(0, Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)
-            .parallel()
-            .mapToObj(_ -> new byte[FILLER_BYTES])
-            .toList());
+    byte[][] fillers =
+        new byte[(int) (Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)][];
+    Arrays.parallelSetAll(fillers, _ -> new byte[FILLER_BYTES]);
+    Arrays.fill(fillers, null);
+
     runtime.gc();
   }
 

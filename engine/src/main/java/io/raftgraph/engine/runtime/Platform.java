@@ -33,10 +33,14 @@ public interface Platform {
   /** Returns whether the node serves so many requests that throughput matters more than latency. */
   boolean isBusy();
 
-  /** Returns whether the process is still faulting in its heap, which can pause all of its threads. */
-default boolean isGrowingHeap() { return false; }
+  /**
+   * Returns whether the process is still faulting in its heap, which can pause all of its threads.
+   */
+  default boolean isGrowingHeap() {
+    return false;
+  }
 
-/** Returns a new generator for use by one thread. */
+  /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 
   /** Returns the node's data directory. */

@@ -110,9 +110,10 @@ public final class LeaderBalancer {
     int firstRequest =
         WARM_UP_INTERVALS + loop.getIndex() * WARM_UP_INTERVALS / loop.getNode().getLoops().size();
     if (busyIntervals == firstRequest && loop.getNode().getPlatform().isGrowingHeap()) {
-  busyIntervals -= 1 + loop.getIndex();
-}
-return isBusy && busyIntervals < firstRequest + WARM_UP_INTERVALS
+      busyIntervals -= 1 + loop.getIndex();
+    }
+    return isBusy
+        && busyIntervals < firstRequest + WARM_UP_INTERVALS
         && busyIntervals != firstRequest;
   }
 

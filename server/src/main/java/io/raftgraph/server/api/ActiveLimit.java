@@ -12,7 +12,7 @@ final class ActiveLimit {
 
   private static final int SPARE_CAPACITY_DIVISOR = 3;
 
-private final int maxActiveCount;
+  private final int maxActiveCount;
   private long epoch;
   private int currentEpochCount;
   private int previousEpochCount;
@@ -23,17 +23,19 @@ private final int maxActiveCount;
 
   /** Makes an admitted request active, unless too many are. */
   boolean tryActivate(long nowNs) {
-  if (countActiveRequests(nowNs) >= maxActiveCount) { return false; }
-  currentEpochCount++;
-  return true;
-}
+    if (countActiveRequests(nowNs) >= maxActiveCount) {
+      return false;
+    }
+    currentEpochCount++;
+    return true;
+  }
 
-/** Returns whether so few requests are active that another one hardly delays them. */
-boolean hasSpareCapacity(long nowNs) {
-  return SPARE_CAPACITY_DIVISOR * countActiveRequests(nowNs) < maxActiveCount;
-}
+  /** Returns whether so few requests are active that another one hardly delays them. */
+  boolean hasSpareCapacity(long nowNs) {
+    return SPARE_CAPACITY_DIVISOR * countActiveRequests(nowNs) < maxActiveCount;
+  }
 
-private int countActiveRequests(long nowNs) {
+  private int countActiveRequests(long nowNs) {
     long currentEpoch = Math.floorDiv(nowNs, EPOCH_NS);
     if (currentEpoch != epoch) {
       previousEpochCount = currentEpoch == epoch + 1 ? currentEpochCount : 0;

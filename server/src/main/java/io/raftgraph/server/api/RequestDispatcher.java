@@ -135,7 +135,8 @@ public final class RequestDispatcher {
       } else if (call.method.role() == AccessRole.ROLE_WRITE
           && priorityWriteLimit.tryActivate(nowNs)) {
         activateRequest(priorityWriteLimit, call, bytes, offset, length);
-      } else if (!queue.hasRecentRequest() && activeLimit.tryActivate(nowNs)) { activateRequest(activeLimit, call, bytes, offset, length);
+      } else if (!queue.hasRecentRequest() && activeLimit.tryActivate(nowNs)) {
+        activateRequest(activeLimit, call, bytes, offset, length);
       } else {
         queueRequest(call, Arrays.copyOfRange(bytes, offset, offset + length));
       }
@@ -183,10 +184,12 @@ public final class RequestDispatcher {
   private void drainQueue() {
     beginRequests();
     queue.deferBacklog(nowNs);
-while (queue.hasExpiredRequest(nowNs)) {
+    while (queue.hasExpiredRequest(nowNs)) {
       queue.removeOldest().call().fail(OVERLOADED);
     }
-    while (!queue.isEmpty() && (queue.hasRecentRequest() || activeLimit.hasSpareCapacity(nowNs)) && activeLimit.tryActivate(nowNs)) {
+    while (!queue.isEmpty()
+        && (queue.hasRecentRequest() || activeLimit.hasSpareCapacity(nowNs))
+        && activeLimit.tryActivate(nowNs)) {
       QueuedCall next = queue.removeNext();
       activateRequest(activeLimit, next.call(), next.request(), 0, next.request().length);
     }
