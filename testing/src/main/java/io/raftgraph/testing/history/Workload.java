@@ -31,6 +31,9 @@ public final class Workload {
 
   private static final String EDGE_LABEL = "transfer";
 
+  /** Enough for compressed entries and for mirror batches that wait. */
+  private static final int BULK_MUTATION_COUNT = 32;
+
   private final RandomGenerator random;
   private final int timeoutMs;
   private final List<VertexId> vertices = new ArrayList<>();
@@ -119,7 +122,7 @@ public final class Workload {
     } else {
       // Distinct deciding vertices keep the mutations of a request on distinct elements.
       int first = random.nextInt(vertices.size());
-      int mutationCount = choice < 30 ? 1 : Math.min(3, vertices.size());
+      int mutationCount = choice < 30 ? 1 : Math.min(choice < 39 ? 3 : BULK_MUTATION_COUNT, vertices.size());
       for (int i = 0; i < mutationCount; i++) {
         addMutation(write, vertices.get((first + i) % vertices.size()));
       }
