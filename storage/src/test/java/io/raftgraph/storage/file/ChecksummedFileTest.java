@@ -24,10 +24,12 @@ class ChecksummedFileTest {
       writer.write(content);
       writer.commit();
     }
-    try (Arena arena = Arena.ofConfined();
-        StorageFile file = disk.open("file", FileSystem.OpenMode.WRITE)) {
+    try (Arena arena = Arena.ofConfined()) {
       assertThat(ChecksummedFile.map(disk, "file", arena).content().toArray(ValueLayout.JAVA_BYTE))
           .isEqualTo(content);
+    }
+    try (Arena arena = Arena.ofConfined();
+        StorageFile file = disk.open("file", FileSystem.OpenMode.WRITE)) {
       Random random = new Random(seed);
       if (seed % 2 == 0) {
         disk.flipRandomBit("file", random);
