@@ -41,6 +41,9 @@ seeds, so each also has a scripted test in the `raft` module.
 A ninth was planted at 40bcc11: a leader that announces a commit before its own fsync, so that a follower's stream shows a
 change that a later leader read lacks. 64 of 1,000 seeds failed, the first at seed 49 (P2).
 
+All eight were planted again at d4c903c, each run until its first failure. In the table's order, the first seeds were
+145, 1, 295, 263, 1, 1, 116 and 1.
+
 The random test of the `raft` module alone missed three planted bugs in 400 seeds: counting a recovering
 follower, committing an earlier term's entry by counting, and the two-replica read shortcut in a group of five.
 Scripted tests cover those cases.

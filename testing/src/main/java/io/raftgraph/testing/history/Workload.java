@@ -122,7 +122,8 @@ public final class Workload {
     } else {
       // Distinct deciding vertices keep the mutations of a request on distinct elements.
       int first = random.nextInt(vertices.size());
-      int mutationCount = choice < 30 ? 1 : Math.min(choice < 39 ? 3 : BULK_MUTATION_COUNT, vertices.size());
+      int mutationCount =
+          choice < 30 ? 1 : Math.min(choice < 39 ? 3 : BULK_MUTATION_COUNT, vertices.size());
       for (int i = 0; i < mutationCount; i++) {
         addMutation(write, vertices.get((first + i) % vertices.size()));
       }

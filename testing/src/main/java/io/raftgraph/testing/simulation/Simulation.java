@@ -1,7 +1,7 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.raft.Entry;
 import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.raft.Entry;
 import io.raftgraph.testing.history.HistoryChecker;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
@@ -42,7 +42,8 @@ final class Simulation implements AutoCloseable {
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
       coverage.add("simulator.events", scheduler.getEventCount());
-      simulation.cluster.observer.getEntries(0).stream().filter(entry -> entry.type() == Entry.COMMAND)
+      simulation.cluster.observer.getEntries(0).stream()
+          .filter(entry -> entry.type() == Entry.COMMAND)
           .forEach(entry -> coverage.increment("shard_0.entries.format_" + entry.payload()[0]));
       return scheduler.getTraceHash();
     }
