@@ -1,31 +1,35 @@
 package io.raftgraph.cli.bulk;
 
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text between records without parsing them, so that several threads can parse one file. */
 final class ChunkReader {
+/** The bytes of a {@link TextChunk}. */
+@SuppressWarnings("ArrayRecordComponent")
+record EncodedChunk(byte[] bytes, long firstLine) {}
   /** The rows of this much text fit the second-level cache. */
-  static final int CHUNK_CHARACTERS = 64 << 10;
+  static final int CHUNK_BYTES = 128 << 10;
 
-  private static final int MAX_RECORD_CHARACTERS = 16 << 20;
+  private static final int MAX_RECORD_BYTES = 16 << 20;
 
   private final InputFile file;
-  private final Reader input;
+  private final InputStream input;
   private final ToIntFunction<String> recordEndFinder;
-  private char[] buffer = new char[CHUNK_CHARACTERS];
+  private byte[] buffer = new byte[CHUNK_BYTES];
   private int length;
   private long nextLine;
 
   /**
    * Reads {@code input}, which is at the start of a record in line {@code firstLine}.
    *
-   * @param recordEndFinder returns the offset after the last complete record of a text, or 0
+   * @param recordEndFinder returns the offset after the last complete record of a text, or 0. The text has one character per byte, which leaves quotes, delimiters and line ends unchanged
    */
-  ChunkReader(InputFile file, Reader input, long firstLine, ToIntFunction<String> recordEndFinder) {
+  ChunkReader(InputFile file, InputStream input, long firstLine, ToIntFunction<String> recordEndFinder) {
     this.file = file;
     this.input = input;
     this.nextLine = firstLine;
@@ -45,25 +49,22 @@ final class ChunkReader {
   }
 
   /** Returns the next chunk, or null at the end. */
-  @Nullable TextChunk readChunk() throws IOException {
+  @Nullable EncodedChunk readChunk() throws IOException {
     while (true) {
       boolean isAtEnd = fillBuffer();
-      String text = new String(buffer, 0, length);
+      String text = new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
       int end = isAtEnd ? length : recordEndFinder.applyAsInt(text);
       if (end > 0) {
-        length -= end;
-        System.arraycopy(buffer, end, buffer, 0, length);
-        TextChunk chunk = new TextChunk(text.substring(0, end), nextLine);
-        nextLine += countLineEnds(chunk.text());
+        EncodedChunk chunk = new EncodedChunk(Arrays.copyOf(buffer, end), nextLine); length -= end; System.arraycopy(buffer, end, buffer, 0, length); nextLine += countLineEnds(text, end);
         return chunk;
       } else if (isAtEnd) {
         return null;
-      } else if (length >= MAX_RECORD_CHARACTERS) {
+      } else if (length >= MAX_RECORD_BYTES) {
         throw file.createError(
             nextLine,
             "the record has more than "
-                + MAX_RECORD_CHARACTERS
-                + " characters; check for an unclosed quote");
+                + MAX_RECORD_BYTES
+                + " bytes; check for an unclosed quote");
       }
       buffer = Arrays.copyOf(buffer, 2 * length);
     }
@@ -81,12 +82,7 @@ final class ChunkReader {
     return false;
   }
 
-  private static int countLineEnds(String text) {
-    int count = 0;
-    for (int index = text.indexOf('\n'); index >= 0; index = text.indexOf('\n', index + 1)) {
-      count++;
-    }
-    for (int index = text.indexOf('\r'); index >= 0; index = text.indexOf('\r', index + 1)) {
+  private static int countLineEnds(String text, int end) { int count = 0; for (int index = text.indexOf('\n', 0, end); index >= 0; index = text.indexOf('\n', index + 1, end)) { count++; } for (int index = text.indexOf('\r', 0, end); index >= 0; index = text.indexOf('\r', index + 1, end)) {
       count += text.startsWith("\n", index + 1) ? 0 : 1;
     }
     return count;

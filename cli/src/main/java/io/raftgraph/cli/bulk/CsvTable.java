@@ -7,6 +7,7 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,12 +60,10 @@ record CsvTable(
   }
 
   @Override
-  public ChunkReader openChunks(BufferedReader text) throws IOException {
+  public ChunkReader openChunks(BufferedInputStream content) throws IOException {
     // A title need not be valid CSV, so it is skipped by lines.
     for (int line = 0; line < headerLine; line++) {
-      text.readLine();
-    }
-    return new ChunkReader(file, text, headerLine + 1L, this::findLastRecordEnd);
+      InputFile.skipLine(content); } return new ChunkReader(file, content, headerLine + 1L, this::findLastRecordEnd);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.raftgraph.cli.bulk;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
 import io.raftgraph.cli.CommandException;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,12 +21,9 @@ import java.util.zip.GZIPInputStream;
 /** A UTF-8 text file that can be read repeatedly. A name that ends in {@code .gz} means gzip. */
 record InputFile(Path path) {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** One pass over the text of a file. */
-  @FunctionalInterface
-  interface Pass<T> {
-    T readText(BufferedReader text) throws IOException;
+  /** One pass over the content of a file, after its byte order mark. */ @FunctionalInterface interface Pass<I, T> { T readContent(I content) throws IOException;
   }
 
   static boolean isCompressed(Path path) {
@@ -31,7 +31,12 @@ record InputFile(Path path) {
   }
 
   /** Runs {@code pass}, and reports a failure to read as a {@link CommandException}. */
-  <T> T runPass(Pass<T> pass) {
+  <T> T runPass(Pass<BufferedReader, T> pass) {
+  return runBytePass(content -> pass.readContent(new BufferedReader(new InputStreamReader(content, UTF_8.newDecoder()))));
+}
+
+/** Like {@link #runPass}, for a {@code pass} that uses {@link #decodeText}. */
+<T> T runBytePass(Pass<BufferedInputStream, T> pass) {
     if (!Files.isRegularFile(path)) {
       throw createError(
           Files.exists(path)
@@ -39,19 +44,24 @@ record InputFile(Path path) {
               : "no such file");
     }
     try (InputStream bytes = Files.newInputStream(path);
-        InputStream content =
-            isCompressed(path) ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes) {
-      BufferedReader text =
-          new BufferedReader(new InputStreamReader(content, UTF_8.newDecoder()), BUFFER_BYTES);
-      text.mark(1);
-      if (text.read() != BYTE_ORDER_MARK) {
-        text.reset();
-      }
-      return pass.readText(text);
-    } catch (IOException | UncheckedIOException e) {
-      throw createError(describeFailure(e));
-    }
-  }
+        BufferedInputStream content = new BufferedInputStream(isCompressed(path) ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes)) { skipPrefix(content, BYTE_ORDER_MARK); return pass.readContent(content); } catch (IOException | UncheckedIOException e) { throw createError(describeFailure(e)); } }
+
+String decodeText(byte[] bytes) {
+  try { return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString(); } catch (CharacterCodingException e) { throw createError(describeFailure(e)); }
+}
+
+/** Skips what {@link BufferedReader#readLine} would. */
+static void skipLine(BufferedInputStream content) throws IOException {
+  int next;
+  do { next = content.read(); } while (next >= 0 && next != '\n' && next != '\r');
+  if (next == '\r') { skipPrefix(content, "\n"); }
+}
+
+private static void skipPrefix(BufferedInputStream content, String prefix) throws IOException {
+  byte[] expected = prefix.getBytes(UTF_8);
+  content.mark(expected.length);
+  if (!Arrays.equals(content.readNBytes(expected.length), expected)) { content.reset(); }
+}
 
   /** Returns the first character that is not white space. */
   int readFirstCharacter() {

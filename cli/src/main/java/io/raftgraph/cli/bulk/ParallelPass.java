@@ -11,12 +11,12 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**
- * One pass over the rows of a file. The calling thread reads text and receives the results in file
- * order; other threads parse and map the rows.
+ * One pass over the rows of a file. The calling thread reads bytes and receives the results in file
+ * order; other threads decode, parse and map the rows.
  */
 final class ParallelPass<T> {
   private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
-  private static final int MAX_PENDING_CHARACTERS = 4 * THREAD_COUNT * ChunkReader.CHUNK_CHARACTERS;
+  private static final int MAX_PENDING_BYTES = 4 * THREAD_COUNT * ChunkReader.CHUNK_BYTES;
 
   /** Computes a result from consecutive rows. Thread-safe. */
   @FunctionalInterface
@@ -25,13 +25,13 @@ final class ParallelPass<T> {
     T mapRows(List<Row> rows, long firstRowIndex);
   }
 
-  private record PendingChunk<T>(CompletableFuture<T> result, int characterCount) {}
+  private record PendingChunk<T>(CompletableFuture<T> result, int byteCount) {}
 
   private final RowFormat format;
   private final RowMapper<T> mapper;
   private final Consumer<T> consumer;
   private final Deque<PendingChunk<T>> pendingChunks = new ArrayDeque<>();
-  private long pendingCharacters;
+  private long pendingBytes;
 
   private ParallelPass(RowFormat format, RowMapper<T> mapper, Consumer<T> consumer) {
     this.format = format;
@@ -44,37 +44,33 @@ final class ParallelPass<T> {
     try (ExecutorService workers = Executors.newFixedThreadPool(THREAD_COUNT)) {
       return format
           .file()
-          .runPass(
-              text ->
-                  new ParallelPass<>(format, mapper, consumer)
-                      .mapChunks(format.openChunks(text), workers));
+          .runBytePass( content -> new ParallelPass<>(format, mapper, consumer) .mapChunks(format.openChunks(content), workers));
     }
   }
 
   private long mapChunks(ChunkReader chunks, ExecutorService workers) throws IOException {
     CompletableFuture<Long> rowCount = CompletableFuture.completedFuture(0L);
     while (true) {
-      TextChunk chunk = chunks.readChunk();
+      ChunkReader.EncodedChunk chunk = chunks.readChunk();
       if (chunk == null) {
         break;
       }
       CompletableFuture<List<Row>> rows = new CompletableFuture<>();
       pendingChunks.add(
           new PendingChunk<>(
-              rows.thenCombineAsync(rowCount, mapper::mapRows, workers), chunk.text().length()));
+              rows.thenCombineAsync(rowCount, mapper::mapRows, workers), chunk.bytes().length));
       rowCount = rows.thenCombine(rowCount, (parsed, firstIndex) -> firstIndex + parsed.size());
-      rows.completeAsync(() -> format.parseRows(chunk), workers);
-      pendingCharacters += chunk.text().length();
-      deliverResults(MAX_PENDING_CHARACTERS);
+      rows.completeAsync(() -> format.parseRows(new TextChunk(format.file().decodeText(chunk.bytes()), chunk.firstLine())), workers); pendingBytes += chunk.bytes().length;
+      deliverResults(MAX_PENDING_BYTES);
     }
     deliverResults(0);
     return rowCount.join();
   }
 
-  private void deliverResults(int maxPendingCharacters) {
-    while (pendingCharacters > maxPendingCharacters) {
+  private void deliverResults(int maxPendingBytes) {
+    while (pendingBytes > maxPendingBytes) {
       PendingChunk<T> oldest = pendingChunks.remove();
-      pendingCharacters -= oldest.characterCount;
+      pendingBytes -= oldest.byteCount;
       try {
         consumer.accept(oldest.result.join());
       } catch (CompletionException e) {

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.bulk;
 
-import java.io.BufferedReader;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.util.List;
 
@@ -9,10 +9,9 @@ import java.util.List;
 interface RowFormat {
   InputFile file();
 
-  /** Skips what precedes the data rows of {@code text}. */
-  default ChunkReader openChunks(BufferedReader text) throws IOException {
+  /** Skips what precedes the data rows of {@code content}. */ default ChunkReader openChunks(BufferedInputStream content) throws IOException {
     return new ChunkReader(
-        file(), text, 1, lines -> ChunkReader.findLastLineEnd(lines, 0, lines.length()));
+        file(), content, 1, lines -> ChunkReader.findLastLineEnd(lines, 0, lines.length()));
   }
 
   /** Returns the data rows of {@code chunk}, without blank ones. Thread-safe. */

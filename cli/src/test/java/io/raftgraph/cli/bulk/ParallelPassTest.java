@@ -40,7 +40,7 @@ class ParallelPassTest {
   void chunksGiveTheRowsAndLineNumbersOfTheWholeText(char delimiter) throws IOException {
     Random random = new Random(delimiter);
     StringBuilder body = new StringBuilder();
-    while (body.length() < 20 * ChunkReader.CHUNK_CHARACTERS) {
+    while (body.length() < 20 * ChunkReader.CHUNK_BYTES) {
       body.append(FIELDS.get(random.nextInt(FIELDS.size()))).append(delimiter);
       body.append(FIELDS.get(random.nextInt(FIELDS.size())))
           .append(LINE_ENDS.get(random.nextInt(LINE_ENDS.size())));
@@ -48,7 +48,7 @@ class ParallelPassTest {
     body.append("last")
         .append(delimiter)
         .append('"')
-        .repeat("long\n", ChunkReader.CHUNK_CHARACTERS)
+        .repeat("long\n", ChunkReader.CHUNK_BYTES)
         .append('"');
     CsvTable table = writeTable(delimiter, body.toString());
 
@@ -90,7 +90,7 @@ class ParallelPassTest {
   @Test
   void lineEndThatStraddlesTwoChunksCountsOnce() throws IOException {
     CsvTable table =
-        writeTable(',', "a," + "x".repeat(ChunkReader.CHUNK_CHARACTERS - 3) + "\r\nb,c\r\n");
+        writeTable(',', "a," + "x".repeat(ChunkReader.CHUNK_BYTES - 3) + "\r\nb,c\r\n");
     List<Row> rows = new ArrayList<>();
 
     ParallelPass.mapFile(table, (chunk, _) -> chunk, rows::addAll);
