@@ -34,7 +34,7 @@ final class NodeConnection implements BatchStream.Listener {
 
   // Both collections are ordered by attempt time.
   private final ArrayDeque<PendingCall> unsentCalls = new ArrayDeque<>();
-  private final Map<Long, PendingCall> sentCalls = new LinkedHashMap<>();
+  private final SentCalls sentCalls = new SentCalls();
 
   private @Nullable BatchStream stream;
 
@@ -52,7 +52,7 @@ final class NodeConnection implements BatchStream.Listener {
   private final BiConsumer<Void, Throwable> onTopologyFetched =
       (unused, failure) -> fetchingTopology = false;
 
-  private long nextCallId = 1;
+  
   private long openTimeMs;
   private long receiveTimeMs;
   private long routingVersion;
@@ -104,9 +104,7 @@ final class NodeConnection implements BatchStream.Listener {
     BatchStream current = stream == null ? openStream(nowMs) : stream;
     while (established && !unsentCalls.isEmpty() && current.isWritable()) {
       PendingCall call = unsentCalls.remove();
-      sentCalls.put(nextCallId, call);
-      current.appendCall(
-          nextCallId++, call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
+      current.appendCall( sentCalls.addCall(call), call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
     }
     current.flush();
   }
@@ -116,7 +114,7 @@ final class NodeConnection implements BatchStream.Listener {
    */
   void checkStalledCalls(long nowMs) {
     boolean unsentStalled = endStalledAttempts(unsentCalls, false, nowMs);
-    boolean sentStalled = endStalledAttempts(sentCalls.values(), true, nowMs);
+    boolean sentStalled = endStalledAttempts(sentCalls, true, nowMs);
     if (unsentStalled || sentStalled) {
       tracker.refreshTopology();
       if (!probing && (!established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS)) {
@@ -129,9 +127,7 @@ final class NodeConnection implements BatchStream.Listener {
   void failConnection(ErrorDetail error) {
     closeStream();
     failed = true;
-    sentCalls
-        .values()
-        .forEach(
+    sentCalls.forEach(
             call -> dispatcher.handleFailure(call, call.createUnansweredError(error.getMessage())));
     sentCalls.clear();
     unsentCalls.forEach(call -> dispatcher.handleFailure(call, error));
@@ -139,8 +135,7 @@ final class NodeConnection implements BatchStream.Listener {
   }
 
   @Override
-  public void onResponse(long callId, byte[] response, int offset, int length) {
-    PendingCall call = sentCalls.remove(callId);
+  public void onResponse(long callId, byte[] response, int offset, int length) { PendingCall call = sentCalls.removeCall(callId);
     if (call != null) {
       dispatcher.completeCall(call, response, offset, length);
     }
@@ -148,7 +143,7 @@ final class NodeConnection implements BatchStream.Listener {
 
   @Override
   public void onError(long callId, ErrorDetail error) {
-    PendingCall call = sentCalls.remove(callId);
+    PendingCall call = sentCalls.removeCall(callId);
     if (call != null) {
       dispatcher.handleFailure(call, error);
     }

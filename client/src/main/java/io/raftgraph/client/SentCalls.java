@@ -1,0 +1,101 @@
+package io.raftgraph.client;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import java.util.AbstractCollection;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+
+/**
+ * The unanswered calls of one connection, in the order of their ids. Consecutive ids share a block, so
+ * that a response finds its call without the cache misses of a hash entry. Not thread-safe.
+ */
+final class SentCalls extends AbstractCollection<PendingCall> {
+  private static final int BLOCK_SIZE = 128;
+
+  private static final class Block {
+    final @Nullable PendingCall[] calls = new PendingCall[BLOCK_SIZE];
+    int callCount;
+  }
+
+  /** By call id divided by {@link #BLOCK_SIZE}. Only the block of the next id may be empty. */
+  private final Map<Long, Block> blocks = new LinkedHashMap<>();
+
+  private long nextCallId = 1;
+  private int callCount;
+
+  /** Adds {@code call} and returns its id, which is positive and never reused. */
+  long addCall(PendingCall call) {
+    Block block = blocks.computeIfAbsent(nextCallId / BLOCK_SIZE, number -> new Block());
+    block.calls[(int) (nextCallId % BLOCK_SIZE)] = call;
+    block.callCount++;
+    callCount++;
+    return nextCallId++;
+  }
+
+  /** Removes and returns the call with {@code callId}, if there is one. */
+  @Nullable PendingCall removeCall(long callId) {
+    Block block = callId > 0 ? blocks.get(callId / BLOCK_SIZE) : null;
+    PendingCall call = block == null ? null : block.calls[(int) (callId % BLOCK_SIZE)];
+    if (block != null && call != null) {
+      block.calls[(int) (callId % BLOCK_SIZE)] = null;
+      callCount--;
+      if (--block.callCount == 0 && callId / BLOCK_SIZE != nextCallId / BLOCK_SIZE) {
+        blocks.remove(callId / BLOCK_SIZE);
+      }
+    }
+    return call;
+  }
+
+  @Override
+  public int size() {
+    return callCount;
+  }
+
+  @Override
+  public Iterator<PendingCall> iterator() {
+    return new CallIterator();
+  }
+
+  private final class CallIterator implements Iterator<PendingCall> {
+    private final Iterator<Long> blockNumbers = new ArrayList<>(blocks.keySet()).iterator();
+    private @Nullable PendingCall[] calls = new PendingCall[0];
+    private long firstCallId;
+    private int index;
+    private long lastCallId;
+
+    @Override
+    public boolean hasNext() {
+      while (index == calls.length || calls[index] == null) {
+        if (index < calls.length) {
+          index++;
+        } else if (blockNumbers.hasNext()) {
+          Long number = blockNumbers.next();
+          calls = requireNonNull(blocks.get(number)).calls;
+          firstCallId = number * BLOCK_SIZE;
+          index = 0;
+        } else {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    @Override
+    public PendingCall next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      lastCallId = firstCallId + index;
+      return requireNonNull(calls[index++]);
+    }
+
+    @Override
+    public void remove() {
+      removeCall(lastCallId);
+    }
+  }
+}
