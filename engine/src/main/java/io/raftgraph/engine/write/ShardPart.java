@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class ShardPart extends ShardCall {
   private final WriteOperation operation;
   private final int shard;
-  private final WireWriter mutations = new WireWriter(192);
+  private final WireWriter mutations;
   private @Nullable ResultReader results;
   private @Nullable ErrorDetail error;
 
-  ShardPart(WriteOperation operation, int shard) {
-    this.operation = operation;
+  ShardPart(WriteOperation operation, int shard, int capacityBytes) { this.operation = operation; this.mutations = new WireWriter(capacityBytes);
     this.shard = shard;
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.protocol.wire.WireWriter;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -34,6 +35,7 @@ final class WriteCoordinator {
   private final RequestEnvelope request = new RequestEnvelope();
   private final Slice encodedRequest = new Slice();
   private final Slice encodedMutation = new Slice();
+private final WireWriter responseBuffer = new WireWriter();
 
   /** The parts of the request that is being split. */
   private final @Nullable ShardPart[] partsByShard;
@@ -84,7 +86,9 @@ final class WriteCoordinator {
     return loop;
   }
 
-  long getClusterTimeMs() {
+  WireWriter getResponseBuffer() { return responseBuffer; }
+
+long getClusterTimeMs() {
     return clock.getTimeMs();
   }
 
@@ -112,7 +116,8 @@ final class WriteCoordinator {
         int shard = ShardRouting.getShard(mutation.vertex.hash64(), partsByShard.length);
         ShardPart part = partsByShard[shard];
         if (part == null) {
-          part = operation.addPart(shard);
+          // Most requests have one part, and its encoding is shorter than theirs.
+part = operation.addPart(shard, index == 0 ? encodedRequest.length() : 0);
           partsByShard[shard] = part;
         }
         operation.assignMutation(index, part);

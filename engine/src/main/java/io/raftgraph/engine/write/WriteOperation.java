@@ -43,8 +43,7 @@ final class WriteOperation {
     this.partsByMutation = new ShardPart[mutationCount];
   }
 
-  ShardPart addPart(int shard) {
-    parts.add(new ShardPart(this, shard));
+  ShardPart addPart(int shard, int capacityBytes) { parts.add(new ShardPart(this, shard, capacityBytes));
     return parts.getLast();
   }
 
@@ -159,7 +158,7 @@ final class WriteOperation {
   }
 
   private void respond() {
-    WireWriter output = new WireWriter();
+    WireWriter output = coordinator.getResponseBuffer().clear();
     for (ShardPart part : partsByMutation) {
       ResultReader result = part.readNextResult();
       int start = output.beginDelimitedField(WriteResponse.RESULTS_FIELD_NUMBER);

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.log;
 
+import io.raftgraph.graph.store.Varints;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphMutations;
@@ -156,7 +157,7 @@ public final class ChangeView {
 
   /** Appends the encoded {@link Change}, and returns the offset of its label in {@code output}. */
   int encode(WireWriter output, long commitTimeMs) {
-    output.writeVarintField(Change.SEQUENCE_FIELD_NUMBER, sequence);
+    writeLongField(output, Change.SEQUENCE_FIELD_NUMBER, sequence);
     output.writeVarintField(Change.OPERATION_FIELD_NUMBER, operation.getNumber());
     int labelOffset = isVertex() ? encodeVertex(output) : encodeEdge(output);
     if (hasBefore) {
@@ -168,9 +169,12 @@ public final class ChangeView {
     if (cause != Cause.WRITE) {
       output.writeVarintField(Change.CAUSE_FIELD_NUMBER, cause.getNumber());
     }
-    output.writeVarintField(Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs);
-    return labelOffset;
-  }
+    writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs); return labelOffset; }
+
+/** Writes a varint field whose number is below 16. */
+private static void writeLongField(WireWriter output, int fieldNumber, long value) {
+  Varints.writeLong(output.writeByte(fieldNumber << 3), value);
+}
 
   private int encodeVertex(WireWriter output) {
     source.writeField(output, Change.VERTEX_FIELD_NUMBER);
@@ -186,8 +190,7 @@ public final class ChangeView {
     if (!key.isEmpty()) {
       key.writeField(output, Edge.KEY_FIELD_NUMBER);
     }
-    output.writeVarintField(Edge.TIMESTAMP_MS_FIELD_NUMBER, timestampMs);
-    output.writeVarintField(Edge.VERSION_FIELD_NUMBER, edgeVersion);
+    writeLongField(output, Edge.TIMESTAMP_MS_FIELD_NUMBER, timestampMs); writeLongField(output,Edge.VERSION_FIELD_NUMBER, edgeVersion);
     // endDelimited may move the edge, so the label is located relative to the end.
     int labelDistance = output.size() - labelOffset;
     output.endDelimited(start);

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.mutation;
 
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
@@ -81,7 +82,7 @@ public final class MutationView {
       selector.writeDelimited(output);
     }
     if (hasTimestamp) {
-      output.writeVarint(timestampMs);
+      Varints.writeLong(output, timestampMs);
     }
     if (isConditional) {
       output.writeVarint(expectedVersion);

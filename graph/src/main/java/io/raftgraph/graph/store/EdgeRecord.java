@@ -77,7 +77,7 @@ final class EdgeRecord {
   /** Starts a record, and returns the argument for {@link WireWriter#endDelimited}. */
   static int beginRecord(long timestampMs, WireWriter output) {
     int bodyOffset = output.beginDelimited();
-    output.writeVarint(CodedOutputStream.encodeZigZag64(timestampMs));
+    Varints.writeLong(output, CodedOutputStream.encodeZigZag64(timestampMs));
     return bodyOffset;
   }
 

@@ -28,8 +28,8 @@ public final class ElementPacker {
     writeLabel(label);
     writeVertex(neighbor);
     key.writeDelimited(output);
-    output.writeVarint(CodedOutputStream.encodeZigZag64(timestampMs - previousTimestampMs));
-    output.writeVarint(CodedOutputStream.encodeZigZag64(version - previousVersion));
+    Varints.writeLong(output, CodedOutputStream.encodeZigZag64(timestampMs - previousTimestampMs));
+    Varints.writeLong(output, CodedOutputStream.encodeZigZag64(version - previousVersion));
     previousTimestampMs = timestampMs;
     previousVersion = version;
   }

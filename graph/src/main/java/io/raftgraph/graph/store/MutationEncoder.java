@@ -86,7 +86,7 @@ abstract sealed class MutationEncoder implements GraphMutations
   @Override
   public void putPackedVertex(PackedElement element, long version) {
     beginVertex(element.vertex);
-    element.writeStoredProperties(propertyPrefixes, output.writeVarint(version));
+    element.writeStoredProperties(propertyPrefixes, Varints.writeLong(output, version));
     endMutation(SET_VERTEX);
   }
 
@@ -103,7 +103,7 @@ abstract sealed class MutationEncoder implements GraphMutations
             output.writeByte(kind));
     bodyOffset = EdgeRecord.beginRecord(element.timestampMs, output);
     element.writeIdentity(labels, output);
-    element.writeStoredProperties(propertyPrefixes, output.writeVarint(element.edgeVersion));
+    element.writeStoredProperties(propertyPrefixes, Varints.writeLong(output, element.edgeVersion));
     endMutation(kind);
   }
 
@@ -145,7 +145,7 @@ abstract sealed class MutationEncoder implements GraphMutations
   }
 
   private void endPut(byte kind, long version, Slice properties) {
-    PropertyCodec.compress(properties, propertyPrefixes, output.writeVarint(version));
+    PropertyCodec.compress(properties, propertyPrefixes, Varints.writeLong(output, version));
     endMutation(kind);
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
@@ -39,11 +40,16 @@ public final class PackedElement {
   /** By id and role: the id in the store's dictionary plus 1, or 0 if none is known. */
   private int[] storeIds = new int[0];
 
-  private byte[] array = new byte[0];
+  /** By one-byte symbol of a property: the store's one-byte symbol, plus 256 times the value's tag; or 0. */
+private final char[] shortSymbols = new char[1 << Byte.SIZE];
+
+private byte[] array = new byte[0];
   private int position;
-  private int labelId;
+  private int vertexId;
+private int labelId;
   private int neighborId;
-  private int neighborKeyOffset;
+  /** The offset of the key of the vertex that was read last, which for an edge is the neighbor. */
+private int keyOffset;
   private int beforeOffset;
   private int afterOffset;
 
@@ -51,7 +57,10 @@ public final class PackedElement {
   public void readDictionary(WireReader input) {
     symbols = SymbolTable.readFrom(input);
     storeIds = new int[ROLE_COUNT * symbols.getEntryCount()];
-    array = input.array();
+    Arrays.fill(shortSymbols, 0, Byte.MAX_VALUE, (char) 0);
+array = input.array();
+vertexId = SymbolTable.ABSENT;
+neighborId = SymbolTable.ABSENT;
     timestampMs = 0;
     edgeVersion = 0;
   }
@@ -59,7 +68,7 @@ public final class PackedElement {
   /** Reads the element at {@code offset}, and returns the offset after it. */
   public int readElement(int offset, boolean isEdge, boolean hasBefore, boolean hasAfter) {
     position = offset;
-    readVertex(readInt(), vertex);
+    vertexId = readVertex(vertexId, vertex);
     if (isEdge) {
       readEdge();
     }
@@ -91,7 +100,7 @@ public final class PackedElement {
   void writeIdentity(SymbolTable labels, WireWriter output) {
     int index = ROLE_COUNT * neighborId + NEIGHBOR_LABEL;
     if (storeIds[index] > 0) {
-      writeAfterSymbol(storeIds[index] - 1, neighborKeyOffset, key.end(), output);
+      writeAfterSymbol(storeIds[index] - 1, keyOffset, key.end(), output);
     } else {
       Slice neighborLabel = VertexIds.getLabel(neighbor, new Slice());
       EdgeRecord.writeIdentity(
@@ -101,10 +110,27 @@ public final class PackedElement {
 
   /** Appends what {@link PropertyCodec#compress} would for the image after the change. */
   void writeStoredProperties(SymbolTable prefixes, WireWriter output) {
-    byte[] source = array;
-    byte[] entries = symbols.getEntryBytes();
-    int end = Varints.skipDelimited(source, afterOffset);
-    int offset = end - Varints.readInt(source, afterOffset);
+  byte[] source = array;
+  int end = Varints.skipDelimited(source, afterOffset);
+  int offset = end - Varints.readInt(source, afterOffset);
+  // While symbols keep their size, one copy suffices, in which they are replaced.
+  int displacement = output.reserve(end - offset) - offset;
+  byte[] target = output.array();
+  ShortRanges.appendRange(source, offset, end - offset, target, offset + displacement);
+  char[] replacements = shortSymbols;
+  while (offset < end) {
+    int replacement = replacements[source[offset] & 0xFF];
+    if (replacement == 0) {
+      output.truncate(offset + displacement);
+      translateProperties(offset, end, prefixes, output);
+      return;
+    }
+    target[offset + displacement] = (byte) replacement;
+    offset = PropertyCodec.skipValue(replacement >>> Byte.SIZE, source, offset + 1);
+  }
+}
+
+private void translateProperties(int offset, int end, SymbolTable prefixes, WireWriter output) { byte[] source = array; byte[] entries = symbols.getEntryBytes();
     while (offset < end) {
       int start = offset;
       int valueOffset = SymbolTable.skipSymbol(source, start);
@@ -114,13 +140,14 @@ public final class PackedElement {
         continue;
       }
       int id = Varints.readInt(source, start) >>> 1;
-      offset =
-          PropertyCodec.skipValue(entries[symbols.getEntryOffset(id + 1) - 1], source, valueOffset);
+      int tag = entries[symbols.getEntryOffset(id + 1) - 1];
+offset = PropertyCodec.skipValue(tag, source, valueOffset);
       int storeId = storeIds[ROLE_COUNT * id + PROPERTY_PREFIX] - 1;
       if (storeId == SymbolTable.ABSENT) {
         writeUnknownProperty(id, start, offset, prefixes, output);
       } else {
         writeAfterSymbol(storeId, valueOffset, offset, output);
+if (2 * Math.max(id, storeId) <= Byte.MAX_VALUE) { shortSymbols[2 * id] = (char) ((tag << Byte.SIZE) + 2 * storeId); }
       }
     }
   }
@@ -159,9 +186,7 @@ public final class PackedElement {
   private void readEdge() {
     labelId = readInt();
     symbols.getEntry(labelId, label);
-    neighborId = readInt();
-    neighborKeyOffset = position;
-    readVertex(neighborId, neighbor);
+    neighborId = readVertex(neighborId, neighbor);
     int keyLength = readInt();
     key.wrap(array, position, keyLength);
     position += keyLength;
@@ -169,20 +194,16 @@ public final class PackedElement {
     edgeVersion += readDifference();
   }
 
-  /** Assembles the id in the array of {@code result}, which nothing else uses. */
-  private void readVertex(int prefixId, Slice result) {
-    int keyOffset = position;
+  /** Assembles the id in the array of {@code result}, which nothing else uses, and returns the id of its prefix. */ private int readVertex(int previousPrefixId, Slice result) { int prefixId = readInt(); keyOffset = position;
     position = Varints.skipDelimited(array, keyOffset);
     int prefixOffset = symbols.getEntryOffset(prefixId);
     int prefixLength = symbols.getEntryOffset(prefixId + 1) - prefixOffset;
     int length = prefixLength + position - keyOffset;
     byte[] id = result.array();
-    if (id.length < length + ShortRanges.MAX_BYTES) {
-      id = new byte[2 * length + ShortRanges.MAX_BYTES];
-    }
-    ShortRanges.appendRange(symbols.getEntryBytes(), prefixOffset, prefixLength, id, 0);
+    if (id.length < length + ShortRanges.MAX_BYTES) { id = Arrays.copyOf(id, 2 * length + ShortRanges.MAX_BYTES); }
+if (prefixId != previousPrefixId) { ShortRanges.appendRange(symbols.getEntryBytes(), prefixOffset, prefixLength, id, 0); }
     ShortRanges.appendRange(array, keyOffset, position - keyOffset, id, prefixLength);
-    result.wrap(id, 0, length);
+    result.wrap(id, 0, length); return prefixId;
   }
 
   private int readInt() {
