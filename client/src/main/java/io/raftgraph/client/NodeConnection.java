@@ -8,8 +8,6 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +50,6 @@ final class NodeConnection implements BatchStream.Listener {
   private final BiConsumer<Void, Throwable> onTopologyFetched =
       (unused, failure) -> fetchingTopology = false;
 
-  
   private long openTimeMs;
   private long receiveTimeMs;
   private long routingVersion;
@@ -104,7 +101,8 @@ final class NodeConnection implements BatchStream.Listener {
     BatchStream current = stream == null ? openStream(nowMs) : stream;
     while (established && !unsentCalls.isEmpty() && current.isWritable()) {
       PendingCall call = unsentCalls.remove();
-      current.appendCall( sentCalls.addCall(call), call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
+      current.appendCall(
+          sentCalls.addCall(call), call.type, call.request, Math.max(1, call.deadlineMs - nowMs));
     }
     current.flush();
   }
@@ -128,14 +126,15 @@ final class NodeConnection implements BatchStream.Listener {
     closeStream();
     failed = true;
     sentCalls.forEach(
-            call -> dispatcher.handleFailure(call, call.createUnansweredError(error.getMessage())));
+        call -> dispatcher.handleFailure(call, call.createUnansweredError(error.getMessage())));
     sentCalls.clear();
     unsentCalls.forEach(call -> dispatcher.handleFailure(call, error));
     unsentCalls.clear();
   }
 
   @Override
-  public void onResponse(long callId, byte[] response, int offset, int length) { PendingCall call = sentCalls.removeCall(callId);
+  public void onResponse(long callId, byte[] response, int offset, int length) {
+    PendingCall call = sentCalls.removeCall(callId);
     if (call != null) {
       dispatcher.completeCall(call, response, offset, length);
     }

@@ -1,17 +1,18 @@
 package io.raftgraph.client;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import java.util.AbstractCollection;
-import java.util.Iterator;
 import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The unanswered calls of one connection, in the order of their ids. Consecutive ids share a block, so
- * that a response finds its call without the cache misses of a hash entry. Not thread-safe.
+ * The unanswered calls of one connection, in the order of their ids. Consecutive ids share a block,
+ * so that a response finds its call without the cache misses of a hash entry. Not thread-safe.
  */
 final class SentCalls extends AbstractCollection<PendingCall> {
   private static final int BLOCK_SIZE = 128;

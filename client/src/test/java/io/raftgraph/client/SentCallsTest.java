@@ -1,13 +1,15 @@
 package io.raftgraph.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class SentCallsTest {
   private static final ResponseHandler HANDLER =
       new ResponseHandler() {
@@ -26,7 +28,9 @@ class SentCallsTest {
     long lastId = 0;
     for (int step = 0; step < 300; step++) {
       for (int count = random.nextInt(200); count > 0; count--) {
-        PendingCall call = new PendingCall(CallType.WRITE, random.nextInt(100), Consistency.LEADER, new byte[0], 1, HANDLER);
+        PendingCall call =
+            new PendingCall(
+                CallType.WRITE, random.nextInt(100), Consistency.LEADER, new byte[0], 1, HANDLER);
         assertThat(actual.addCall(call)).isEqualTo(++lastId);
         expected.put(lastId, call);
       }

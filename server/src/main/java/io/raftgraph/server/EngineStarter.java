@@ -44,6 +44,7 @@ final class EngineStarter {
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
+  private volatile boolean isFounder;
 
   EngineStarter(ServerConfig config, int loopCount, Platform platform) {
     this.config = config;
@@ -87,6 +88,11 @@ final class EngineStarter {
     return decision.join().get();
   }
 
+  /** Returns whether this process took part in creating the cluster. */
+  boolean isFounder() {
+    return isFounder;
+  }
+
   /** Answers the {@code Init} call, if there was one. */
   void onServing() {
     serving.complete(true);
@@ -116,6 +122,7 @@ final class EngineStarter {
               + config.getNodeId()
               + " has restarted since PrepareInit, or is not in cluster_map");
     }
+    isFounder = true;
     decision.complete(() -> Engine.create(nodeConfig, platform, request.getClusterMap()));
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.graph.state.WriteWarmUp;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
@@ -131,6 +132,9 @@ public final class NodeServer {
     if (api.tls() == null) {
       ConnectionWarmUp.start(config.settings().get(ServerSettings.GRPC.listenAddress()).resolve());
     }
+    if (starter.isFounder() && api.loops().size() == Runtime.getRuntime().availableProcessors()) {
+      startWriteWarmUp();
+    }
     NodeInfo node = config.createNodeInfo();
     LOG.info(
         "node {} of cluster {} serves gRPC at {} and HTTP at {} with {} event loops",
@@ -162,5 +166,18 @@ public final class NodeServer {
     // The last answers are still on their way to the sockets.
     LockSupport.parkNanos(DRAIN_POLL_NS);
     LOG.info("stopped");
+  }
+
+  /**
+   * A new cluster is idle until its first import, which then saturates the CPUs and starves the
+   * compiler. Nodes that share their CPUs skip this. See journal/import.md.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
+  private static void startWriteWarmUp() {
+    Thread.ofPlatform()
+        .name("write-warm-up")
+        .daemon()
+        .priority(Thread.MIN_PRIORITY)
+        .start(WriteWarmUp::runRounds);
   }
 }

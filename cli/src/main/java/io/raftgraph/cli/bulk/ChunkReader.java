@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts text between records without parsing them, so that several threads can parse one file. */
 final class ChunkReader {
-/** The bytes of a {@link TextChunk}. */
-@SuppressWarnings("ArrayRecordComponent")
-record EncodedChunk(byte[] bytes, long firstLine) {}
+  /** The bytes of a {@link TextChunk}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record EncodedChunk(byte[] bytes, long firstLine) {}
+
   /** The rows of this much text fit the second-level cache. */
   static final int CHUNK_BYTES = 128 << 10;
 
@@ -27,9 +28,11 @@ record EncodedChunk(byte[] bytes, long firstLine) {}
   /**
    * Reads {@code input}, which is at the start of a record in line {@code firstLine}.
    *
-   * @param recordEndFinder returns the offset after the last complete record of a text, or 0. The text has one character per byte, which leaves quotes, delimiters and line ends unchanged
+   * @param recordEndFinder returns the offset after the last complete record of a text, or 0. The
+   *     text has one character per byte, which leaves quotes, delimiters and line ends unchanged
    */
-  ChunkReader(InputFile file, InputStream input, long firstLine, ToIntFunction<String> recordEndFinder) {
+  ChunkReader(
+      InputFile file, InputStream input, long firstLine, ToIntFunction<String> recordEndFinder) {
     this.file = file;
     this.input = input;
     this.nextLine = firstLine;
@@ -55,16 +58,17 @@ record EncodedChunk(byte[] bytes, long firstLine) {}
       String text = new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
       int end = isAtEnd ? length : recordEndFinder.applyAsInt(text);
       if (end > 0) {
-        EncodedChunk chunk = new EncodedChunk(Arrays.copyOf(buffer, end), nextLine); length -= end; System.arraycopy(buffer, end, buffer, 0, length); nextLine += countLineEnds(text, end);
+        EncodedChunk chunk = new EncodedChunk(Arrays.copyOf(buffer, end), nextLine);
+        length -= end;
+        System.arraycopy(buffer, end, buffer, 0, length);
+        nextLine += countLineEnds(text, end);
         return chunk;
       } else if (isAtEnd) {
         return null;
       } else if (length >= MAX_RECORD_BYTES) {
         throw file.createError(
             nextLine,
-            "the record has more than "
-                + MAX_RECORD_BYTES
-                + " bytes; check for an unclosed quote");
+            "the record has more than " + MAX_RECORD_BYTES + " bytes; check for an unclosed quote");
       }
       buffer = Arrays.copyOf(buffer, 2 * length);
     }
@@ -82,7 +86,16 @@ record EncodedChunk(byte[] bytes, long firstLine) {}
     return false;
   }
 
-  private static int countLineEnds(String text, int end) { int count = 0; for (int index = text.indexOf('\n', 0, end); index >= 0; index = text.indexOf('\n', index + 1, end)) { count++; } for (int index = text.indexOf('\r', 0, end); index >= 0; index = text.indexOf('\r', index + 1, end)) {
+  private static int countLineEnds(String text, int end) {
+    int count = 0;
+    for (int index = text.indexOf('\n', 0, end);
+        index >= 0;
+        index = text.indexOf('\n', index + 1, end)) {
+      count++;
+    }
+    for (int index = text.indexOf('\r', 0, end);
+        index >= 0;
+        index = text.indexOf('\r', index + 1, end)) {
       count += text.startsWith("\n", index + 1) ? 0 : 1;
     }
     return count;

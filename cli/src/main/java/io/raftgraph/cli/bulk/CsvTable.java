@@ -63,7 +63,9 @@ record CsvTable(
   public ChunkReader openChunks(BufferedInputStream content) throws IOException {
     // A title need not be valid CSV, so it is skipped by lines.
     for (int line = 0; line < headerLine; line++) {
-      InputFile.skipLine(content); } return new ChunkReader(file, content, headerLine + 1L, this::findLastRecordEnd);
+      InputFile.skipLine(content);
+    }
+    return new ChunkReader(file, content, headerLine + 1L, this::findLastRecordEnd);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.raftgraph.cli.bulk;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 
@@ -23,7 +23,10 @@ record InputFile(Path path) {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** One pass over the content of a file, after its byte order mark. */ @FunctionalInterface interface Pass<I, T> { T readContent(I content) throws IOException;
+  /** One pass over the content of a file, after its byte order mark. */
+  @FunctionalInterface
+  interface Pass<I, T> {
+    T readContent(I content) throws IOException;
   }
 
   static boolean isCompressed(Path path) {
@@ -32,11 +35,14 @@ record InputFile(Path path) {
 
   /** Runs {@code pass}, and reports a failure to read as a {@link CommandException}. */
   <T> T runPass(Pass<BufferedReader, T> pass) {
-  return runBytePass(content -> pass.readContent(new BufferedReader(new InputStreamReader(content, UTF_8.newDecoder()))));
-}
+    return runBytePass(
+        content ->
+            pass.readContent(
+                new BufferedReader(new InputStreamReader(content, UTF_8.newDecoder()))));
+  }
 
-/** Like {@link #runPass}, for a {@code pass} that uses {@link #decodeText}. */
-<T> T runBytePass(Pass<BufferedInputStream, T> pass) {
+  /** Like {@link #runPass}, for a {@code pass} that uses {@link #decodeText}. */
+  <T> T runBytePass(Pass<BufferedInputStream, T> pass) {
     if (!Files.isRegularFile(path)) {
       throw createError(
           Files.exists(path)
@@ -44,24 +50,42 @@ record InputFile(Path path) {
               : "no such file");
     }
     try (InputStream bytes = Files.newInputStream(path);
-        BufferedInputStream content = new BufferedInputStream(isCompressed(path) ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes)) { skipPrefix(content, BYTE_ORDER_MARK); return pass.readContent(content); } catch (IOException | UncheckedIOException e) { throw createError(describeFailure(e)); } }
+        BufferedInputStream content =
+            new BufferedInputStream(
+                isCompressed(path) ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes)) {
+      skipPrefix(content, BYTE_ORDER_MARK);
+      return pass.readContent(content);
+    } catch (IOException | UncheckedIOException e) {
+      throw createError(describeFailure(e));
+    }
+  }
 
-String decodeText(byte[] bytes) {
-  try { return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString(); } catch (CharacterCodingException e) { throw createError(describeFailure(e)); }
-}
+  String decodeText(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw createError(describeFailure(e));
+    }
+  }
 
-/** Skips what {@link BufferedReader#readLine} would. */
-static void skipLine(BufferedInputStream content) throws IOException {
-  int next;
-  do { next = content.read(); } while (next >= 0 && next != '\n' && next != '\r');
-  if (next == '\r') { skipPrefix(content, "\n"); }
-}
+  /** Skips what {@link BufferedReader#readLine} would. */
+  static void skipLine(BufferedInputStream content) throws IOException {
+    int next;
+    do {
+      next = content.read();
+    } while (next >= 0 && next != '\n' && next != '\r');
+    if (next == '\r') {
+      skipPrefix(content, "\n");
+    }
+  }
 
-private static void skipPrefix(BufferedInputStream content, String prefix) throws IOException {
-  byte[] expected = prefix.getBytes(UTF_8);
-  content.mark(expected.length);
-  if (!Arrays.equals(content.readNBytes(expected.length), expected)) { content.reset(); }
-}
+  private static void skipPrefix(BufferedInputStream content, String prefix) throws IOException {
+    byte[] expected = prefix.getBytes(UTF_8);
+    content.mark(expected.length);
+    if (!Arrays.equals(content.readNBytes(expected.length), expected)) {
+      content.reset();
+    }
+  }
 
   /** Returns the first character that is not white space. */
   int readFirstCharacter() {

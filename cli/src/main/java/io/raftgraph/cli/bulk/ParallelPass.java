@@ -44,7 +44,10 @@ final class ParallelPass<T> {
     try (ExecutorService workers = Executors.newFixedThreadPool(THREAD_COUNT)) {
       return format
           .file()
-          .runBytePass( content -> new ParallelPass<>(format, mapper, consumer) .mapChunks(format.openChunks(content), workers));
+          .runBytePass(
+              content ->
+                  new ParallelPass<>(format, mapper, consumer)
+                      .mapChunks(format.openChunks(content), workers));
     }
   }
 
@@ -60,7 +63,12 @@ final class ParallelPass<T> {
           new PendingChunk<>(
               rows.thenCombineAsync(rowCount, mapper::mapRows, workers), chunk.bytes().length));
       rowCount = rows.thenCombine(rowCount, (parsed, firstIndex) -> firstIndex + parsed.size());
-      rows.completeAsync(() -> format.parseRows(new TextChunk(format.file().decodeText(chunk.bytes()), chunk.firstLine())), workers); pendingBytes += chunk.bytes().length;
+      rows.completeAsync(
+          () ->
+              format.parseRows(
+                  new TextChunk(format.file().decodeText(chunk.bytes()), chunk.firstLine())),
+          workers);
+      pendingBytes += chunk.bytes().length;
       deliverResults(MAX_PENDING_BYTES);
     }
     deliverResults(0);

@@ -9,7 +9,8 @@ import java.util.List;
 interface RowFormat {
   InputFile file();
 
-  /** Skips what precedes the data rows of {@code content}. */ default ChunkReader openChunks(BufferedInputStream content) throws IOException {
+  /** Skips what precedes the data rows of {@code content}. */
+  default ChunkReader openChunks(BufferedInputStream content) throws IOException {
     return new ChunkReader(
         file(), content, 1, lines -> ChunkReader.findLastLineEnd(lines, 0, lines.length()));
   }

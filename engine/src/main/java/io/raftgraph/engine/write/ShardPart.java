@@ -22,7 +22,9 @@ final class ShardPart extends ShardCall {
   private @Nullable ResultReader results;
   private @Nullable ErrorDetail error;
 
-  ShardPart(WriteOperation operation, int shard, int capacityBytes) { this.operation = operation; this.mutations = new WireWriter(capacityBytes);
+  ShardPart(WriteOperation operation, int shard, int capacityBytes) {
+    this.operation = operation;
+    this.mutations = new WireWriter(capacityBytes);
     this.shard = shard;
   }
 

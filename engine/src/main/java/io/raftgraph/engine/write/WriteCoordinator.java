@@ -1,6 +1,5 @@
 package io.raftgraph.engine.write;
 
-import io.raftgraph.protocol.wire.WireWriter;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -15,6 +14,7 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class WriteCoordinator {
   private final RequestEnvelope request = new RequestEnvelope();
   private final Slice encodedRequest = new Slice();
   private final Slice encodedMutation = new Slice();
-private final WireWriter responseBuffer = new WireWriter();
+  private final WireWriter responseBuffer = new WireWriter();
 
   /** The parts of the request that is being split. */
   private final @Nullable ShardPart[] partsByShard;
@@ -86,9 +86,11 @@ private final WireWriter responseBuffer = new WireWriter();
     return loop;
   }
 
-  WireWriter getResponseBuffer() { return responseBuffer; }
+  WireWriter getResponseBuffer() {
+    return responseBuffer;
+  }
 
-long getClusterTimeMs() {
+  long getClusterTimeMs() {
     return clock.getTimeMs();
   }
 
@@ -117,7 +119,7 @@ long getClusterTimeMs() {
         ShardPart part = partsByShard[shard];
         if (part == null) {
           // Most requests have one part, and its encoding is shorter than theirs.
-part = operation.addPart(shard, index == 0 ? encodedRequest.length() : 0);
+          part = operation.addPart(shard, index == 0 ? encodedRequest.length() : 0);
           partsByShard[shard] = part;
         }
         operation.assignMutation(index, part);

@@ -43,7 +43,8 @@ final class WriteOperation {
     this.partsByMutation = new ShardPart[mutationCount];
   }
 
-  ShardPart addPart(int shard, int capacityBytes) { parts.add(new ShardPart(this, shard, capacityBytes));
+  ShardPart addPart(int shard, int capacityBytes) {
+    parts.add(new ShardPart(this, shard, capacityBytes));
     return parts.getLast();
   }
 

@@ -1,10 +1,10 @@
 package io.raftgraph.graph.log;
 
-import io.raftgraph.graph.store.Varints;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphMutations;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Change.Cause;
@@ -169,12 +169,14 @@ public final class ChangeView {
     if (cause != Cause.WRITE) {
       output.writeVarintField(Change.CAUSE_FIELD_NUMBER, cause.getNumber());
     }
-    writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs); return labelOffset; }
+    writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs);
+    return labelOffset;
+  }
 
-/** Writes a varint field whose number is below 16. */
-private static void writeLongField(WireWriter output, int fieldNumber, long value) {
-  Varints.writeLong(output.writeByte(fieldNumber << 3), value);
-}
+  /** Writes a varint field whose number is below 16. */
+  private static void writeLongField(WireWriter output, int fieldNumber, long value) {
+    Varints.writeLong(output.writeByte(fieldNumber << 3), value);
+  }
 
   private int encodeVertex(WireWriter output) {
     source.writeField(output, Change.VERTEX_FIELD_NUMBER);
@@ -190,7 +192,8 @@ private static void writeLongField(WireWriter output, int fieldNumber, long valu
     if (!key.isEmpty()) {
       key.writeField(output, Edge.KEY_FIELD_NUMBER);
     }
-    writeLongField(output, Edge.TIMESTAMP_MS_FIELD_NUMBER, timestampMs); writeLongField(output,Edge.VERSION_FIELD_NUMBER, edgeVersion);
+    writeLongField(output, Edge.TIMESTAMP_MS_FIELD_NUMBER, timestampMs);
+    writeLongField(output, Edge.VERSION_FIELD_NUMBER, edgeVersion);
     // endDelimited may move the edge, so the label is located relative to the end.
     int labelDistance = output.size() - labelOffset;
     output.endDelimited(start);

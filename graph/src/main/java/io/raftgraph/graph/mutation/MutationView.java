@@ -1,7 +1,7 @@
 package io.raftgraph.graph.mutation;
 
-import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
 import io.raftgraph.protocol.wire.WireReader;

@@ -1,10 +1,10 @@
 package io.raftgraph.graph.store;
 
-import java.util.Arrays;
 import com.google.protobuf.CodedInputStream;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * A reusable reader of the vertices and edge halves of a packed log entry:
@@ -40,16 +40,21 @@ public final class PackedElement {
   /** By id and role: the id in the store's dictionary plus 1, or 0 if none is known. */
   private int[] storeIds = new int[0];
 
-  /** By one-byte symbol of a property: the store's one-byte symbol, plus 256 times the value's tag; or 0. */
-private final char[] shortSymbols = new char[1 << Byte.SIZE];
+  /**
+   * By one-byte symbol of a property: the store's one-byte symbol, plus 256 times the value's tag;
+   * or 0.
+   */
+  private final char[] shortSymbols = new char[1 << Byte.SIZE];
 
-private byte[] array = new byte[0];
+  private byte[] array = new byte[0];
   private int position;
   private int vertexId;
-private int labelId;
+  private int labelId;
   private int neighborId;
+
   /** The offset of the key of the vertex that was read last, which for an edge is the neighbor. */
-private int keyOffset;
+  private int keyOffset;
+
   private int beforeOffset;
   private int afterOffset;
 
@@ -58,9 +63,9 @@ private int keyOffset;
     symbols = SymbolTable.readFrom(input);
     storeIds = new int[ROLE_COUNT * symbols.getEntryCount()];
     Arrays.fill(shortSymbols, 0, Byte.MAX_VALUE, (char) 0);
-array = input.array();
-vertexId = SymbolTable.ABSENT;
-neighborId = SymbolTable.ABSENT;
+    array = input.array();
+    vertexId = SymbolTable.ABSENT;
+    neighborId = SymbolTable.ABSENT;
     timestampMs = 0;
     edgeVersion = 0;
   }
@@ -110,27 +115,29 @@ neighborId = SymbolTable.ABSENT;
 
   /** Appends what {@link PropertyCodec#compress} would for the image after the change. */
   void writeStoredProperties(SymbolTable prefixes, WireWriter output) {
-  byte[] source = array;
-  int end = Varints.skipDelimited(source, afterOffset);
-  int offset = end - Varints.readInt(source, afterOffset);
-  // While symbols keep their size, one copy suffices, in which they are replaced.
-  int displacement = output.reserve(end - offset) - offset;
-  byte[] target = output.array();
-  ShortRanges.appendRange(source, offset, end - offset, target, offset + displacement);
-  char[] replacements = shortSymbols;
-  while (offset < end) {
-    int replacement = replacements[source[offset] & 0xFF];
-    if (replacement == 0) {
-      output.truncate(offset + displacement);
-      translateProperties(offset, end, prefixes, output);
-      return;
+    byte[] source = array;
+    int end = Varints.skipDelimited(source, afterOffset);
+    int offset = end - Varints.readInt(source, afterOffset);
+    // While symbols keep their size, one copy suffices, in which they are replaced.
+    int displacement = output.reserve(end - offset) - offset;
+    byte[] target = output.array();
+    ShortRanges.appendRange(source, offset, end - offset, target, offset + displacement);
+    char[] replacements = shortSymbols;
+    while (offset < end) {
+      int replacement = replacements[source[offset] & 0xFF];
+      if (replacement == 0) {
+        output.truncate(offset + displacement);
+        translateProperties(offset, end, prefixes, output);
+        return;
+      }
+      target[offset + displacement] = (byte) replacement;
+      offset = PropertyCodec.skipValue(replacement >>> Byte.SIZE, source, offset + 1);
     }
-    target[offset + displacement] = (byte) replacement;
-    offset = PropertyCodec.skipValue(replacement >>> Byte.SIZE, source, offset + 1);
   }
-}
 
-private void translateProperties(int offset, int end, SymbolTable prefixes, WireWriter output) { byte[] source = array; byte[] entries = symbols.getEntryBytes();
+  private void translateProperties(int offset, int end, SymbolTable prefixes, WireWriter output) {
+    byte[] source = array;
+    byte[] entries = symbols.getEntryBytes();
     while (offset < end) {
       int start = offset;
       int valueOffset = SymbolTable.skipSymbol(source, start);
@@ -141,13 +148,15 @@ private void translateProperties(int offset, int end, SymbolTable prefixes, Wire
       }
       int id = Varints.readInt(source, start) >>> 1;
       int tag = entries[symbols.getEntryOffset(id + 1) - 1];
-offset = PropertyCodec.skipValue(tag, source, valueOffset);
+      offset = PropertyCodec.skipValue(tag, source, valueOffset);
       int storeId = storeIds[ROLE_COUNT * id + PROPERTY_PREFIX] - 1;
       if (storeId == SymbolTable.ABSENT) {
         writeUnknownProperty(id, start, offset, prefixes, output);
       } else {
         writeAfterSymbol(storeId, valueOffset, offset, output);
-if (2 * Math.max(id, storeId) <= Byte.MAX_VALUE) { shortSymbols[2 * id] = (char) ((tag << Byte.SIZE) + 2 * storeId); }
+        if (2 * Math.max(id, storeId) <= Byte.MAX_VALUE) {
+          shortSymbols[2 * id] = (char) ((tag << Byte.SIZE) + 2 * storeId);
+        }
       }
     }
   }
@@ -194,16 +203,27 @@ if (2 * Math.max(id, storeId) <= Byte.MAX_VALUE) { shortSymbols[2 * id] = (char)
     edgeVersion += readDifference();
   }
 
-  /** Assembles the id in the array of {@code result}, which nothing else uses, and returns the id of its prefix. */ private int readVertex(int previousPrefixId, Slice result) { int prefixId = readInt(); keyOffset = position;
+  /**
+   * Assembles the id in the array of {@code result}, which nothing else uses, and returns the id of
+   * its prefix.
+   */
+  private int readVertex(int previousPrefixId, Slice result) {
+    int prefixId = readInt();
+    keyOffset = position;
     position = Varints.skipDelimited(array, keyOffset);
     int prefixOffset = symbols.getEntryOffset(prefixId);
     int prefixLength = symbols.getEntryOffset(prefixId + 1) - prefixOffset;
     int length = prefixLength + position - keyOffset;
     byte[] id = result.array();
-    if (id.length < length + ShortRanges.MAX_BYTES) { id = Arrays.copyOf(id, 2 * length + ShortRanges.MAX_BYTES); }
-if (prefixId != previousPrefixId) { ShortRanges.appendRange(symbols.getEntryBytes(), prefixOffset, prefixLength, id, 0); }
+    if (id.length < length + ShortRanges.MAX_BYTES) {
+      id = Arrays.copyOf(id, 2 * length + ShortRanges.MAX_BYTES);
+    }
+    if (prefixId != previousPrefixId) {
+      ShortRanges.appendRange(symbols.getEntryBytes(), prefixOffset, prefixLength, id, 0);
+    }
     ShortRanges.appendRange(array, keyOffset, position - keyOffset, id, prefixLength);
-    result.wrap(id, 0, length); return prefixId;
+    result.wrap(id, 0, length);
+    return prefixId;
   }
 
   private int readInt() {

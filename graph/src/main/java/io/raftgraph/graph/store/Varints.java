@@ -38,18 +38,23 @@ public final class Varints {
         : CONTINUATION_BITS;
   }
 
-  /** Like {@link WireWriter#writeVarint}, without a branch per byte. For timestamps and versions. */
-public static WireWriter writeLong(WireWriter output, long value) {
-  int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
-  if (length > Long.BYTES) { return output.writeVarint(value); }
-  int offset = output.reserve(Long.BYTES);
-  long continuationBits = CONTINUATION_BITS & ~(-1L << (Byte.SIZE * (length - 1)));
-  ShortRanges.setLong(output.array(), offset, Long.expand(value, ~CONTINUATION_BITS) | continuationBits);
-  output.truncate(offset + length);
-  return output;
-}
+  /**
+   * Like {@link WireWriter#writeVarint}, without a branch per byte. For timestamps and versions.
+   */
+  public static WireWriter writeLong(WireWriter output, long value) {
+    int length = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    if (length > Long.BYTES) {
+      return output.writeVarint(value);
+    }
+    int offset = output.reserve(Long.BYTES);
+    long continuationBits = CONTINUATION_BITS & ~(-1L << (Byte.SIZE * (length - 1)));
+    ShortRanges.setLong(
+        output.array(), offset, Long.expand(value, ~CONTINUATION_BITS) | continuationBits);
+    output.truncate(offset + length);
+    return output;
+  }
 
-private static long readBytewise(byte[] array, int offset) {
+  private static long readBytewise(byte[] array, int offset) {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       int next = array[offset++];
