@@ -92,7 +92,7 @@ public final class NodeStorage implements AutoCloseable {
             fileSystem, options.segmentSize(), host::runInBackground, this::fail);
     Map<Integer, SegmentLog> segmentLogs = new TreeMap<>();
     List<WalRecord> records = new ArrayList<>();
-    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runInBackground);
+    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runBulkTask);
     walStates.keySet().forEach(shard -> recoveries.submit(() -> verifySegments(fileSystem, shard)));
     walStates.forEach(
         (shard, walState) -> {

@@ -12,6 +12,11 @@ public interface StorageHost {
   /** Runs a task that blocks on file I/O. */
   void runInBackground(Runnable task);
 
+  /** Runs a long task, which should yield its CPU to other threads. */
+  default void runBulkTask(Runnable task) {
+    runInBackground(task);
+  }
+
   /** Causes the WAL thread to run its group commit loop soon. */
   void wakeWalWriter();
 

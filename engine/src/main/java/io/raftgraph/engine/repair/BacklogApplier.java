@@ -5,9 +5,12 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.storage.segment.LogEntry;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,9 @@ final class BacklogApplier implements ReplicaListener {
   private static final long SLICE_PAUSE_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
   private static final long YIELD_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Longer than the pauses of a transfer that waits for the disk or a CPU. */
+  private static final long MIN_IDLE_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final EngineLoop loop;
   private final Replicas replicas;
@@ -48,7 +54,13 @@ final class BacklogApplier implements ReplicaListener {
     startIfIdle();
   }
 
-  void onEntriesCopied() {
+  @Override
+  public void onStateReplaced(Replica replica) {
+    startIfIdle();
+  }
+
+  @Override
+  public void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {
     lastBusyNs.set(loop.getNowNs());
     startIfIdle();
   }
@@ -72,10 +84,10 @@ final class BacklogApplier implements ReplicaListener {
         LOG.info("Applied the backlogs of this loop's replicas");
       }
       loop.getMeterRegistry().counter("raftgraph.backlogs.finished").increment();
-    } else if (loop.getNowNs() - lastBusyNs.get() < 2 * YIELD_NS) {
+    } else if (loop.getNowNs() - lastBusyNs.get() < MIN_IDLE_NS) {
       loop.schedule(YIELD_NS, this::applySlice);
     } else {
-      replica.runOrQuarantine(() -> replica.getState().getGraph().applyBacklog(sliceBytes));
+      replica.runOrQuarantine(() -> replica.getState().applyBacklog(sliceBytes));
       loop.refreshClock();
       loop.schedule(SLICE_PAUSE_NS, this::applySlice);
     }
@@ -90,7 +102,7 @@ final class BacklogApplier implements ReplicaListener {
   /** Prefers a leader, whose reads would otherwise apply the backlog. */
   private @Nullable Replica chooseReplica() {
     return replicas.getAll().stream()
-        .filter(Replica::hasBacklog)
+        .filter(replica -> replica.getState().hasBacklog())
         .max(Comparator.comparing(Replica::isLeader))
         .orElse(null);
   }

@@ -1,34 +1,28 @@
 package io.raftgraph.engine.repair;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.engine.shard.BulkEntry;
+import io.raftgraph.engine.shard.PreparedRange;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.EntryPreparer;
-import io.raftgraph.graph.state.PreparedEntry;
-import io.raftgraph.storage.segment.SegmentRecord;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.segment.EncodedRecords;
+import java.util.ArrayDeque;
+import java.util.function.Function;
 
 /**
  * Applies copied records to a replica. Background threads decode them, and the loop only adds their
  * mutations to the graph's backlog.
  */
-final class RecordApplier implements RecordTransfer.Sink {
-  private static final int SLICE_BYTES = 256 << 10;
-  private static final int LEADING_SLICE_BYTES = 32 << 10;
-
+final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared> {
   /** A slow or full disk pauses the transfer at this much buffered log. */
   private static final long MAX_UNWRITTEN_BYTES = 16 << 20;
 
+  /** {@code range} keeps its mutations in {@code buffer}. */
+  record Prepared(PreparedRange range, WireWriter buffer) {}
+
   private final Replica replica;
   private final EngineLoop loop;
-  private final Map<Long, List<BulkEntry>> entriesByFirstIndex = new HashMap<>();
+  private final ArrayDeque<WireWriter> freeBuffers = new ArrayDeque<>();
 
   RecordApplier(Replica replica) {
     this.replica = replica;
@@ -36,51 +30,25 @@ final class RecordApplier implements RecordTransfer.Sink {
   }
 
   @Override
-  public void prepare(List<SegmentRecord> records, Runnable onPrepared) {
-    EntryPreparer preparer = new EntryPreparer(replica.getState());
-    loop.runInBackground(
-        Platform.Pool.MAINTENANCE,
-        () -> BulkEntry.prepareAll(preparer, records.stream().map(SegmentRecord::entry).toList()),
-        entries -> {
-          entriesByFirstIndex.put(records.getFirst().entry().index(), entries);
-          onPrepared.run();
-        },
-        loop.getNode().getPlatform()::halt);
+  public Function<EncodedRecords, Prepared> createDecoder() {
+    WireWriter buffer = freeBuffers.isEmpty() ? new WireWriter() : freeBuffers.pop();
+    EntryPreparer preparer = new EntryPreparer(replica.getState(), buffer);
+    return records -> new Prepared(PreparedRange.prepare(preparer, records), buffer);
   }
 
   @Override
-  public void accept(RecordTransfer transfer, List<SegmentRecord> records, Runnable onConsumed) {
-    List<BulkEntry> entries =
-        requireNonNull(entriesByFirstIndex.remove(records.getFirst().entry().index()));
-    Runnable apply = () -> applySlice(transfer, entries.iterator(), onConsumed);
+  public void accept(Prepared prepared, Runnable onConsumed, Runnable onFailure) {
+    Runnable apply =
+        () -> {
+          replica.applyCopiedRange(prepared.range());
+          freeBuffers.push(prepared.buffer());
+
+          (replica.isClosed() ? onFailure : onConsumed).run();
+        };
     if (replica.getLog().getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
-      replica.getFileTasks().execute(replica.getLog()::sync, apply, _ -> transfer.abort());
+      replica.getFileTasks().execute(replica.getLog()::sync, apply, _ -> onFailure.run());
     } else {
       loop.runNextCycle(apply);
-    }
-  }
-
-  private void applySlice(
-      RecordTransfer transfer, Iterator<BulkEntry> entries, Runnable onConsumed) {
-    if (replica.isClosed()) {
-      transfer.abort();
-      return;
-    }
-    // A digest or a bootstrap applies the whole backlog at once, which must not delay a leader.
-    boolean isLeading =
-        loop.getServices().get(Replicas.class).getAll().stream().anyMatch(Replica::isLeader);
-    for (int remainingBytes = isLeading ? LEADING_SLICE_BYTES : SLICE_BYTES;
-        remainingBytes > 0 && entries.hasNext(); ) {
-      BulkEntry next = entries.next();
-      PreparedEntry prepared = next.prepared();
-      replica.applyCopiedEntry(next.entry(), isLeading ? null : prepared);
-      remainingBytes -= prepared == null ? 0 : prepared.plainLength();
-    }
-    loop.getServices().get(BacklogApplier.class).onEntriesCopied();
-    if (entries.hasNext()) {
-      loop.runNextCycle(() -> applySlice(transfer, entries, onConsumed));
-    } else {
-      onConsumed.run();
     }
   }
 }

@@ -3,12 +3,12 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.raft.HistoryEpochs;
-import io.raftgraph.storage.segment.SegmentRecord;
+import io.raftgraph.storage.segment.EncodedRecords;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Fetches a range of the committed log from several sources at once and hands it out in order.
@@ -16,29 +16,27 @@ import java.util.function.Consumer;
  * <p>Requests name entries, not file offsets, so a source serves them wherever its segments are
  * cut, and also from its open segment. Each record carries its own checksum. Owned by one loop.
  */
-final class RecordTransfer {
+final class RecordTransfer<T> {
   private static final int MAX_CHUNK_SIZE = 4 << 20;
 
   /** Consumes the records in order. */
-  interface Sink {
-    /**
-     * Called when {@code records} arrive, in any order. They are accepted after {@code onPrepared}.
-     */
-    default void prepare(List<SegmentRecord> records, Runnable onPrepared) {
-      onPrepared.run();
-    }
+  interface Sink<T> {
+    /** Returns the function that a background thread applies to the records of one request. */
+    Function<EncodedRecords, T> createDecoder();
 
-    /** Runs {@code onConsumed} in a later task, or calls {@link RecordTransfer#abort} instead. */
-    void accept(RecordTransfer transfer, List<SegmentRecord> records, Runnable onConsumed);
+    /** Runs one of the callbacks in a later task. */
+    void accept(T decoded, Runnable onConsumed, Runnable onFailure);
   }
+
+  private record Reply<T>(EncodedRecords records, T decoded) {}
 
   private final SourceSet sources;
   private final int epoch;
   private final long lastIndex;
   private final int chunkSize;
-  private final Sink sink;
+  private final Sink<T> sink;
   private final Consumer<Boolean> onFinished;
-  private final Map<Long, List<SegmentRecord>> receivedByFirstIndex = new HashMap<>();
+  private final Map<Long, Reply<T>> receivedByFirstIndex = new HashMap<>();
 
   /** The first and last index of each range that is not yet requested. */
   private final TreeMap<Long, Long> missingRanges = new TreeMap<>();
@@ -63,7 +61,7 @@ final class RecordTransfer {
       SourceSet sources,
       long firstIndex,
       long lastIndex,
-      Sink sink,
+      Sink<T> sink,
       Consumer<Boolean> onFinished) {
     this.sources = sources;
     this.epoch = HistoryEpochs.getEpoch(replica.getTerm());
@@ -87,8 +85,7 @@ final class RecordTransfer {
     advance();
   }
 
-  /** Ends the transfer after a failure of the sink. */
-  void abort() {
+  private void abort() {
     hasFailed = true;
     finishConsuming();
   }
@@ -107,11 +104,11 @@ final class RecordTransfer {
       onFinished.accept(!hasFailed);
       return;
     }
-    List<SegmentRecord> records = isConsuming ? null : receivedByFirstIndex.remove(nextIndex);
-    if (records != null) {
+    Reply<T> reply = isConsuming ? null : receivedByFirstIndex.remove(nextIndex);
+    if (reply != null) {
       isConsuming = true;
-      nextIndex += records.size();
-      sink.accept(this, records, this::finishConsuming);
+      nextIndex += reply.records().getCount();
+      sink.accept(reply.decoded(), this::finishConsuming, this::abort);
     }
     // The rest of a short reply is requested even with a full window, which would otherwise wait
     // for it.
@@ -131,8 +128,9 @@ final class RecordTransfer {
       missingRanges.put(toIndex + 1, range.getValue());
     }
     inFlightCount++;
+    Function<EncodedRecords, T> decoder = sink.createDecoder();
     sources.fetch(
-        new SourceSet.Request<>(
+        new SourceSet.Request<Reply<T>>(
             RepairSource.READ_RECORDS,
             replySizeEstimate,
             request ->
@@ -142,27 +140,28 @@ final class RecordTransfer {
                     .writeVarint(fromIndex)
                     .writeVarint(toIndex)
                     .writeVarint(2L * chunkSize),
-            bytes -> SegmentRecord.decodeAll("of a peer", bytes, fromIndex),
-            records -> onRecords(fromIndex, toIndex, records),
+            bytes -> {
+              EncodedRecords records = EncodedRecords.verify("of a peer", bytes, fromIndex);
+              return new Reply<>(records, decoder.apply(records));
+            },
+            reply -> onReply(toIndex, reply),
             () -> {
               hasFailed = true;
               advance();
             }));
   }
 
-  private void onRecords(long fromIndex, long toIndex, List<SegmentRecord> records) {
-    long replySize = SegmentRecord.sumEncodedSizes(records);
-    replySizeEstimate = (int) ((replySizeEstimate + replySize) / 2);
-    recordSizeEstimate = (recordSizeEstimate + replySize / records.size()) / 2;
-    if (fromIndex + records.size() <= toIndex) {
-      missingRanges.put(fromIndex + records.size(), toIndex);
+  private void onReply(long toIndex, Reply<T> reply) {
+    EncodedRecords records = reply.records();
+    int replySize = records.getBytes().length;
+    replySizeEstimate = (replySizeEstimate + replySize) / 2;
+    recordSizeEstimate = (recordSizeEstimate + replySize / records.getCount()) / 2;
+    long followingIndex = records.getFirstIndex() + records.getCount();
+    if (followingIndex <= toIndex) {
+      missingRanges.put(followingIndex, toIndex);
     }
-    sink.prepare(
-        records,
-        () -> {
-          inFlightCount--;
-          receivedByFirstIndex.put(fromIndex, records);
-          advance();
-        });
+    inFlightCount--;
+    receivedByFirstIndex.put(records.getFirstIndex(), reply);
+    advance();
   }
 }

@@ -146,7 +146,7 @@ final class RepairSession {
             .orElse(0);
     for (LogEntry entry : tail) {
       if (entry.index() == replica.getAppliedIndex() + 1 && entry.index() <= committedIndex) {
-        replica.applyCopiedEntry(entry, null);
+        replica.applyCopiedEntry(entry);
       }
     }
     return replica.getAppliedIndex() > appliedIndex;
@@ -159,7 +159,7 @@ final class RepairSession {
         roundBytes > loop.getSettings().get(ShardSettings.TAIL_SIZE)
             && roundBytes < previousRoundBytes;
     previousRoundBytes = roundBytes;
-    new RecordTransfer(
+    new RecordTransfer<>(
             replica,
             sources,
             replica.getAppliedIndex() + 1,

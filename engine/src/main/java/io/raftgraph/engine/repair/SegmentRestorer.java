@@ -9,7 +9,9 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.storage.ShardLog;
+import io.raftgraph.storage.segment.EncodedRecords;
 import io.raftgraph.storage.segment.LogPosition;
+import io.raftgraph.storage.segment.SegmentCopy;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.ArrayDeque;
@@ -23,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,19 @@ final class SegmentRestorer implements ReplicaListener {
    * The consecutive queries in which no member of one configuration had the entry {@code index}.
    */
   private record Misses(long index, long configurationIndex, int count) {}
+
+  private record CopyAppender(FileTasks tasks, SegmentCopy copy)
+      implements RecordTransfer.Sink<EncodedRecords> {
+    @Override
+    public Function<EncodedRecords, EncodedRecords> createDecoder() {
+      return Function.identity();
+    }
+
+    @Override
+    public void accept(EncodedRecords records, Runnable onConsumed, Runnable onFailure) {
+      tasks.execute(() -> copy.append(records), onConsumed, _ -> onFailure.run());
+    }
+  }
 
   SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
     this.loop = loop;
@@ -285,13 +301,12 @@ final class SegmentRestorer implements ReplicaListener {
                       Executors.callable(copy::close, isAdopted),
                       onFinished,
                       _ -> onFinished.accept(false));
-          new RecordTransfer(
+          new RecordTransfer<>(
                   replica,
                   new SourceSet(Receiver.of(replica), manifests, budget),
                   range.start().index() + 1,
                   range.end().index(),
-                  (transfer, records, onConsumed) ->
-                      tasks.execute(() -> copy.append(records), onConsumed, _ -> transfer.abort()),
+                  new CopyAppender(tasks, copy),
                   isComplete ->
                       tasks.run(
                           () -> isComplete && replica.getLog().adopt(copy),

@@ -153,7 +153,14 @@ final class SourceSet {
               source.receivedBytes += reply.plainLength();
               request.onContent().accept(content);
             },
-            _ -> tryOtherSource.accept(FAILURE_BACKOFF_NS));
+            failure -> {
+              if (failure instanceof CorruptFileException || receiver.tasks().isClosed()) {
+                tryOtherSource.accept(FAILURE_BACKOFF_NS);
+              } else {
+                // The content is intact, so no other source would send anything else.
+                loop.getNode().getPlatform().halt(failure);
+              }
+            });
   }
 
   private boolean shouldCompress(Source source) {

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.graph.state.PreparedEntry;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.raft.Configuration;
@@ -14,6 +13,7 @@ import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.lang.foreign.Arena;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ public final class AppliedState implements AutoCloseable {
                 mapSnapshot(platform, log, snapshotId, true), snapshotId, shard, shardCount);
     try {
       applied.restoreStartTime(log.getSegments());
-      new LogLoader(platform, log.getSegments(), applied).applyRemainingEntries();
+      LogLoader.applyRemainingEntries(platform, log.getSegments(), applied);
       return applied;
     } catch (RuntimeException | Error e) {
       applied.close();
@@ -136,16 +136,26 @@ public final class AppliedState implements AutoCloseable {
 
   /** Applies the next committed entry. */
   public void apply(LogEntry entry) {
-    apply(entry, null);
-  }
-
-  void apply(LogEntry entry, @Nullable PreparedEntry prepared) {
     index = entry.index();
     term = entry.term();
     if (entry.type() == Entry.COMMAND) {
-      state.apply(index, entry.payload(), prepared);
+      state.apply(index, entry.payload());
     } else if (entry.type() == Entry.CONFIGURATION) {
       configuration = Configuration.decode(entry.payload());
+    }
+  }
+
+  /** Applies the next committed entries. Their mutations join the graph's backlog. */
+  void applyRange(PreparedRange range, Consumer<PreparedRange.Run> onRunApplied) {
+    for (PreparedRange.Run run : range.runs()) {
+      if (run.prepared() == null) {
+        range.decodeEntries(run).forEach(this::apply);
+      } else {
+        index = run.lastIndex();
+        term = run.lastTerm();
+        state.applyPrepared(index, run.prepared());
+      }
+      onRunApplied.accept(run);
     }
   }
 

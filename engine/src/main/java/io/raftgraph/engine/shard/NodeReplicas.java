@@ -98,6 +98,11 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   }
 
   @Override
+  public void runBulkTask(Runnable task) {
+    node.getPlatform().runInBackground(Platform.Pool.BULK, task);
+  }
+
+  @Override
   public void wakeWalWriter() {
     node.getPlatform().wakeWalWriter();
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
-import io.raftgraph.graph.state.PreparedEntry;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.raft.Entry;
@@ -15,6 +14,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,7 @@ public final class Replica {
   private final FileTasks fileTasks;
   private final WaiterQueue readWaiters = new WaiterQueue();
   private final WaiterQueue appliedWaiters = new WaiterQueue();
+  private final WaiterQueue backlogWaiters = new WaiterQueue();
   private final Runnable flushTask = this::flush;
   private final LeaderViews leaderViews;
   private AppliedState applied;
@@ -248,8 +249,23 @@ public final class Replica {
   }
 
   /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
-  public void applyCopiedEntry(LogEntry entry, @Nullable PreparedEntry prepared) {
-    applyEntry(ReplicaRaftHost.toEntry(entry), prepared);
+  public void applyCopiedEntry(LogEntry entry) {
+    applyEntry(ReplicaRaftHost.toEntry(entry));
+  }
+
+  /** Like {@link #applyCopiedEntry}, but the mutations join the graph's backlog. */
+  public void applyCopiedRange(PreparedRange range) {
+    if (isClosed) {
+      return;
+    }
+    getLog().appendRecords(range.records());
+    Consumer<PreparedRange.Run> onRunApplied =
+        run ->
+            replicas.notifyListeners(
+                listener -> listener.onEntriesCopied(this, () -> range.decodeEntries(run)));
+    if (runOrQuarantine(() -> applied.applyRange(range, onRunApplied))) {
+      appliedWaiters.releaseThrough(applied.getIndex());
+    }
   }
 
   /**
@@ -259,11 +275,23 @@ public final class Replica {
     return getState().getGraph().getBacklogBytes() > 0;
   }
 
+  /** Waits until the graph has no backlog. Aborts if the state is replaced or closed first. */
+  public void awaitBacklog(Waiter waiter) {
+    if (isClosed) {
+      waiter.onAborted();
+    } else if (hasBacklog()) {
+      backlogWaiters.add(0, Long.MAX_VALUE, waiter);
+    } else {
+      waiter.onReady();
+    }
+  }
+
   /**
    * Replaces the applied state during a repair. The segments must end at the index of {@code
    * replacement}.
    */
   public void replaceState(AppliedState replacement) {
+    backlogWaiters.abortAll();
     AppliedState previous = applied;
     applied = replacement;
     replicas.notifyListeners(listener -> listener.onStateReplaced(this));
@@ -320,6 +348,9 @@ public final class Replica {
     if (!isClosed) {
       readWaiters.abortExpired(loop.getNowNs());
       appliedWaiters.abortExpired(loop.getNowNs());
+      if (!hasBacklog()) {
+        backlogWaiters.releaseThrough(0);
+      }
       checkpointer.tick();
     }
   }
@@ -329,10 +360,6 @@ public final class Replica {
   }
 
   void applyEntry(Entry entry) {
-    applyEntry(entry, null);
-  }
-
-  private void applyEntry(Entry entry, @Nullable PreparedEntry prepared) {
     if (isClosed) {
       return;
     }
@@ -340,7 +367,7 @@ public final class Replica {
     try {
       LeaderView view = getLeaderView();
       if (view == null) {
-        applied.apply(logEntry, prepared);
+        applied.apply(logEntry);
       } else {
         view.applyEntry(applied, logEntry);
       }
@@ -381,6 +408,7 @@ public final class Replica {
     raft.stop();
     onStateChanged();
     appliedWaiters.abortAll();
+    backlogWaiters.abortAll();
     replicas.notifyListeners(listener -> listener.onClosed(this));
     closeInBackground(applied);
     checkpointer.cancel(() -> fileTasks.close(onStopped));
@@ -389,6 +417,7 @@ public final class Replica {
   /** Frees native memory after the loop has stopped. */
   void freeMemory() {
     replicas.notifyListeners(listener -> listener.freeMemory(this));
+    backlogWaiters.abortAll();
     checkpointer.discardFailedCheckpoint();
     applied.close();
   }

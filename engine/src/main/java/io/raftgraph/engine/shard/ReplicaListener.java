@@ -1,6 +1,9 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Observes all replicas of one loop, including the metadata group's. */
 public interface ReplicaListener {
@@ -17,6 +20,12 @@ public interface ReplicaListener {
 
   /** Called after {@code entry} is applied and appended to the segments, before its waiters run. */
   default void onEntryApplied(Replica replica, Entry entry) {}
+
+  /**
+   * Called instead of {@link #onEntryApplied} after a repair has applied {@code entries}, of which
+   * only the last can change a system value.
+   */
+  default void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {}
 
   /** Called when a repair has replaced {@link Replica#getState}, before the old state is freed. */
   default void onStateReplaced(Replica replica) {}

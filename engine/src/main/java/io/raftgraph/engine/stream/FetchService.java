@@ -8,9 +8,11 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves fetches from the replicas of one loop. */
@@ -74,6 +76,11 @@ final class FetchService implements ReplicaListener {
     if (feed != null) {
       feed.onEntryApplied(entry, cacheBytes / feeds.size());
     }
+  }
+
+  @Override
+  public void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {
+    onStateReplaced(replica);
   }
 
   @Override

@@ -61,6 +61,12 @@ final class SnapshotFetch implements HistoryScheduler.Read {
       if (!view.getPosition().equals(snapshotPosition)) {
         throw SnapshotCursor.createInvalidError();
       }
+      if (!view.isReadable()) {
+        caller.redirect(
+            StreamErrors.createUnavailableError(
+                replica.getShard(), "has prepared the snapshot of token"));
+        return;
+      }
       history.checkCapacity();
       history.submitRead(new SnapshotFetch(caller, request, view));
       return;

@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.GraphView;
@@ -16,6 +17,7 @@ final class SnapshotView {
   private final Runnable closeGraph;
   private final ResumeToken position;
   private int referenceCount = 1;
+  private boolean isReadable = true;
 
   private SnapshotView(
       Replica replica, GraphView graph, Runnable closeGraph, SnapshotId id, long nextSequence) {
@@ -29,9 +31,13 @@ final class SnapshotView {
 
   /** Returns the applied graph of {@code replica} in constant time. */
   static SnapshotView freezeGraph(Replica replica) {
-    FrozenGraph graph = replica.getState().getGraph().freeze();
+    FrozenGraph graph = replica.getState().getGraph().freezeBehindBacklog();
     SnapshotId id = new SnapshotId(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
-    return new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
+    SnapshotView view =
+        new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
+    view.isReadable = false;
+    replica.awaitBacklog(Waiter.of(() -> view.isReadable = true, () -> {}));
+    return view;
   }
 
   /** Returns the mapped snapshot of {@code replica}. */
@@ -43,6 +49,11 @@ final class SnapshotView {
         snapshot::release,
         replica.getAppliedState().getSnapshotId(),
         ShardState.readNextSequence(snapshot));
+  }
+
+  /** Returns false while the view lacks mutations of its replica's backlog. */
+  boolean isReadable() {
+    return isReadable;
   }
 
   /** Returns the stream position that the view's rows add up to. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.segment.LogEntry;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Keeps a {@link SnapshotView} on each replica of a loop while a pin names its index. All replicas
@@ -33,6 +35,10 @@ final class SnapshotViews implements ReplicaListener {
 
   @Override
   public void onStateReplaced(Replica replica) {
+    // The backlog that these views waited for is gone.
+    Map<Long, SnapshotView> views = getViews(replica);
+    views.values().stream().filter(view -> !view.isReadable()).forEach(SnapshotView::release);
+    views.values().removeIf(view -> !view.isReadable());
     replica
         .getState()
         .addSystemValueListener(
@@ -46,6 +52,15 @@ final class SnapshotViews implements ReplicaListener {
 
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
+    updateViewsIfPinsChanged(replica);
+  }
+
+  @Override
+  public void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {
+    updateViewsIfPinsChanged(replica);
+  }
+
+  private void updateViewsIfPinsChanged(Replica replica) {
     if (shardsWithChangedPins.get(replica.getShard())) {
       shardsWithChangedPins.clear(replica.getShard());
       updateViews(replica);

@@ -92,14 +92,20 @@ final class ReplicaDigests implements ReplicaListener {
     }
     CompletableFuture<ReplicaDigest> digest = new CompletableFuture<>();
     digestsByIndex.put(index, digest);
-    FrozenState frozen = replica.getState().freeze();
-    replica
-        .getLoop()
-        .runInBackground(
-            Platform.Pool.BULK,
-            () -> computeDigest(frozen),
-            digest::complete,
-            digest::completeExceptionally);
+    FrozenState frozen = replica.getState().freezeBehindBacklog();
+    EngineLoop loop = replica.getLoop();
+    replica.awaitBacklog(
+        Waiter.of(
+            () ->
+                loop.runInBackground(
+                    Platform.Pool.BULK,
+                    () -> computeDigest(frozen),
+                    digest::complete,
+                    digest::completeExceptionally),
+            () -> {
+              loop.getNode().getPlatform().freeInBackground(frozen::close);
+              digest.cancel(false);
+            }));
   }
 
   private static ReplicaDigest computeDigest(FrozenState frozen)

@@ -66,9 +66,13 @@ public final class EntryCompression {
 
   /** Returns the length of the plain form of a data entry's {@code payload}. */
   public static int getExpandedLength(byte[] payload) {
-    return EntryFormat.isShortened(payload[0])
-        ? readPlainLength(Slice.of(payload))
-        : payload.length;
+    return getExpandedLength(Slice.of(payload));
+  }
+
+  public static int getExpandedLength(Slice payload) {
+    return EntryFormat.isShortened(getVersion(payload))
+        ? readPlainLength(payload)
+        : payload.length();
   }
 
   /** Returns a data entry's {@code payload}, or a plain copy if it is not plain. */

@@ -18,13 +18,18 @@ public final class EntryDecoder {
 
   /** Positions this cursor before the first record of {@code payload}. */
   public EntryDecoder wrap(byte[] payload) {
-    isPacked = EntryFormat.isPacked(payload[0]);
+    return wrap(payload, 0, payload.length);
+  }
+
+  public EntryDecoder wrap(byte[] array, int offset, int length) {
+    isPacked = EntryFormat.isPacked(array[offset]);
+    bytes.wrap(array, offset, length);
     if (isPacked) {
       packed.wrap(
-          EntryCompression.readPackedBody(bytes.wrap(payload)),
-          plain.wrap(payload).firstSequence());
+          EntryCompression.readPackedBody(bytes),
+          plain.wrap(array, offset, length).firstSequence());
     } else {
-      EntryCompression.expand(bytes.wrap(payload));
+      EntryCompression.expand(bytes);
       plain.wrap(bytes.array(), bytes.offset(), bytes.length());
     }
     return this;

@@ -48,13 +48,17 @@ final class ByteQueue implements AutoCloseable {
 
   byte[] read(long position, int length) {
     byte[] bytes = new byte[length];
-    for (int offset = 0; offset < length; ) {
+    readInto(position, bytes);
+    return bytes;
+  }
+
+  void readInto(long position, byte[] target) {
+    for (int offset = 0; offset < target.length; ) {
       int blockOffset = (int) ((position + offset) % BLOCK_BYTES);
-      int byteCount = Math.min(length - offset, BLOCK_BYTES - blockOffset);
-      getBlock(position + offset).buffer.getBytes(blockOffset, bytes, offset, byteCount);
+      int byteCount = Math.min(target.length - offset, BLOCK_BYTES - blockOffset);
+      getBlock(position + offset).buffer.getBytes(blockOffset, target, offset, byteCount);
       offset += byteCount;
     }
-    return bytes;
   }
 
   void discardBefore(long position) {

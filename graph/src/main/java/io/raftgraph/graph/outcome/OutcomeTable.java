@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutcomeTable implements AutoCloseable {
   private static final int INDEX_BATCH_SIZE = 16;
+  private static final int LOAD_BUFFER_BYTES = 32 << 10;
   private static final int GROUP_INTERVAL_MS = 1000;
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
 
@@ -45,6 +46,9 @@ public final class OutcomeTable implements AutoCloseable {
 
   private int unindexedLength;
 
+  /** The outcomes from here on are the backlog, which is neither in the index nor in its batch. */
+  private long backlogPosition;
+
   /** Keeps the compiler from removing the loads that prefetch index slots. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSlots;
@@ -66,22 +70,49 @@ public final class OutcomeTable implements AutoCloseable {
 
   /** Adds an encoded {@link RequestOutcome} whose key is not in the table. */
   public void add(Slice outcome, long loggedTimeMs) {
+    boolean hadBacklog = hasBacklog();
     records.append(lengthWriter.clear().writeInt(outcome.length()).array(), 0, Integer.BYTES);
     long position = records.getTail();
     records.append(outcome.array(), outcome.offset(), outcome.length());
-    unindexed[unindexedLength++] = ShortRanges.getLong(outcome.array(), outcome.offset());
-    unindexed[unindexedLength++] =
-        ShortRanges.getLong(outcome.array(), outcome.offset() + Long.BYTES);
-    unindexed[unindexedLength++] = position;
-    if (unindexedLength == unindexed.length) {
-      indexBatch();
+    if (!hadBacklog) {
+      addToBatch(outcome.array(), outcome.offset(), position);
+      backlogPosition = records.getTail();
     }
+    extendLastGroup(loggedTimeMs);
+  }
 
-    Group last = groups.peekLast();
-    if (last != null && last.lastTimeMs / GROUP_INTERVAL_MS == loggedTimeMs / GROUP_INTERVAL_MS) {
-      groups.removeLast();
+  /**
+   * Adds outcomes of one {@link #getGroupNumber group}, each after its length as in a snapshot.
+   * They join the backlog.
+   */
+  public void addEncoded(Slice outcomes, long lastTimeMs) {
+    records.append(outcomes.array(), outcomes.offset(), outcomes.length());
+    extendLastGroup(lastTimeMs);
+  }
+
+  /** Outcomes whose logged times have the same number expire together. */
+  public static long getGroupNumber(long loggedTimeMs) {
+    return loggedTimeMs / GROUP_INTERVAL_MS;
+  }
+
+  /**
+   * Returns whether {@link #find} would first have to index outcomes. Those that expire earlier
+   * never are.
+   */
+  public boolean hasBacklog() {
+    return Math.max(backlogPosition, records.getHead()) < records.getTail();
+  }
+
+  /** Indexes at least {@code byteCount} bytes of the backlog, or all of it. */
+  public void indexBacklog(long byteCount) {
+    byte[] prefix = new byte[Integer.BYTES + RequestKey.BYTES];
+    long startPosition = Math.max(backlogPosition, records.getHead());
+    backlogPosition = startPosition;
+    while (backlogPosition < records.getTail() && backlogPosition - startPosition < byteCount) {
+      records.readInto(backlogPosition, prefix);
+      addToBatch(prefix, Integer.BYTES, backlogPosition + Integer.BYTES);
+      backlogPosition += Integer.BYTES + ShortRanges.getInt(prefix, 0);
     }
-    groups.addLast(new Group(loggedTimeMs, records.getTail()));
   }
 
   public @Nullable RequestOutcome find(RequestKey key) {
@@ -139,6 +170,9 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   private long findPosition(RequestKey key) {
+    if (hasBacklog()) {
+      indexBacklog(Long.MAX_VALUE);
+    }
     for (int offset = 0; offset < unindexedLength; offset += 3) {
       if (unindexed[offset] == key.high()
           && unindexed[offset + 1] == key.low()
@@ -162,18 +196,35 @@ public final class OutcomeTable implements AutoCloseable {
     unindexedLength = 0;
   }
 
+  private void addToBatch(byte[] array, int keyOffset, long position) {
+    unindexed[unindexedLength++] = ShortRanges.getLong(array, keyOffset);
+    unindexed[unindexedLength++] = ShortRanges.getLong(array, keyOffset + Long.BYTES);
+    unindexed[unindexedLength++] = position;
+    if (unindexedLength == unindexed.length) {
+      indexBatch();
+    }
+  }
+
+  private void extendLastGroup(long loggedTimeMs) {
+    Group last = groups.peekLast();
+    if (last != null && getGroupNumber(last.lastTimeMs) == getGroupNumber(loggedTimeMs)) {
+      groups.removeLast();
+    }
+    groups.addLast(new Group(loggedTimeMs, records.getTail()));
+  }
+
   private void readGroups(DataInputStream input) throws IOException {
     int groupCount = Integer.reverseBytes(input.readInt());
     WireReader groupReader = new WireReader(input.readNBytes(groupCount * ENCODED_GROUP_BYTES));
-    WireWriter buffer = new WireWriter();
-    Slice outcome = new Slice();
+    byte[] buffer = new byte[LOAD_BUFFER_BYTES];
     while (groupReader.hasRemaining()) {
       Group group = new Group(groupReader.readLong(), groupReader.readLong());
       while (records.getTail() < group.endPosition) {
-        buffer.clear().reserve(Integer.reverseBytes(input.readInt()));
-        input.readFully(buffer.array(), 0, buffer.size());
-        add(outcome.wrap(buffer), group.lastTimeMs);
+        int length = (int) Math.min(buffer.length, group.endPosition - records.getTail());
+        input.readFully(buffer, 0, length);
+        records.append(buffer, 0, length);
       }
+      groups.addLast(group);
     }
   }
 }

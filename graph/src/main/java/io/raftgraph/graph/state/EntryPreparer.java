@@ -3,73 +3,139 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryDecoder;
+import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.memory.BlockPool;
+import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.store.MutationBatch;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Does the part of applying a run of entries that depends on no earlier entry. The owner of the
- * state creates it, and any one thread may then use it.
+ * Does the part of applying entries that depends on no earlier entry. The owner of the state
+ * creates it, and any one thread may then use it.
  */
 public final class EntryPreparer {
-  /** Followed by the peer shard and the edge's version. */
-  static final int IN_HALF = 0;
-
-  /** Followed by the same. Other tags are hidden records, with their body. */
-  static final int OUT_HALF = 1;
-
-  private final int shardCount;
   private final int shard;
   private final MutationBatch mutations;
-  private final WireWriter effects = new WireWriter(0);
   private final EntryDecoder entry = new EntryDecoder();
+  private final EntryReader header = new EntryReader();
+  private final WireReader body = new WireReader();
+  private final @Nullable LinkSummary[] linksByShard;
 
-  public EntryPreparer(ShardState state) {
-    this.shardCount = state.getShardCount();
-    this.shard = state.getShard();
-    this.mutations = new MutationBatch(state.getGraph());
+  // The entries that were added since the last takeEntries.
+  private List<Slice> payloads = new ArrayList<>();
+  private List<LinkSummary> links = new ArrayList<>();
+  private List<PreparedEntries.Effect> effects = new ArrayList<>();
+  private int mutationsOffset;
+  private long savingBytes;
+
+  /** The latest outcomes, which are of one group and become one effect. */
+  private final WireWriter outcomes = new WireWriter();
+
+  private long lastOutcomeTimeMs;
+
+  /** The results use {@code buffer} until they are applied. */
+  public EntryPreparer(ShardState state, WireWriter buffer) {
+    shard = state.getShard();
+    linksByShard = new LinkSummary[state.getShardCount()];
+    mutations = new MutationBatch(state.getGraph(), buffer);
   }
 
   /**
-   * Allocates memory for entries of {@code payloadBytes} in total, before the first is prepared.
+   * Adds the next entry. Returns false if it changes a system value, so that {@link #takeEntries}
+   * must follow.
    */
-  public void reserveCapacity(int payloadBytes) {
-    mutations.reserveCapacity(payloadBytes - payloadBytes / 8);
-    effects.reserve(payloadBytes / 6);
-    effects.clear();
-    // Takes the backlog's page faults off the thread that owns the state.
-    BlockPool.SHARED.extendReserve();
-  }
-
-  public PreparedEntry prepareEntry(byte[] payload) {
-    int mutationsOffset = mutations.getSizeBytes();
-    int effectsOffset = effects.size();
-    entry.wrap(payload);
+  public boolean addEntry(Slice payload) {
+    long expectedSequence = header.nextSequence();
+    header.wrap(payload.array(), payload.offset(), payload.length());
+    if (!payloads.isEmpty()) {
+      ShardState.checkSequence(shard, header, expectedSequence);
+    }
+    payloads.add(payload);
+    savingBytes += EntryCompression.getExpandedLength(payload) - payload.length();
+    if (OutcomeTable.getGroupNumber(header.loggedTimeMs())
+        != OutcomeTable.getGroupNumber(lastOutcomeTimeMs)) {
+      flushOutcomes();
+    }
+    entry.wrap(payload.array(), payload.offset(), payload.length());
+    boolean hasSystemValue = false;
     while (entry.nextRecord()) {
       if (entry.isChange()) {
-        prepareChange(entry.change());
+        addChange(entry.change());
       } else {
-        entry.hiddenBody().writeDelimited(effects.writeByte(entry.hiddenKind().code));
+        HiddenRecord kind = entry.hiddenKind();
+        hasSystemValue |= kind == HiddenRecord.SYSTEM_VALUE;
+        addHiddenRecord(kind, entry.hiddenBody());
       }
     }
-    return new PreparedEntry(
-        EntryCompression.getExpandedLength(payload),
-        mutations,
-        mutationsOffset,
-        mutations.getSizeBytes(),
-        effects,
-        effectsOffset,
-        effects.size());
+    return !hasSystemValue;
   }
 
-  private void prepareChange(ChangeView change) {
+  /** Returns the entries that were added since the last call, of which there is at least one. */
+  public PreparedEntries takeEntries() {
+    flushOutcomes();
+    PreparedEntries entries =
+        new PreparedEntries(payloads, savingBytes, mutations, mutationsOffset, links, effects);
+    payloads = new ArrayList<>();
+    links = new ArrayList<>();
+    effects = new ArrayList<>();
+    Arrays.fill(linksByShard, null);
+    mutationsOffset = mutations.getSizeBytes();
+    savingBytes = 0;
+    // Takes the backlog's page faults off the thread that owns the state.
+    BlockPool.SHARED.extendReserve();
+    return entries;
+  }
+
+  private void addChange(ChangeView change) {
     entry.applyTo(mutations);
-    int peerShard = MirrorLinks.getPeerShard(entry, shard, shardCount);
+    int peerShard = MirrorLinks.getPeerShard(entry, shard, linksByShard.length);
     if (peerShard != shard) {
-      effects
-          .writeByte(change.isInEdge() ? IN_HALF : OUT_HALF)
-          .writeVarint(peerShard)
-          .writeLong(change.edgeVersion);
+      getLink(peerShard).addHalf(change.isInEdge(), change.edgeVersion);
     }
+  }
+
+  private void addHiddenRecord(HiddenRecord kind, Slice encoded) {
+    switch (kind) {
+      case OUTCOME -> {
+        encoded.writeTo(outcomes.writeInt(encoded.length()));
+        lastOutcomeTimeMs = header.loggedTimeMs();
+      }
+      case MIRROR_PROGRESS -> {
+        body.wrap(encoded.array(), encoded.offset(), encoded.length());
+        getLink(body.readVarint32()).addProgress(body.readVarint(), body.readVarint());
+      }
+      default -> {
+        flushOutcomes();
+        effects.add(
+            new PreparedEntries.Effect(
+                kind, Slice.of(encoded.toByteArray()), header.loggedTimeMs()));
+      }
+    }
+  }
+
+  private void flushOutcomes() {
+    if (outcomes.size() > 0) {
+      effects.add(
+          new PreparedEntries.Effect(
+              HiddenRecord.OUTCOME, Slice.of(outcomes.toByteArray()), lastOutcomeTimeMs));
+      outcomes.clear();
+    }
+  }
+
+  private LinkSummary getLink(int peerShard) {
+    LinkSummary link = linksByShard[peerShard];
+    if (link == null) {
+      link = new LinkSummary(peerShard);
+      linksByShard[peerShard] = link;
+      links.add(link);
+    }
+    return link;
   }
 }

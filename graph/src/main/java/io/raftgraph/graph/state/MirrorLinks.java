@@ -2,8 +2,10 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryDecoder;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +22,10 @@ final class MirrorLinks {
   /** Bounds the number of deferred entries, and so the time that {@link #fillOutboxes} takes. */
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record DeferredEntry(byte[] payload, long lastVersion, int sizeBytes) {}
+  /** A restart or a repair retains whole ranges of the log. */
+  private static final int MAX_DEFERRED_RANGE_BYTES = 8 << 20;
+
+  private record DeferredEntry(List<Slice> payloads, long lastVersion, int sizeBytes) {}
 
   private final int shard;
   private final @Nullable MirrorLink[] links;
@@ -65,7 +69,7 @@ final class MirrorLinks {
   /** Notes a mirror of the entry that is being applied. {@link #finishEntry} must follow. */
   void deferMirror(int peerShard, long version) {
     getLink(peerShard).advanceTail(version);
-    lastDeferredVersion = version;
+    lastDeferredVersion = Math.max(lastDeferredVersion, version);
   }
 
   void recordProgress(int peerShard, long savedVersion, long peerIndex) {
@@ -76,17 +80,37 @@ final class MirrorLinks {
   /** Ends the application of {@code payload}, which must not change afterwards. */
   void finishEntry(byte[] payload) {
     if (lastDeferredVersion > 0) {
-      int sizeBytes = payload.length + ENTRY_OVERHEAD_BYTES;
-      deferredEntries.add(new DeferredEntry(payload, lastDeferredVersion, sizeBytes));
-      deferredBytes += sizeBytes;
-      lastDeferredVersion = 0;
+      retainPayloads(List.of(Slice.of(payload)));
     }
+    limitDeferredBytes(MAX_DEFERRED_BYTES);
+  }
+
+  /** Like {@link #finishEntry}, for entries that were applied together. */
+  void finishEntries(List<Slice> payloads) {
+    if (lastDeferredVersion > 0) {
+      retainPayloads(payloads);
+    }
+    limitDeferredBytes(MAX_DEFERRED_RANGE_BYTES);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An array that several entries share counts once.
+  private void retainPayloads(List<Slice> payloads) {
+    byte[] array = payloads.getFirst().array();
+    DeferredEntry previous = payloads.getFirst().offset() == 0 ? null : deferredEntries.peekLast();
+    boolean isShared = previous != null && previous.payloads.getFirst().array() == array;
+    int sizeBytes = (isShared ? 0 : array.length) + ENTRY_OVERHEAD_BYTES;
+    deferredEntries.add(new DeferredEntry(payloads, lastDeferredVersion, sizeBytes));
+    deferredBytes += sizeBytes;
+    lastDeferredVersion = 0;
+  }
+
+  private void limitDeferredBytes(int maxBytes) {
     if (hasEntryTrimmed && deferredBytes > 0) {
       discardTrimmedEntries();
     }
     hasEntryTrimmed = false;
-    if (deferredBytes > MAX_DEFERRED_BYTES) {
-      copyMirrors(MAX_DEFERRED_BYTES);
+    if (deferredBytes > maxBytes) {
+      copyMirrors(maxBytes);
     }
   }
 
@@ -121,7 +145,9 @@ final class MirrorLinks {
   private void copyMirrors(long maxRemainingBytes) {
     EntryDecoder entry = new EntryDecoder();
     while (deferredBytes > maxRemainingBytes) {
-      copyEntryMirrors(entry.wrap(removeOldestEntry()));
+      for (Slice payload : removeOldestEntry()) {
+        copyEntryMirrors(entry.wrap(payload.array(), payload.offset(), payload.length()));
+      }
     }
   }
 
@@ -136,9 +162,9 @@ final class MirrorLinks {
     }
   }
 
-  private byte[] removeOldestEntry() {
+  private List<Slice> removeOldestEntry() {
     DeferredEntry oldest = deferredEntries.remove();
     deferredBytes -= oldest.sizeBytes;
-    return oldest.payload;
+    return oldest.payloads;
   }
 }

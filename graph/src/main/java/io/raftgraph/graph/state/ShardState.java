@@ -93,38 +93,67 @@ public final class ShardState implements AutoCloseable {
 
   /** Applies the committed data entry at {@code index}. */
   public void apply(long index, byte[] payload) {
-    apply(index, payload, null);
-  }
-
-  /**
-   * Like {@link #apply(long, byte[])}. The mutations of {@code prepared} join the graph's backlog.
-   */
-  public void apply(long index, byte[] payload, @Nullable PreparedEntry prepared) {
-    if (entry.wrap(payload).firstSequence() != nextSequence) {
-      throw new IllegalStateException(
-          "entry %d of shard %d starts at sequence %d; expected %d"
-              .formatted(index, shard, entry.firstSequence(), nextSequence));
-    }
+    checkSequence(shard, entry.wrap(payload), nextSequence);
     loggedTimeMs = entry.loggedTimeMs();
     int plainLength = EntryCompression.getExpandedLength(payload);
-    if (prepared != null
-        && graph.addToBacklog(
-            prepared.mutations(), prepared.mutationsOffset(), prepared.mutationsEnd())) {
-      applyEffects(prepared);
-    } else {
-      applyRecords(payload);
-    }
+    applyRecords(payload);
     links.finishEntry(payload);
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plainLength - payload.length;
     if (evaluator != null) {
       evaluator.onEntryApplied(plainLength);
     }
-    while (!unreportedUpdates.isEmpty()) {
-      SystemValueUpdate update = unreportedUpdates.remove();
-      for (SystemValueListener listener : List.copyOf(listeners)) {
-        listener.onSystemValueApplied(index, update.key(), update.value());
+    reportSystemValues(index);
+  }
+
+  /**
+   * Applies committed data entries, of which the last is at {@code lastIndex}. Their mutations and
+   * outcomes join the backlog. Not while leading.
+   */
+  public void applyPrepared(long lastIndex, PreparedEntries prepared) {
+    Slice first = prepared.payloads.getFirst();
+    checkSequence(shard, entry.wrap(first.array(), first.offset(), first.length()), nextSequence);
+    if (!graph.addToBacklog(prepared.mutations, prepared.mutationsOffset, prepared.mutationsEnd)) {
+      long index = lastIndex - prepared.payloads.size();
+      for (Slice payload : prepared.payloads) {
+        apply(++index, payload.toByteArray());
       }
+      return;
+    }
+    Slice last = prepared.payloads.getLast();
+    loggedTimeMs = entry.wrap(last.array(), last.offset(), last.length()).loggedTimeMs();
+    nextSequence = entry.nextSequence();
+    compressionSavingBytes += prepared.savingBytes;
+    for (LinkSummary link : prepared.links) {
+      link.applyTo(links);
+    }
+    links.finishEntries(prepared.payloads);
+    for (PreparedEntries.Effect effect : prepared.effects) {
+      if (effect.kind() == HiddenRecord.OUTCOME) {
+        outcomes.addEncoded(effect.body(), effect.loggedTimeMs());
+      } else {
+        applyHiddenRecord(effect.kind(), effect.body());
+      }
+    }
+    reportSystemValues(lastIndex);
+  }
+
+  /**
+   * Returns whether mutations or outcomes wait for {@link #applyBacklog}. No read can observe that.
+   */
+  public boolean hasBacklog() {
+    return graph.getBacklogBytes() > 0 || outcomes.hasBacklog();
+  }
+
+  /**
+   * Applies about {@code byteCount} bytes. Outcomes come first, because a new leader needs all of
+   * them at once.
+   */
+  public void applyBacklog(long byteCount) {
+    if (outcomes.hasBacklog()) {
+      outcomes.indexBacklog(byteCount);
+    } else {
+      graph.applyBacklog(byteCount);
     }
   }
 
@@ -301,20 +330,19 @@ public final class ShardState implements AutoCloseable {
     }
   }
 
-  /** Like {@link #applyRecords}, but leaves the graph as it is. */
-  private void applyEffects(PreparedEntry prepared) {
-    WireReader effects =
-        new WireReader(
-            prepared.effects().array(),
-            prepared.effectsOffset(),
-            prepared.effectsEnd() - prepared.effectsOffset());
-    Slice encoded = new Slice();
-    while (effects.hasRemaining()) {
-      int tag = effects.readByte();
-      if (tag == EntryPreparer.IN_HALF || tag == EntryPreparer.OUT_HALF) {
-        updateLink(effects.readVarint32(), tag == EntryPreparer.IN_HALF, effects.readLong());
-      } else {
-        applyHiddenRecord(HiddenRecord.fromCode(tag), encoded.readDelimited(effects));
+  static void checkSequence(int shard, EntryReader header, long expectedSequence) {
+    if (header.firstSequence() != expectedSequence) {
+      throw new IllegalStateException(
+          "an entry of shard %d starts at sequence %d; expected %d"
+              .formatted(shard, header.firstSequence(), expectedSequence));
+    }
+  }
+
+  private void reportSystemValues(long index) {
+    while (!unreportedUpdates.isEmpty()) {
+      SystemValueUpdate update = unreportedUpdates.remove();
+      for (SystemValueListener listener : List.copyOf(listeners)) {
+        listener.onSystemValueApplied(index, update.key(), update.value());
       }
     }
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class MutationBacklog {
   private static final int PARTITION_BITS = 10;
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+  private static final int BATCH_SIZE = 32;
   static final int BLOCK_BYTES = 16 << 10;
 
   /** Consecutive mutations of one partition for the layer {@code target}. */
@@ -39,6 +40,10 @@ final class MutationBacklog {
   private final @Nullable Block[] tails = new Block[PARTITION_COUNT];
   private final BitSet usedPartitions = new BitSet();
   private final WireWriter buffer = new WireWriter();
+  private final ListId list = new ListId();
+  private final CacheLineLoader loader = new CacheLineLoader();
+  private final long[] batchAddresses = new long[BATCH_SIZE];
+  private final int[] batchLengths = new int[BATCH_SIZE];
   private int nextPartition;
   private long sizeBytes;
   private long liveBytes;
@@ -53,20 +58,39 @@ final class MutationBacklog {
 
   /** Adds whole mutations for the store's active delta. */
   void addMutations(byte[] array, int offset, int end) {
-    Delta target = store.deltas[0];
     sizeBytes += end - offset;
-    ListId list = new ListId();
     while (offset < end) {
+      offset = addBatch(array, offset, end);
+    }
+  }
+
+  /**
+   * Returns the offset after the batch. Its targets are loaded first, so that their cache misses
+   * overlap.
+   */
+  private int addBatch(byte[] array, int startOffset, int end) {
+    Delta target = store.deltas[0];
+    int count = 0;
+    for (int offset = startOffset; offset < end && count < BATCH_SIZE; count++) {
       int length = Varints.skipDelimited(array, list.wrap(array, offset + 1).end()) - offset;
       int partition = getPartition(list.vertexHash);
       Block block = tails[partition];
       if (block == null || block.target != target || block.capacity - block.length < length) {
         block = appendBlock(partition, new Block(target, Math.max(length, BLOCK_BYTES)));
       }
-      OffHeapArena.copyFromHeap(array, offset, length, block.address + block.length);
+      batchAddresses[count] = block.address + block.length;
+      batchLengths[count] = length;
+      loader.addRange(batchAddresses[count], length);
       block.length += length;
       offset += length;
     }
+    loader.loadAddresses();
+    int offset = startOffset;
+    for (int index = 0; index < count; index++) {
+      OffHeapArena.copyFromHeap(array, offset, batchLengths[index], batchAddresses[index]);
+      offset += batchLengths[index];
+    }
+    return offset;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.protocol.wire.WireWriter;
+
 /**
  * Mutations that another thread encodes for {@link GraphStore#addToBacklog}, with copies of the
  * store's dictionaries. One thread at a time may use it.
@@ -12,16 +14,11 @@ public final class MutationBatch extends MutationEncoder {
   /** The size of the batch when its symbols were last found to equal those of the store. */
   private int validatedBytes;
 
-  /** Called by the owner of {@code store}. */
-  public MutationBatch(GraphStore store) {
+  /** Called by the owner of {@code store}. The batch overwrites {@code buffer}. */
+  public MutationBatch(GraphStore store, WireWriter buffer) {
     super(store.labels.copy(), store.propertyPrefixes.copy());
+    output = buffer.clear();
     initialLabelCount = labels.getEntryCount();
-  }
-
-  /** Allocates {@code byteCount} bytes for an empty batch. */
-  public void reserveCapacity(int byteCount) {
-    output.reserve(byteCount);
-    output.clear();
   }
 
   public int getSizeBytes() {

@@ -21,7 +21,7 @@ public final class ShortRanges {
 
   private ShortRanges() {}
 
-  static int getInt(byte[] array, int offset) {
+  public static int getInt(byte[] array, int offset) {
     return UnsafeApi.getInt(array, getCheckedOffset(array, offset, Integer.BYTES));
   }
 

@@ -65,6 +65,27 @@ class OutcomeTableTest {
   }
 
   @Test
+  void partlyIndexedBacklogExpiresAndIsFoundLikeSingleOutcomes() {
+    addOutcomes(0, 1000);
+    for (int start = 1000; start < 20_000; start += 500) {
+      WireWriter outcomes = new WireWriter();
+      for (int number = start; number < start + 500; number++) {
+        WireWriter encoded = new WireWriter();
+        createOutcome(number).encode(encoded);
+        outcomes.writeInt(encoded.size()).writeRaw(encoded.toByteArray());
+      }
+      table.addEncoded(new Slice().wrap(outcomes), start + 499L);
+    }
+    table.indexBacklog(10_000);
+    table.expireThrough(4_999);
+    addOutcomes(20_000, 21_000);
+    assertThat(table.hasBacklog()).isTrue();
+
+    assertContainsOnly(table, 5_000, 21_000);
+    assertThat(table.hasBacklog()).isFalse();
+  }
+
+  @Test
   void principalsDoNotShareRequestIds() {
     assertThat(RequestKey.of("ab", "c".getBytes(UTF_8)))
         .isNotEqualTo(RequestKey.of("a", "bc".getBytes(UTF_8)));

@@ -10,6 +10,7 @@ import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.graph.store.SnapshotWriter;
 import io.raftgraph.graph.store.StoreFixtures;
@@ -38,11 +39,12 @@ final class TestShard implements AutoCloseable {
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
   private long appliedIndex;
   private EntryPreparer preparer;
+  private boolean hasPreparedEntries;
 
   TestShard(int shard, int shardCount) {
     leader = new ShardState(shard, shardCount);
     follower = new ShardState(shard, shardCount);
-    preparer = new EntryPreparer(follower);
+    preparer = new EntryPreparer(follower, new WireWriter());
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 
@@ -102,11 +104,25 @@ final class TestShard implements AutoCloseable {
 
   /** Mixes the live path with that of a repair, whose dictionaries may be outdated. */
   private void applyToFollower(byte[] payload) {
-    if (appliedIndex % 7 == 0) {
-      preparer = new EntryPreparer(follower);
+    if (appliedIndex % 11 == 0) {
+      applyPreparedEntries(appliedIndex - 1);
+      follower.apply(appliedIndex, payload);
+      return;
     }
-    follower.apply(
-        appliedIndex, payload, appliedIndex % 5 == 0 ? null : preparer.prepareEntry(payload));
+    hasPreparedEntries = true;
+    if (!preparer.addEntry(Slice.of(payload)) || appliedIndex % 7 == 0) {
+      applyPreparedEntries(appliedIndex);
+    }
+    if (appliedIndex % 7 == 0) {
+      preparer = new EntryPreparer(follower, new WireWriter());
+    }
+  }
+
+  private void applyPreparedEntries(long lastIndex) {
+    if (hasPreparedEntries) {
+      hasPreparedEntries = false;
+      follower.applyPrepared(lastIndex, preparer.takeEntries());
+    }
   }
 
   void commitAll() throws IOException {
@@ -114,6 +130,7 @@ final class TestShard implements AutoCloseable {
     while (!proposedEntries.isEmpty()) {
       applyNextEntry();
     }
+    applyPreparedEntries(appliedIndex);
   }
 
   /** Drops unapplied entries, and leads again from a snapshot of the leader's applied state. */
@@ -130,11 +147,12 @@ final class TestShard implements AutoCloseable {
   /** Drops unapplied entries, and exchanges the roles of the two replicas. */
   void failOver() {
     proposedEntries.clear();
+    applyPreparedEntries(appliedIndex);
     ShardState oldLeader = leader;
     oldLeader.stopLeading();
     leader = follower;
     follower = oldLeader;
-    preparer = new EntryPreparer(follower);
+    preparer = new EntryPreparer(follower, new WireWriter());
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 

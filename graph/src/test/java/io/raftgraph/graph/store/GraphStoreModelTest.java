@@ -13,6 +13,7 @@ import io.raftgraph.graph.store.GraphModel.Row;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -64,7 +65,7 @@ class GraphStoreModelTest {
   void readsMatchTheModelAndSnapshotsAreCanonical(int seed) {
     random = new Random(seed);
     generator = new GraphGenerator(random, seed % 4);
-    batch = seed % 16 < 8 ? null : new MutationBatch(store);
+    batch = seed % 16 < 8 ? null : new MutationBatch(store, new WireWriter());
     int checkpointInterval = seed % 8 < 4 ? 60 : 700;
     for (int step = 0; step < STEP_COUNT; step++) {
       applyRandomMutation(step / 1000 == 2 ? 70 : 15);
@@ -120,7 +121,7 @@ class GraphStoreModelTest {
     mutation.accept(batch);
     if (!store.addToBacklog(batch, startOffset, batch.getSizeBytes())) {
       mutation.accept(store.getMutations());
-      batch = new MutationBatch(store);
+      batch = new MutationBatch(store, new WireWriter());
     }
   }
 

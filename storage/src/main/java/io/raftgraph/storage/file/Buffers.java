@@ -2,6 +2,7 @@ package io.raftgraph.storage.file;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** The byte order and checksum that all file formats share. */
@@ -36,17 +37,17 @@ public final class Buffers {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Copies the remaining bytes of {@code buffer}. */
-  public static byte[] toArray(ByteBuffer buffer) {
-    byte[] bytes = new byte[buffer.remaining()];
-    buffer.get(bytes);
-    return bytes;
-  }
-
   /** Returns the CRC32C of an absolute range of {@code buffer}. */
   public static int computeChecksum(ByteBuffer buffer, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(offset, length));
+    if (buffer.hasArray()) {
+      checksum.update(
+          buffer.array(),
+          buffer.arrayOffset() + Objects.checkFromIndexSize(offset, length, buffer.limit()),
+          length);
+    } else {
+      checksum.update(buffer.slice(offset, length));
+    }
     return (int) checksum.getValue();
   }
 }

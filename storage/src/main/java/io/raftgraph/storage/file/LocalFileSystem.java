@@ -14,6 +14,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +31,9 @@ public final class LocalFileSystem implements FileSystem {
   final LargeWrites largeWrites = new LargeWrites();
 
   private final Path root;
+
+  /** By directory, because finding a block size reads the mount table. */
+  private final Map<Path, Optional<OpenOption>> directOptions = new ConcurrentHashMap<>();
 
   interface IoOperation<T> {
     T run() throws IOException;
@@ -51,18 +57,32 @@ public final class LocalFileSystem implements FileSystem {
     return new LocalFile(this, path, channel, mode == OpenMode.DIRECT_WRITE);
   }
 
-  private static FileChannel openDirect(Path file) throws IOException {
+  private FileChannel openDirect(Path file) throws IOException {
+    Optional<OpenOption> option =
+        directOptions.computeIfAbsent(
+            requireNonNull(file.getParent()), LocalFileSystem::findDirectOption);
     try {
-      if (BLOCK_SIZE % Files.getFileStore(requireNonNull(file.getParent())).getBlockSize() == 0) {
-        // Naming this JDK-specific type in source raises a javac warning that cannot be suppressed.
-        Object direct =
-            Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-        return FileChannel.open(file, READ, WRITE, CREATE, (OpenOption) direct);
+      if (option.isPresent()) {
+        return FileChannel.open(file, READ, WRITE, CREATE, option.get());
       }
-    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+    } catch (IOException | UnsupportedOperationException e) {
       LOG.debug("Direct I/O is not available for {}", file, e);
     }
     return FileChannel.open(file, READ, WRITE, CREATE);
+  }
+
+  private static Optional<OpenOption> findDirectOption(Path directory) {
+    try {
+      if (BLOCK_SIZE % Files.getFileStore(directory).getBlockSize() == 0) {
+        // Naming this JDK-specific type in source raises a javac warning that cannot be suppressed.
+        return Optional.of(
+            (OpenOption)
+                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null));
+      }
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
+      LOG.debug("Direct I/O is not available in {}", directory, e);
+    }
+    return Optional.empty();
   }
 
   @Override

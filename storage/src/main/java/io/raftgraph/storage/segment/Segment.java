@@ -64,8 +64,13 @@ final class Segment {
     return LogPosition.ENCODED_SIZE + position.offset() - start.offset();
   }
 
+  /** Returns the log offset below which {@link #addToIndex} has no effect. */
+  synchronized long getNextIndexedOffset() {
+    return sparseIndex.getLast().offset() + INDEX_INTERVAL_BYTES;
+  }
+
   synchronized void addToIndex(LogPosition position) {
-    if (position.offset() - sparseIndex.getLast().offset() >= INDEX_INTERVAL_BYTES) {
+    if (position.offset() >= getNextIndexedOffset()) {
       sparseIndex.add(position);
     }
   }

@@ -4,7 +4,6 @@ import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** A segment file under construction, for {@link SegmentLog#adopt}. Blocks; not thread-safe. */
 public final class SegmentCopy implements AutoCloseable {
@@ -33,12 +32,10 @@ public final class SegmentCopy implements AutoCloseable {
   }
 
   /** Appends {@code records}, which must follow the end of {@link #getRange}. */
-  public void append(List<SegmentRecord> records) {
+  public void append(EncodedRecords records) {
     file.write(
-        LogPosition.ENCODED_SIZE + getRange().getSizeBytes(), SegmentRecord.encodeAll(records));
-    for (SegmentRecord record : records) {
-      end = end.advance(record);
-    }
+        LogPosition.ENCODED_SIZE + getRange().getSizeBytes(), ByteBuffer.wrap(records.getBytes()));
+    end = records.getEnd(end);
     if (end.offset() - syncedOffset >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
       file.sync();
       syncedOffset = end.offset();

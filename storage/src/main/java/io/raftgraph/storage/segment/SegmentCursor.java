@@ -17,14 +17,26 @@ final class SegmentCursor {
   private final StorageFile file;
   private final long fileLimit;
   private ByteBuffer buffer = Buffers.allocate(0);
-  private LogPosition position;
+
+  /** The position after the current record. */
+  private long index;
+
+  private long term;
+  private long timeMs;
+  private long logOffset;
+  private long fileOffset;
+  private long nextIndexedOffset;
   private int recordOffset;
   private int recordSize;
 
   SegmentCursor(Segment segment, StorageFile file, LogPosition position, long fileLimit) {
     this.segment = segment;
     this.file = file;
-    this.position = position;
+    this.index = position.index();
+    this.term = position.term();
+    this.timeMs = position.timeMs();
+    this.logOffset = position.offset();
+    this.fileOffset = segment.toFileOffset(position);
     this.fileLimit = fileLimit;
   }
 
@@ -34,7 +46,7 @@ final class SegmentCursor {
    * @throws CorruptFileException if the record is damaged; the position is then unchanged
    */
   boolean advance() {
-    long availableBytes = fileLimit - segment.toFileOffset(position);
+    long availableBytes = fileLimit - fileOffset;
     if (availableBytes <= 0) {
       return false;
     }
@@ -42,14 +54,16 @@ final class SegmentCursor {
     ensureBuffered(SegmentRecord.HEADER_SIZE, availableBytes);
     recordSize = SegmentRecord.readSize(segment.getPath(), buffer, recordOffset, availableBytes);
     ensureBuffered(recordSize, availableBytes);
-    SegmentRecord.verify(segment.getPath(), buffer, recordOffset, recordSize, position.index() + 1);
-    position =
-        new LogPosition(
-            position.index() + 1,
-            buffer.getLong(recordOffset + SegmentRecord.TERM_OFFSET),
-            buffer.getLong(recordOffset + SegmentRecord.TIME_OFFSET),
-            position.offset() + recordSize);
-    segment.addToIndex(position);
+    SegmentRecord.verify(segment.getPath(), buffer, recordOffset, recordSize, index + 1);
+    index++;
+    term = buffer.getLong(recordOffset + SegmentRecord.TERM_OFFSET);
+    timeMs = buffer.getLong(recordOffset + SegmentRecord.TIME_OFFSET);
+    logOffset += recordSize;
+    fileOffset += recordSize;
+    if (logOffset >= nextIndexedOffset) {
+      segment.addToIndex(getPosition());
+      nextIndexedOffset = segment.getNextIndexedOffset();
+    }
     return true;
   }
 
@@ -61,7 +75,7 @@ final class SegmentCursor {
     if (readSize > buffer.capacity()) {
       buffer = Buffers.getScratchBuffer(readSize);
     }
-    file.read(segment.toFileOffset(position), buffer.clear().limit(readSize));
+    file.read(fileOffset, buffer.clear().limit(readSize));
     recordOffset = 0;
   }
 
@@ -75,14 +89,14 @@ final class SegmentCursor {
 
   /** Returns the position after the current record. */
   LogPosition getPosition() {
-    return position;
+    return new LogPosition(index, term, timeMs, logOffset);
   }
 
   /** Returns the stored bytes of the records that {@link #readEntries} would return. */
   byte[] readEncodedRecords(long fromIndex, long toIndex, int maxBytes) {
     int length = visitRecords(fromIndex, toIndex, maxBytes, () -> {});
     // A second read from the page cache costs less than growing and trimming an array.
-    return file.readBuffer(segment.toFileOffset(position) - length, length).array();
+    return file.readBuffer(fileOffset - length, length).array();
   }
 
   /**
@@ -101,8 +115,8 @@ final class SegmentCursor {
 
   private int visitRecords(long fromIndex, long toIndex, int maxBytes, Runnable onRecord) {
     int length = 0;
-    while (length < maxBytes && position.index() < toIndex && advance()) {
-      if (position.index() >= fromIndex) {
+    while (length < maxBytes && index < toIndex && advance()) {
+      if (index >= fromIndex) {
         onRecord.run();
         length += recordSize;
       }

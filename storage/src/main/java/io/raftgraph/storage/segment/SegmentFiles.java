@@ -4,6 +4,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -49,6 +50,44 @@ final class SegmentFiles {
             position -> position.index() < fromIndex,
             cursor -> cursor.readEntries(fromIndex, toIndex, maxBytes));
     return entries == null ? List.of() : entries;
+  }
+
+  /** See {@link SegmentLog#splitAfter}. Reads no file. */
+  List<SegmentRange> splitAfter(LogPosition start, int targetBytes) {
+    List<SegmentRange> ranges = new ArrayList<>();
+    for (Segment segment : segments) {
+      for (long offset = start.offset() + targetBytes;
+          start.index() < segment.getEnd().index();
+          offset += targetBytes) {
+        long maxOffset = offset;
+        LogPosition end =
+            segment.getEnd().offset() <= maxOffset
+                ? segment.getEnd()
+                : segment.findIndexedPosition(position -> position.offset() <= maxOffset);
+        if (end.index() > start.index()) {
+          ranges.add(new SegmentRange(start, end));
+          start = end;
+        }
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns null if the segment of {@code range} was deleted meanwhile. */
+  @Nullable EncodedRecords readRange(SegmentRange range) {
+    List<Segment> current = segments;
+    LogPosition start = range.start();
+    Segment segment =
+        current.get(
+            Segment.findLastMatch(
+                current, candidate -> candidate.getStart().index() <= start.index()));
+    return read(
+        segment,
+        file ->
+            EncodedRecords.verify(
+                segment.getPath(),
+                file.readBuffer(segment.toFileOffset(start), (int) range.getSizeBytes()).array(),
+                start.index() + 1));
   }
 
   /** Returns the last written position that satisfies {@code isAtOrBefore}, if any does. */

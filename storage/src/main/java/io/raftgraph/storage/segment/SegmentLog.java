@@ -1,12 +1,12 @@
 package io.raftgraph.storage.segment;
 
-import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,11 +47,9 @@ public final class SegmentLog implements AutoCloseable {
   private boolean stopped;
   private boolean deleted;
 
-  /** The records after {@code writtenEnd}. This and the next fields are guarded by this log. */
-  private final List<SegmentRecord> unwritten = new ArrayList<>();
+  /** This and the next field are guarded by this log. */
+  private UnwrittenRecords unwritten;
 
-  private LogPosition writtenEnd;
-  private LogPosition end;
   private boolean flushScheduled;
   private volatile boolean isCopying;
 
@@ -66,19 +64,19 @@ public final class SegmentLog implements AutoCloseable {
     this.files = new SegmentFiles(environment.fileSystem(), segments);
     this.writer =
         new SegmentWriter(environment.fileSystem(), directory, environment.segmentSize(), files);
-    this.end = segments.isEmpty() ? LogPosition.START : segments.getLast().getEnd();
-    this.writtenEnd = end;
+    this.unwritten =
+        new UnwrittenRecords(segments.isEmpty() ? LogPosition.START : segments.getLast().getEnd());
   }
 
   /** Returns the position before the first entry. */
   public synchronized LogPosition getStart() {
     List<Segment> segments = files.getSegments();
-    return segments.isEmpty() ? writtenEnd : segments.getFirst().getStart();
+    return segments.isEmpty() ? unwritten.getStart() : segments.getFirst().getStart();
   }
 
   /** Returns the position after the last entry. */
   public synchronized LogPosition getEnd() {
-    return end;
+    return unwritten.getEnd();
   }
 
   /** Returns the first index held, which is the last index plus one if the log is empty. */
@@ -92,7 +90,7 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Returns the size of the appended entries that are only in memory. */
   public synchronized long getUnwrittenBytes() {
-    return end.offset() - writtenEnd.offset();
+    return unwritten.getSizeBytes();
   }
 
   public List<SegmentRange> getSegmentRanges() {
@@ -106,24 +104,47 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Appends the next entry. A {@code timeMs} below that of the previous entry is raised to it. */
   public void append(LogEntry entry, long timeMs) {
+    boolean shouldFlush;
     synchronized (this) {
-      if (entry.index() != end.index() + 1) {
-        throw new IllegalArgumentException(
-            "entry " + entry.index() + " does not follow " + end.index() + " in " + directory);
-      }
-      SegmentRecord record = new SegmentRecord(entry, Math.max(timeMs, end.timeMs()));
-      unwritten.add(record);
-      end = end.advance(record);
-      if (flushScheduled
-          || end.offset() - writtenEnd.offset()
-              < Math.min(
-                  isCopying ? ChecksummedFileWriter.SYNC_INTERVAL_BYTES : MAX_WRITE_BUFFER_BYTES,
-                  environment.segmentSize() / 2)) {
-        return;
-      }
-      flushScheduled = true;
+      checkNextIndex(entry.index());
+      unwritten.addRecord(new SegmentRecord(entry, Math.max(timeMs, unwritten.getEnd().timeMs())));
+      shouldFlush = claimFlush();
     }
-    environment.executor().execute(this::flushInBackground);
+    if (shouldFlush) {
+      environment.executor().execute(this::flushInBackground);
+    }
+  }
+
+  /** Appends the next entries as another replica stores them. */
+  public void appendRecords(EncodedRecords records) {
+    boolean shouldFlush;
+    synchronized (this) {
+      checkNextIndex(records.getFirstIndex());
+      unwritten.addChunk(records);
+      shouldFlush = claimFlush();
+    }
+    if (shouldFlush) {
+      environment.executor().execute(this::flushInBackground);
+    }
+  }
+
+  private void checkNextIndex(long index) {
+    if (index != unwritten.getEnd().index() + 1) {
+      throw new IllegalArgumentException(
+          "entry " + index + " does not follow " + unwritten.getEnd().index() + " in " + directory);
+    }
+  }
+
+  private boolean claimFlush() {
+    if (flushScheduled
+        || unwritten.getSizeBytes()
+            < Math.min(
+                isCopying ? ChecksummedFileWriter.SYNC_INTERVAL_BYTES : MAX_WRITE_BUFFER_BYTES,
+                environment.segmentSize() / 2)) {
+      return false;
+    }
+    flushScheduled = true;
+    return true;
   }
 
   /**
@@ -144,24 +165,23 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   private void writeBufferedRecords() {
-    List<SegmentRecord> records;
-    LogPosition position;
-    synchronized (this) {
-      records = List.copyOf(unwritten);
-      position = writtenEnd;
-    }
-    for (int writtenCount = 0; writtenCount < records.size(); ) {
-      int count = writer.write(position, records.subList(writtenCount, records.size()), isCopying);
-      writtenCount += count;
-      position = files.getSegments().getLast().getEnd();
-      synchronized (this) {
-        unwritten.subList(0, count).clear();
-        writtenEnd = position;
+    UnwrittenRecords remaining = copyUnwrittenRecords();
+    while (remaining.getSizeBytes() > 0) {
+      ByteBuffer encoded = remaining.encodePrefix(ChecksummedFileWriter.SYNC_INTERVAL_BYTES);
+      while (encoded.hasRemaining()) {
+        remaining.removeThrough(writer.write(remaining.getStart(), encoded, isCopying));
+        synchronized (this) {
+          unwritten.removeThrough(remaining.getStart());
+        }
       }
     }
     synchronized (this) {
       flushScheduled = false;
     }
+  }
+
+  private synchronized UnwrittenRecords copyUnwrittenRecords() {
+    return unwritten.copy();
   }
 
   /** Makes all appended entries durable, or throws {@link StorageFullException}. */
@@ -228,22 +248,35 @@ public final class SegmentLog implements AutoCloseable {
     List<SegmentRecord> records = getUnwrittenRecords(fromIndex, toIndex, maxBytes);
     return records == null
         ? files.readRecords(fromIndex, toIndex, maxBytes)
-        : Buffers.toArray(SegmentRecord.encodeAll(records));
+        : SegmentRecord.encodeAll(records);
   }
 
   /** Returns null if {@code fromIndex} precedes the unwritten records. */
-  private synchronized @Nullable List<SegmentRecord> getUnwrittenRecords(
+  private @Nullable List<SegmentRecord> getUnwrittenRecords(
       long fromIndex, long toIndex, int maxBytes) {
-    if (fromIndex <= writtenEnd.index()) {
-      return null;
+    UnwrittenRecords records = copyUnwrittenRecords();
+    return fromIndex <= records.getStart().index()
+        ? null
+        : records.readRecords(fromIndex, toIndex, maxBytes);
+  }
+
+  /**
+   * Splits the written entries after {@code index} into ranges of about {@code targetBytes}, each
+   * within one segment.
+   */
+  public List<SegmentRange> splitAfter(long index, int targetBytes) {
+    LogPosition start = findPosition(position -> position.index() <= index);
+    if (start == null || start.index() != index) {
+      throw new CorruptFileException(directory, "entry " + (index + 1) + " is missing");
     }
-    List<SegmentRecord> records = new ArrayList<>();
-    long size = 0;
-    for (long index = fromIndex;
-        index <= Math.min(toIndex, end.index()) && size < maxBytes;
-        index++) {
-      records.add(unwritten.get((int) (index - writtenEnd.index() - 1)));
-      size += records.getLast().getEncodedSize();
+    return files.splitAfter(start, targetBytes);
+  }
+
+  /** Reads one result of {@link #splitAfter}. */
+  public EncodedRecords readRange(SegmentRange range) {
+    EncodedRecords records = files.readRange(range);
+    if (records == null) {
+      throw new CorruptFileException(directory, "entry " + range.end().index() + " is missing");
     }
     return records;
   }
@@ -253,37 +286,10 @@ public final class SegmentLog implements AutoCloseable {
    * predicate, such as a bound on index, time or offset, must hold for a prefix of the log.
    */
   public @Nullable LogPosition findPosition(Predicate<LogPosition> isAtOrBefore) {
-    synchronized (this) {
-      if (isAtOrBefore.test(writtenEnd)) {
-        LogPosition position = writtenEnd;
-        for (SegmentRecord record : unwritten) {
-          LogPosition next = position.advance(record);
-          if (!isAtOrBefore.test(next)) {
-            break;
-          }
-          position = next;
-        }
-        return position;
-      }
-    }
-    return files.findPosition(isAtOrBefore);
-  }
-
-  /**
-   * Like {@link #findPosition}, but reads no file, so it may return an earlier position or the
-   * start.
-   */
-  public LogPosition findIndexedPosition(Predicate<LogPosition> isAtOrBefore) {
-    List<Segment> segments = files.getSegments();
-    LogPosition last = getEnd();
-    if (isAtOrBefore.test(last)) {
-      return last;
-    }
-    return segments.isEmpty()
-        ? getStart()
-        : segments
-            .get(Segment.findLastMatch(segments, segment -> isAtOrBefore.test(segment.getStart())))
-            .findIndexedPosition(isAtOrBefore);
+    UnwrittenRecords records = copyUnwrittenRecords();
+    return isAtOrBefore.test(records.getStart())
+        ? records.findPosition(isAtOrBefore)
+        : files.findPosition(isAtOrBefore);
   }
 
   /** Reads the segment that starts at {@code start}; damage shows in {@link #getCorruptRanges}. */
@@ -318,9 +324,7 @@ public final class SegmentLog implements AutoCloseable {
         () -> {
           writer.quarantineSegments();
           synchronized (this) {
-            unwritten.clear();
-            writtenEnd = start;
-            end = start;
+            unwritten = new UnwrittenRecords(start);
           }
         });
   }

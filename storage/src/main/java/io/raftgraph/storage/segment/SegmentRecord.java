@@ -3,7 +3,6 @@ package io.raftgraph.storage.segment;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,7 +29,7 @@ public record SegmentRecord(LogEntry entry, long timeMs) {
     target.putInt(start, computeChecksum(target, start, getEncodedSize()));
   }
 
-  public static int sumEncodedSizes(List<SegmentRecord> records) {
+  static int sumEncodedSizes(List<SegmentRecord> records) {
     int size = 0;
     for (SegmentRecord record : records) {
       size += record.getEncodedSize();
@@ -38,8 +37,8 @@ public record SegmentRecord(LogEntry entry, long timeMs) {
     return size;
   }
 
-  static ByteBuffer encodeAll(List<SegmentRecord> records) {
-    return encodeAll(records, Buffers.allocate(sumEncodedSizes(records)));
+  static byte[] encodeAll(List<SegmentRecord> records) {
+    return encodeAll(records, Buffers.allocate(sumEncodedSizes(records))).array();
   }
 
   static ByteBuffer encodeAll(List<SegmentRecord> records, ByteBuffer buffer) {
@@ -49,22 +48,21 @@ public record SegmentRecord(LogEntry entry, long timeMs) {
     return buffer.flip();
   }
 
+  /** Returns the size of the verified record at {@code offset}. */
+  static int getSize(ByteBuffer buffer, int offset) {
+    return HEADER_SIZE + buffer.getInt(offset + LENGTH_OFFSET);
+  }
+
   /**
-   * Verifies and decodes the result of {@link SegmentLog#readRecords}.
-   *
-   * @throws CorruptFileException unless {@code encoded} is consecutive records from {@code
-   *     firstIndex}
+   * Returns the position after the record at {@code offset}, which ends at {@code logOffset} of its
+   * log.
    */
-  public static List<SegmentRecord> decodeAll(String source, byte[] encoded, long firstIndex) {
-    ByteBuffer buffer = Buffers.wrap(encoded);
-    List<SegmentRecord> records = new ArrayList<>();
-    for (int offset = 0; offset < encoded.length; ) {
-      int size = readSize(source, buffer, offset, encoded.length - offset);
-      verify(source, buffer, offset, size, firstIndex + records.size());
-      records.add(decode(buffer, offset));
-      offset += size;
-    }
-    return records;
+  static LogPosition readPosition(ByteBuffer buffer, int offset, long logOffset) {
+    return new LogPosition(
+        buffer.getLong(offset + INDEX_OFFSET),
+        buffer.getLong(offset + TERM_OFFSET),
+        buffer.getLong(offset + TIME_OFFSET),
+        logOffset);
   }
 
   static SegmentRecord decode(ByteBuffer buffer, int offset) {
@@ -81,8 +79,7 @@ public record SegmentRecord(LogEntry entry, long timeMs) {
 
   /** Returns the size of the record at {@code offset}, which must fit in {@code availableBytes}. */
   static int readSize(String path, ByteBuffer buffer, int offset, long availableBytes) {
-    int size =
-        availableBytes < HEADER_SIZE ? 0 : HEADER_SIZE + buffer.getInt(offset + LENGTH_OFFSET);
+    int size = availableBytes < HEADER_SIZE ? 0 : getSize(buffer, offset);
     if (size < HEADER_SIZE || size > availableBytes) {
       throw new CorruptFileException(path, "truncated record or invalid record length");
     }

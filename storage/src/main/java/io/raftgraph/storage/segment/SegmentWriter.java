@@ -1,6 +1,5 @@
 package io.raftgraph.storage.segment;
 
-import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
@@ -36,47 +35,60 @@ final class SegmentWriter {
   }
 
   /**
-   * Writes the first of {@code records}, which follow {@code start}.
-   *
-   * @return the number of records written
+   * Writes the records of {@code encoded}, which follow {@code start}, up to the end of one
+   * segment. Consumes them, and returns the position after the last.
    */
-  int write(LogPosition start, List<SegmentRecord> records, boolean isUncached) {
-    if (files.getSegments().isEmpty() || isFull(files.getSegments().getLast(), start)) {
+  LogPosition write(LogPosition start, ByteBuffer encoded, boolean isUncached) {
+    if (files.getSegments().isEmpty()
+        || start.offset() >= getCutOffset(files.getSegments().getLast())) {
       startSegment(start);
     }
     Segment segment = files.getSegments().getLast();
-    LogPosition end = start;
-    int count = 0;
-    while (count < records.size()
-        && !isFull(segment, end)
-        && end.offset() - start.offset() < ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
-      end = end.advance(records.get(count++));
-      segment.addToIndex(end);
-    }
+    LogPosition end = indexRecords(segment, start, encoded);
+    int length = (int) (end.offset() - start.offset());
     if (activeFile == null) {
       activeFile = fileSystem.open(segment.getPath(), FileSystem.OpenMode.WRITE);
     }
-    ByteBuffer encoded =
-        SegmentRecord.encodeAll(
-            records.subList(0, count),
-            Buffers.getScratchBuffer((int) (end.offset() - start.offset())));
-    if (isUncached && encoded.remaining() >= MIN_UNCACHED_BYTES) {
-      activeFile.writeUncached(segment.toFileOffset(start), encoded);
+    ByteBuffer records = encoded.slice(encoded.position(), length);
+    if (isUncached && length >= MIN_UNCACHED_BYTES) {
+      activeFile.writeUncached(segment.toFileOffset(start), records);
+      // Only the partial blocks at both ends stay in the page cache.
+      unsyncedBytes += 2L * FileSystem.BLOCK_SIZE;
     } else {
-      activeFile.write(segment.toFileOffset(start), encoded);
+      activeFile.write(segment.toFileOffset(start), records);
+      unsyncedBytes += length;
     }
+    encoded.position(encoded.position() + length);
     segment.setEnd(end);
-    unsyncedBytes += end.offset() - start.offset();
     if (unsyncedBytes >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
       sync();
     }
-    return count;
+    return end;
+  }
+
+  /**
+   * Adds the records of {@code encoded} that belong to {@code segment} to its index, and returns
+   * their end.
+   */
+  private LogPosition indexRecords(Segment segment, LogPosition start, ByteBuffer encoded) {
+    long endOffset = Math.min(getCutOffset(segment), start.offset() + encoded.remaining());
+    long nextIndexedOffset = segment.getNextIndexedOffset();
+    for (long offset = start.offset(); ; ) {
+      int recordOffset = encoded.position() + (int) (offset - start.offset());
+      offset += SegmentRecord.getSize(encoded, recordOffset);
+      if (offset >= nextIndexedOffset) {
+        segment.addToIndex(SegmentRecord.readPosition(encoded, recordOffset, offset));
+        nextIndexedOffset = segment.getNextIndexedOffset();
+      }
+      if (offset >= endOffset) {
+        return SegmentRecord.readPosition(encoded, recordOffset, offset);
+      }
+    }
   }
 
   /** A segment ends with the record that reaches a multiple of the segment size. */
-  private boolean isFull(Segment segment, LogPosition end) {
-    return Math.floorDiv(end.offset(), segmentSize)
-        != Math.floorDiv(segment.getStart().offset(), segmentSize);
+  private long getCutOffset(Segment segment) {
+    return (Math.floorDiv(segment.getStart().offset(), segmentSize) + 1) * segmentSize;
   }
 
   /** Seals the last segment and creates an empty one, which appears only with a valid header. */

@@ -9,6 +9,8 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SegmentLogTest {
@@ -94,6 +96,62 @@ class SegmentLogTest {
   }
 
   @Test
+  void copiedChunksBetweenSingleEntriesAreReadableOnAFullDiskAndGiveTheFilesOfTheSource() {
+    appendThrough(source, 400);
+    source.sync();
+    disk.setCapacityBytes(disk.getUsedBytes() + 2500);
+    Random random = new Random(1);
+    while (replica.getLastIndex() < 400) {
+      long next = replica.getLastIndex() + 1;
+      replica.appendRecords(
+          EncodedRecords.encode(
+              LongStream.rangeClosed(next, Math.min(400, next + random.nextInt(40)))
+                  .mapToObj(
+                      index ->
+                          new SegmentRecord(source.readEntries(index, 1).getFirst(), index * 10))
+                  .toList()));
+      appendThrough(replica, Math.min(400, replica.getLastIndex() + random.nextInt(3)));
+    }
+
+    assertThat(replica.getUnwrittenBytes()).isBetween(20_000L, replica.getEnd().offset() - 1000);
+    for (long index = 1; index <= 400; index++) {
+      long maxIndex = index;
+      Predicate<LogPosition> isAtOrBefore = position -> position.index() <= maxIndex;
+      assertThat(replica.findPosition(isAtOrBefore)).isEqualTo(source.findPosition(isAtOrBefore));
+      assertThat(replica.readRecords(index, index, 1000))
+          .isEqualTo(source.readRecords(index, index, 1000));
+    }
+    disk.setCapacityBytes(SimulatedFileSystem.DEFAULT_CAPACITY_BYTES);
+    replica.sync();
+    Map<String, byte[]> files = disk.captureImage().files();
+    assertThat(disk.list("replica"))
+        .isEqualTo(disk.list("source"))
+        .allSatisfy(
+            name ->
+                assertThat(files.get("replica/" + name)).isEqualTo(files.get("source/" + name)));
+  }
+
+  @Test
+  void rangesCoverEachEntryAfterAnIndexOnce() {
+    SegmentLog log =
+        new SegmentLog(
+            new SegmentLog.Environment(disk, 200_000, Runnable::run, failure -> {}), "large");
+    appendThrough(log, 10_000);
+    log.sync();
+
+    List<SegmentRange> ranges = log.splitAfter(77, 50_000);
+
+    assertThat(ranges).hasSizeGreaterThan(10);
+    long nextIndex = 78;
+    for (SegmentRange range : ranges) {
+      for (EncodedRecords.Cursor cursor = log.readRange(range).openCursor(0); cursor.advance(); ) {
+        assertThat(cursor.getIndex()).isEqualTo(nextIndex++);
+      }
+    }
+    assertThat(nextIndex).isEqualTo(10_001);
+  }
+
+  @Test
   void backfilledSegmentsSurviveRecovery() {
     appendThrough(source, 100);
     replica.reset(new LogPosition(77, 1, 0, 0));
@@ -152,7 +210,7 @@ class SegmentLogTest {
           next <= lastIndex;
           next = copy.getRange().end().index() + 1) {
         copy.append(
-            SegmentRecord.decodeAll("source", source.readRecords(next, lastIndex, 300), next));
+            EncodedRecords.verify("source", source.readRecords(next, lastIndex, 300), next));
       }
       return replica.adopt(copy);
     }

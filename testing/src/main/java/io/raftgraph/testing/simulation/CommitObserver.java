@@ -8,12 +8,14 @@ import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,6 +111,14 @@ final class CommitObserver implements ReplicaListener {
   @Override
   public void onStateReplaced(Replica replica) {
     coverage.increment("replica.state_replaced");
+  }
+
+  @Override
+  public void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {
+    for (LogEntry entry : entries.get()) {
+      onEntryApplied(
+          replica, new Entry(entry.index(), entry.term(), entry.type(), entry.payload()));
+    }
   }
 
   @Override
