@@ -53,6 +53,7 @@ method above 3%. In an apply, a quarter is the prefetch loop and a tenth is enco
 
 A cache of encoded results would skip most of this. It was not built: by arithmetic it needs 14-28% more
 memory per leader to save about 5% of server CPU, and it is empty after a failover, when CPU is scarcest.
+[A cache of list heads](list-head-cache.md) was built later.
 
 ## Memory
 
