@@ -73,7 +73,7 @@ final class TermCollector {
     }
   }
 
-  private enum Verdict {
+  private enum ClaimStatus {
     CONFIRMED,
     PENDING,
     DEPOSED
@@ -163,18 +163,18 @@ final class TermCollector {
    * without one.
    */
   boolean isConfirmed(byte[] array, int offset, int length, long round) {
-    return checkClaim(claimReader.wrap(array, offset, length), round) == Verdict.CONFIRMED;
+    return checkClaim(claimReader.wrap(array, offset, length), round) == ClaimStatus.CONFIRMED;
   }
 
-  private Verdict checkClaim(WireReader claim, long round) {
+  private ClaimStatus checkClaim(WireReader claim, long round) {
     int shard = claim.readVarint32();
     long term = claim.readVarint();
     int missingCount = claim.readVarint32();
-    Verdict verdict = Verdict.PENDING;
+    ClaimStatus status = ClaimStatus.PENDING;
     while (missingCount > 0 && claim.hasRemaining()) {
       Peer voter = getPeer(claim.readVarint32());
       if (voter.terms[shard] > term) {
-        verdict = Verdict.DEPOSED;
+        status = ClaimStatus.DEPOSED;
       } else if (voter.reportedRound < round) {
         requestProbe(voter, round);
       } else if (voter.terms[shard] == term) {
@@ -184,32 +184,32 @@ final class TermCollector {
         requestProbe(voter, nextRound);
       }
     }
-    return missingCount == 0 ? Verdict.CONFIRMED : verdict;
+    return missingCount == 0 ? ClaimStatus.CONFIRMED : status;
   }
 
   /** Responds or restarts the request, unless a claim is still pending. */
   private boolean tryComplete(Confirmation confirmation) {
-    Verdict verdict = Verdict.CONFIRMED;
+    ClaimStatus status = ClaimStatus.CONFIRMED;
     byte[] claims = confirmation.claims.array();
-    while (verdict == Verdict.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
+    while (status == ClaimStatus.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
       int length =
           claimReader
               .wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset)
               .readVarint32();
       int offset = claimReader.position();
-      verdict = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
-      if (verdict == Verdict.CONFIRMED) {
+      status = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
+      if (status == ClaimStatus.CONFIRMED) {
         confirmation.claimOffset = offset + length;
       }
     }
-    if (verdict == Verdict.CONFIRMED) {
+    if (status == ClaimStatus.CONFIRMED) {
       confirmation.execution.sendResponse(
           confirmation.buffer.bytes.array(),
           confirmation.responseOffset,
           confirmation.responseLength);
-    } else if (verdict == Verdict.DEPOSED
+    } else if (status == ClaimStatus.DEPOSED
         || loop.getNowNs() - confirmation.startNs >= 2 * CHECK_INTERVAL_NS) {
-      confirmation.execution.restart(verdict == Verdict.DEPOSED);
+      confirmation.execution.restart(status == ClaimStatus.DEPOSED);
     } else {
       return false;
     }

@@ -10,14 +10,14 @@ import java.util.concurrent.TimeUnit;
 final class ActiveLimit {
   static final long EPOCH_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int SPARE_CAPACITY_DIVISOR = 3;
+  private static final long SPARE_CAPACITY_DIVISOR = 3;
 
-  private final int maxActiveCount;
+  private final long maxActiveCount;
   private long epoch;
   private int currentEpochCount;
   private int previousEpochCount;
 
-  ActiveLimit(int maxActiveCount) {
+  ActiveLimit(long maxActiveCount) {
     this.maxActiveCount = maxActiveCount;
   }
 
