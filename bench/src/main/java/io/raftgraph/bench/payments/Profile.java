@@ -5,7 +5,7 @@ import java.time.Duration;
 /** The standard sizes of the payments benchmark. */
 public enum Profile {
   SMOKE(3, 0, 0.0005, Duration.ofSeconds(10), Duration.ofSeconds(20), 400),
-  BOX(6, 4, 0.05, Duration.ofSeconds(30), Duration.ofMinutes(5), 35_000),
+  BOX(6, 4, 0.05, Duration.ofSeconds(30), Duration.ofMinutes(5), 65_000),
   FLEET(30, 0, 1, Duration.ofMinutes(1), Duration.ofMinutes(25), 50_000);
 
   public final int nodeCount;

@@ -191,7 +191,8 @@ final class TermCollector {
   private boolean tryComplete(Confirmation confirmation) {
     ClaimStatus status = ClaimStatus.CONFIRMED;
     byte[] claims = confirmation.claims.array();
-    while (status == ClaimStatus.CONFIRMED && confirmation.claimOffset < confirmation.claims.size()) {
+    while (status == ClaimStatus.CONFIRMED
+        && confirmation.claimOffset < confirmation.claims.size()) {
       int length =
           claimReader
               .wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset)

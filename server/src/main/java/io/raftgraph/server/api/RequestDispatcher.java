@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * For one loop: authorizes, admits and decodes each request, and passes it to the
- * engine. Confined to that loop.
+ * For one loop: authorizes, admits and decodes each request, and passes it to the engine. Confined
+ * to that loop.
  */
 public final class RequestDispatcher {
   /** Leaves room for the timeout that a client appends to a request of the maximum size. */
@@ -38,8 +38,8 @@ public final class RequestDispatcher {
   /** The encoded requests of all loops take at most this fraction of the heap. */
   private static final int HEAP_DIVISOR = 32;
 
-/** Leaves room for all writes that arrive during a failover. */
-private static final long PRIORITY_WRITE_FACTOR = 4;
+  /** Leaves room for all writes that arrive during a failover. */
+  private static final long PRIORITY_WRITE_FACTOR = 4;
 
   public static final ErrorDetail OVERLOADED =
       Errors.createDetail(
@@ -86,7 +86,8 @@ private static final long PRIORITY_WRITE_FACTOR = 4;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
     this.activeLimit = new ActiveLimit(settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
-    this.priorityWriteLimit = new ActiveLimit(PRIORITY_WRITE_FACTOR *settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
+    this.priorityWriteLimit =
+        new ActiveLimit(PRIORITY_WRITE_FACTOR * settings.get(ServerSettings.MAX_ACTIVE_REQUESTS));
     this.admission =
         new AdmissionControl(
             settings.get(ServerSettings.MAX_PENDING_REQUESTS),
