@@ -31,6 +31,7 @@
 | Override runs, seed 56750 | An override on a replica that was still backfilling lost the oldest entries. Only the leader gave them up, 5 s after its own backfill had reached them: a minute after a follower knew | Any replica reports such entries to the leader |
 | Reading the code for that one | **Retained changes were lost.** The leader gave up entries that a peer held in quarantined segments, because the backfill of that peer took over 5 s to reach them | A manifest says whether a quarantined segment holds the entry |
 | Override runs, 2 seeds | Giving up lost entries needed an answer from every member. A learner without a replica never answered, and its removal waited for the backfill | Only voters must answer |
+| Override runs, 1 of 24,000 | An override of the metadata group dropped a recently added node from the map. Nobody told that node, so it kept a stale replica | A node that offers an older map is told the newer version |
 | Simulated disk, once it tracked mappings | A recycled snapshot file could be overwritten before its `munmap`. No reader was left, so nothing was damaged | Recycle it after the `munmap` |
 | Soak run | With one link cut, two leaders kept their majorities but could not exchange mirrors, so their edges waited for the link | `LinkMonitor` finds the broken link, and `Routes` relays through a third node |
 | Soak run | Test ports lay inside the ephemeral range of a machine where it starts at 16384; another restart found a port still bound just after SIGKILL | Read the range; wait up to 2 s for the port |

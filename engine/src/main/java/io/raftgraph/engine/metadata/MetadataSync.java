@@ -48,8 +48,7 @@ final class MetadataSync {
     this.image = image;
     loop.getCalls().register(FETCH, this::onFetch);
     loop.getMessenger()
-        .register(
-            CACHED_VERSION, (nodeId, _, _, body) -> onVersionAnnounced(nodeId, body.readLong()));
+        .register(CACHED_VERSION, (nodeId, _, _, body) -> onCachedVersion(nodeId, body.readLong()));
   }
 
   /**
@@ -75,6 +74,18 @@ final class MetadataSync {
     int shard = loop.getTopology().getMetadataShard();
     for (int nodeId : loop.getTopology().getReplicaNodes(shard)) {
       loop.getMessenger().sendToShard(nodeId, shard, CACHED_VERSION).writeLong(image.version());
+    }
+  }
+
+  private void onCachedVersion(int nodeId, long version) {
+    if (version < image.version()) {
+      // No leader informs a node that an override has dropped from the map, so it would keep its
+      // replicas.
+      loop.getMessenger()
+          .sendToShard(nodeId, loop.getTopology().getMetadataShard(), CACHED_VERSION)
+          .writeLong(image.version());
+    } else {
+      onVersionAnnounced(nodeId, version);
     }
   }
 

@@ -44,12 +44,18 @@ class OverrideFailureTest {
       change.getPreferLeaderBuilder().setNode(nodeId);
       ScriptedShard.callSuccessfully(cluster, cluster.getMachine(1), change.build());
     }
+    // The new history does not know this node.
+    ScriptedShard.callSuccessfully(
+        cluster,
+        cluster.getMachine(1),
+        MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build());
+    shard.runUntil(() -> cluster.getMachine(4).process != null);
     shard.scheduler.runFor(SECOND_NS);
     cluster.getOtherMachines(survivor).forEach(shard::stopNode);
     shard.startNode(survivor);
     shard.forceLeader(survivor, 1);
 
-    cluster.getOtherMachines(survivor).forEach(shard::startNode);
+    cluster.getOtherMachines(survivor).forEach(machine -> machine.downUntilNs = 0);
 
     shard.runUntil(
         () ->
