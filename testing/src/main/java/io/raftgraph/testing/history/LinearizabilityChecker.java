@@ -1,5 +1,7 @@
 package io.raftgraph.testing.history;
 
+import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.v1.Vertex;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.protocol.v1.Change;
@@ -152,6 +154,10 @@ final class LinearizabilityChecker {
     for (Edge edge : response.getEdgesList()) {
       edgesByNeighbor.put(isOut ? edge.getTarget() : edge.getSource(), edge);
     }
+    boolean returnsEdges = request.getResult() == TraverseRequest.Result.EDGES;
+    for (Vertex neighbor : returnsEdges ? List.<Vertex>of() : response.getVerticesList()) {
+      edgesByNeighbor.put(Elements.createVertexId(neighbor.getLabel(), neighbor.getKey()), Edge.getDefaultInstance());
+    }
     int explainedCount = 0;
     for (ElementId element : log.getElementsOf(request.getStart(0))) {
       if (element.kind() == (isOut ? ElementId.Kind.OUT_HALF : ElementId.Kind.IN_HALF)) {
@@ -163,11 +169,10 @@ final class LinearizabilityChecker {
             state ->
                 state == null
                     ? edge == null
-                    : edge != null
-                        && hasContent(state, edge.getPropertiesList(), edge.getTimestampMs()));
+                    : edge != null && (!returnsEdges || hasContent(state, edge.getPropertiesList(), edge.getTimestampMs())));
       }
     }
-    if (explainedCount != response.getEdgesCount() || response.getTruncated()) {
+    if (explainedCount != response.getEdgesCount() + response.getVerticesCount() || response.getTruncated()) {
       throw new PromiseViolation("P11", "unknown, repeated or truncated edges in", operation);
     }
   }

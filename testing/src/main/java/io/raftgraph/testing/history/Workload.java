@@ -67,8 +67,8 @@ public final class Workload {
       }
     }
     if (choice < 7) {
-      return createTraversal(
-          get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
+      TraverseRequest traversal = createTraversal( get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
+return choice == 5 ? traversal : toNeighborRead(traversal);
     }
     if (choice < 9) {
       return get.setVertex(pickVertex()).build();
@@ -186,6 +186,13 @@ public final class Workload {
     if (options.hasMaxLagMs()) {
       traversal.setMaxLagMs(options.getMaxLagMs());
     }
+    return traversal.build();
+  }
+
+  /** Returns the form that a leader answers from its cache of list heads. The limit drops no edge. */
+  private TraverseRequest toNeighborRead(TraverseRequest edgeRead) {
+    TraverseRequest.Builder traversal = edgeRead.toBuilder().setResult(TraverseRequest.Result.VERTICES);
+    traversal.getStepsBuilder(0).addLabels(EDGE_LABEL).setLimit(vertices.size());
     return traversal.build();
   }
 

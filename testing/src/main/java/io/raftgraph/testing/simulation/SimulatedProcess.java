@@ -45,6 +45,7 @@ final class SimulatedProcess implements Platform {
   private final List<Runnable> pendingFrees = new ArrayList<>();
   private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
+  private final boolean isBusy;
   private long monotonicOffsetNs;
   private @Nullable Engine engine;
   private @Nullable Throwable haltCause;
@@ -61,6 +62,8 @@ final class SimulatedProcess implements Platform {
     wakeTimesNs = new long[scheduler.getRandom().nextInt(1, 3)];
     Arrays.fill(wakeTimesNs, NOT_SCHEDULED);
     timerTimesNs = wakeTimesNs.clone();
+    // Scripted tests have no random faults, and expect the latency of an idle node.
+    isBusy = !cluster.profile.faults().isEmpty() && scheduler.drawChance(0.3);
   }
 
   NodeConfig createConfig() {
@@ -188,8 +191,7 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
-  public boolean isBusy() {
-    return false;
+  public boolean isBusy() { return isBusy;
   }
 
   @Override
