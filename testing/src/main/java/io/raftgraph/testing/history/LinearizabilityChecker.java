@@ -1,9 +1,8 @@
 package io.raftgraph.testing.history;
 
-import io.raftgraph.client.Elements;
-import io.raftgraph.protocol.v1.Vertex;
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.Direction;
@@ -17,6 +16,7 @@ import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -156,7 +156,9 @@ final class LinearizabilityChecker {
     }
     boolean returnsEdges = request.getResult() == TraverseRequest.Result.EDGES;
     for (Vertex neighbor : returnsEdges ? List.<Vertex>of() : response.getVerticesList()) {
-      edgesByNeighbor.put(Elements.createVertexId(neighbor.getLabel(), neighbor.getKey()), Edge.getDefaultInstance());
+      edgesByNeighbor.put(
+          Elements.createVertexId(neighbor.getLabel(), neighbor.getKey()),
+          Edge.getDefaultInstance());
     }
     int explainedCount = 0;
     for (ElementId element : log.getElementsOf(request.getStart(0))) {
@@ -169,10 +171,13 @@ final class LinearizabilityChecker {
             state ->
                 state == null
                     ? edge == null
-                    : edge != null && (!returnsEdges || hasContent(state, edge.getPropertiesList(), edge.getTimestampMs())));
+                    : edge != null
+                        && (!returnsEdges
+                            || hasContent(state, edge.getPropertiesList(), edge.getTimestampMs())));
       }
     }
-    if (explainedCount != response.getEdgesCount() + response.getVerticesCount() || response.getTruncated()) {
+    if (explainedCount != response.getEdgesCount() + response.getVerticesCount()
+        || response.getTruncated()) {
       throw new PromiseViolation("P11", "unknown, repeated or truncated edges in", operation);
     }
   }

@@ -67,8 +67,9 @@ public final class Workload {
       }
     }
     if (choice < 7) {
-      TraverseRequest traversal = createTraversal( get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
-return choice == 5 ? traversal : toNeighborRead(traversal);
+      TraverseRequest traversal =
+          createTraversal(get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
+      return choice == 5 ? traversal : toNeighborRead(traversal);
     }
     if (choice < 9) {
       return get.setVertex(pickVertex()).build();
@@ -189,9 +190,12 @@ return choice == 5 ? traversal : toNeighborRead(traversal);
     return traversal.build();
   }
 
-  /** Returns the form that a leader answers from its cache of list heads. The limit drops no edge. */
+  /**
+   * Returns the form that a leader answers from its cache of list heads. The limit drops no edge.
+   */
   private TraverseRequest toNeighborRead(TraverseRequest edgeRead) {
-    TraverseRequest.Builder traversal = edgeRead.toBuilder().setResult(TraverseRequest.Result.VERTICES);
+    TraverseRequest.Builder traversal =
+        edgeRead.toBuilder().setResult(TraverseRequest.Result.VERTICES);
     traversal.getStepsBuilder(0).addLabels(EDGE_LABEL).setLimit(vertices.size());
     return traversal.build();
   }

@@ -191,7 +191,8 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
-  public boolean isBusy() { return isBusy;
+  public boolean isBusy() {
+    return isBusy;
   }
 
   @Override
