@@ -1,5 +1,6 @@
 package io.raftgraph.cli.admin;
 
+import io.raftgraph.cli.cluster.ArchiveClassesCommand;
 import io.raftgraph.cli.maintenance.TtlCommand;
 import io.raftgraph.cli.membership.AddNodeCommand;
 import io.raftgraph.cli.membership.DrainCommand;
@@ -30,5 +31,6 @@ import picocli.CommandLine.Command;
       ForceLeaderCommand.class,
       CertificatesCommand.class,
       TokenCommand.class,
+      ArchiveClassesCommand.class,
     })
 public final class AdminCommand {}

@@ -54,6 +54,8 @@ final class NodeProcess {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readDefaultJvmOptions());
+    ArchiveClassesCommand.findArchive()
+        .ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
     command.addAll(cluster.jvmOptions());
     Collections.addAll(
         command, "io.raftgraph.cli.Main", "server", "--config", getConfigFile().toString());

@@ -1,0 +1,93 @@
+package io.raftgraph.cli.cluster;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+import io.raftgraph.cli.CommandException;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+
+/** {@code raftgraph admin archive-classes}. See journal/restart.md. */
+@Command(
+    name = "archive-classes",
+    description =
+        "Shorten the start of this installation's nodes. Runs a temporary cluster on loopback, and saves the classes that it loads in the lib directory.")
+public final class ArchiveClassesCommand implements Callable<Integer> {
+  /** The path of the archive, which {@code bin/raftgraph} sets. */
+  private static final String PATH_PROPERTY = "raftgraph.class.archive";
+
+  @Spec CommandSpec command = CommandSpec.create();
+
+  /** Returns the archive of this installation, if one was created. */
+  static Optional<Path> findArchive() {
+    return findPath().filter(Files::exists);
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Path archive =
+        findPath()
+            .orElseThrow(() -> new CommandException("run this command through bin/raftgraph"));
+    if (!Files.isWritable(archive.resolveSibling("."))) {
+      throw new CommandException(
+          "cannot write " + archive + "; run this command as the owner of that directory");
+    }
+    // A JVM that uses an archive cannot write one. Running nodes keep the deleted file.
+    Files.deleteIfExists(archive);
+    Path temporaryArchive = Path.of(archive + "." + ProcessHandle.current().pid());
+    Path directory = Files.createTempDirectory("raftgraph-");
+    try (PortRange ports = PortRange.reserve()) {
+      runCluster(
+          directory,
+          new ClusterOptions()
+              .setShardCount(2)
+              .setBasePort(ports.getBasePort())
+              .addJvmOptions(List.of("-XX:ArchiveClassesAtExit=" + temporaryArchive)));
+      Files.move(temporaryArchive, archive, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryArchive);
+      Directories.deleteTree(directory);
+    }
+    command.commandLine().getOut().println("Wrote " + archive);
+    return 0;
+  }
+
+  private static Optional<Path> findPath() {
+    return Optional.ofNullable(System.getProperty(PATH_PROPERTY)).map(Path::of);
+  }
+
+  private static void runCluster(Path directory, ClusterOptions options) {
+    LocalCluster cluster = LocalCluster.create(directory, options);
+    try {
+      try (RaftGraphClient client = cluster.createClientBuilder().connect()) {
+        VertexId source = Elements.createVertexId("account", "source");
+        for (int number = 0; number < 10; number++) {
+          VertexId target = Elements.createVertexId("account", "target-" + number);
+          client.write(Mutations.putEdge(target, "transfer", source, "", Map.of("amount", number)));
+          client.traverse(
+              TraverseRequest.newBuilder()
+                  .addStart(target)
+                  .addSteps(Step.newBuilder().addLabels("transfer").setLimit(1))
+                  .build());
+        }
+      }
+      // Only a node that is stopped writes the archive.
+      cluster.killNodes(List.of(2, 3));
+      cluster.stopNodes(List.of(1));
+    } finally {
+      cluster.destroy();
+    }
+  }
+}
