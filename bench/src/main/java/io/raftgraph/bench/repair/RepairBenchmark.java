@@ -36,14 +36,14 @@ public final class RepairBenchmark {
    * What to measure.
    *
    * @param steadyTime the live load before the restart; its last third is the baseline
+   * @param idleTime the pause before each trial
    * @param missedWrites per shard; null selects a tenth of a shard's edges
    */
   public record Plan(
       SortedSet<RepairScenario> scenarios,
       SortedSet<RepairMethod> methods,
       int rate,
-      Duration steadyTime,
-      @Nullable Long missedWrites) {}
+      Duration steadyTime, Duration idleTime, @Nullable Long missedWrites) {}
 
   private final BenchmarkSession session;
   private final Plan plan;
@@ -69,12 +69,17 @@ public final class RepairBenchmark {
     for (RepairMethod method : plan.methods()) {
       selectMethod(method);
       for (RepairScenario scenario : plan.scenarios()) {
-        trials.add(runTrial(scenario, method));
-        largestTrials.put(method, trials.getLast());
+        RepairReport.Trial trial = runTrial(scenario, method);
+session.reportProgress("Caught up in %,d ms, %,d ms after the first replica opened; live p99 %.2fx".formatted(trial.catchUpMs(), trial.repairMs(), trial.liveP99Ratio()));
+trials.add(trial); largestTrials.put(method, trial);
       }
     }
     RepairReport.Trial peers = largestTrials.get(RepairMethod.PEERS);
     RepairReport.Trial replay = largestTrials.get(RepairMethod.REPLAY);
+    long divergentShardCount = countDivergentShards();
+    StatusResponse status = session.getAdminClient().getStatus();
+    List<Integer> restartedIds =
+        RepairScenario.NODE.selectNodes(session.listNodesOfFailingRack(), status);
     return new RepairReport(
         peers == null || replay == null
             ? null
@@ -84,13 +89,30 @@ public final class RepairBenchmark {
             : (double) replay.catchUpMs() / Math.max(1, peers.catchUpMs()),
         peers == null ? null : peers.leaderByteShare(),
         peers == null ? null : peers.liveP99Ratio(),
-        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum()
-            + countDivergentShards(),
+        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum() + divergentShardCount,
+        measureRestartMs(restartedIds),
+        RepairScenario.listReplicas(status, restartedIds).stream()
+            .mapToLong(replica -> replica.getAppliedIndex() - replica.getSnapshotIndex())
+            .sum(),
         session.getOptions().seed(),
         edgesPerShard,
         missedWritesPerShard,
         plan.rate(),
         trials);
+  }
+
+  private long measureRestartMs(List<Integer> nodeIds) throws IOException, InterruptedException {
+    session.getControl().killNodes(nodeIds);
+    long startNs = System.nanoTime();
+    session.getControl().launchNodes(nodeIds);
+    awaitFullReplication();
+    return Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+  }
+
+  private void awaitFullReplication() throws IOException, InterruptedException {
+    awaitStatus(
+        () -> Optional.of(session.getAdminClient().getStatus()),
+        ClusterStatuses::isFullyReplicated);
   }
 
   private void selectMethod(RepairMethod method) throws IOException, InterruptedException {
@@ -103,16 +125,14 @@ public final class RepairBenchmark {
     if (method == RepairMethod.REPLAY) {
       control.killNodes(nodeIds);
       control.restartNodes(nodeIds);
-      awaitStatus(
-          () -> Optional.of(session.getAdminClient().getStatus()),
-          ClusterStatuses::isFullyReplicated);
+      awaitFullReplication();
     }
   }
 
   private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method)
       throws IOException, InterruptedException {
     // Lets the checkpoints of the load or the previous trial run, so that all trials start alike.
-    Thread.sleep(plan.steadyTime());
+    Thread.sleep(plan.idleTime());
     StatusResponse initialStatus = session.getAdminClient().getStatus();
     List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
     session.reportProgress(
@@ -144,7 +164,7 @@ public final class RepairBenchmark {
     double leaderBytes =
         result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
     long catchUpMs = timeline.getTimeMs(CatchUpTimeline.Stage.CURRENT);
-    session.reportProgress("Caught up in %,d ms".formatted(catchUpMs));
+    
     return new RepairReport.Trial(
         scenario,
         method,

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param speedup the {@code repairMs} of {@code REPLAY} divided by that of {@code PEERS}
  * @param speedupFromLaunch the same for {@code catchUpMs}, which includes the restart
+ * @param finalRestartMs after all trials, from launching the killed node with the most replicas
+ *     until all of them are current, without live load
+ * @param finalRestartEntries the entries after that node's snapshots, which it must read
  */
 public record RepairReport(
     @Nullable Double speedup,
@@ -17,6 +20,8 @@ public record RepairReport(
     @Nullable Double leaderByteShare,
     @Nullable Double liveP99Ratio,
     long violationCount,
+    long finalRestartMs,
+    long finalRestartEntries,
     long seed,
     long edgesPerShard,
     long missedWritesPerShard,

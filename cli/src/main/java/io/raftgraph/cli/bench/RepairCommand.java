@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bench;
 
+import java.time.Duration;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.repair.RepairBenchmark;
@@ -57,7 +58,9 @@ final class RepairCommand implements Callable<Integer> {
           "The writes per shard that the failed nodes miss. Default: a tenth of its edges.")
   @Nullable Long missedWrites;
 
-  @Mixin ProfileOptions profile = new ProfileOptions();
+  @Option(names = "--idle-time", paramLabel = "DURATION", description = "The pause before each trial, in which checkpoints end. Default: the profile's warm-up.") @Nullable Duration idleTime;
+
+@Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
 
   RepairCommand() {
@@ -83,7 +86,7 @@ final class RepairCommand implements Callable<Integer> {
             new TreeSet<>(scenarios),
             new TreeSet<>(methods),
             liveRate,
-            profile.getProfile().warmUp,
+            profile.getProfile().warmUp, Objects.requireNonNullElse(idleTime, profile.getProfile().warmUp),
             missedWrites);
     try (var session =
         new BenchmarkSession(profile.createSessionOptions(output), output::printProgress)) {
