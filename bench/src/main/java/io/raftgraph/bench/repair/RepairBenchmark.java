@@ -43,7 +43,9 @@ public final class RepairBenchmark {
       SortedSet<RepairScenario> scenarios,
       SortedSet<RepairMethod> methods,
       int rate,
-      Duration steadyTime, Duration idleTime, @Nullable Long missedWrites) {}
+      Duration steadyTime,
+      Duration idleTime,
+      @Nullable Long missedWrites) {}
 
   private final BenchmarkSession session;
   private final Plan plan;
@@ -70,8 +72,11 @@ public final class RepairBenchmark {
       selectMethod(method);
       for (RepairScenario scenario : plan.scenarios()) {
         RepairReport.Trial trial = runTrial(scenario, method);
-session.reportProgress("Caught up in %,d ms, %,d ms after the first replica opened; live p99 %.2fx".formatted(trial.catchUpMs(), trial.repairMs(), trial.liveP99Ratio()));
-trials.add(trial); largestTrials.put(method, trial);
+        session.reportProgress(
+            "Caught up in %,d ms, %,d ms after the first replica opened; live p99 %.2fx"
+                .formatted(trial.catchUpMs(), trial.repairMs(), trial.liveP99Ratio()));
+        trials.add(trial);
+        largestTrials.put(method, trial);
       }
     }
     RepairReport.Trial peers = largestTrials.get(RepairMethod.PEERS);
@@ -164,7 +169,7 @@ trials.add(trial); largestTrials.put(method, trial);
     double leaderBytes =
         result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
     long catchUpMs = timeline.getTimeMs(CatchUpTimeline.Stage.CURRENT);
-    
+
     return new RepairReport.Trial(
         scenario,
         method,

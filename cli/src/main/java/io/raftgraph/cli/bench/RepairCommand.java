@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bench;
 
-import java.time.Duration;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.repair.RepairBenchmark;
@@ -9,6 +8,7 @@ import io.raftgraph.bench.repair.RepairReport;
 import io.raftgraph.bench.repair.RepairScenario;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,9 +58,14 @@ final class RepairCommand implements Callable<Integer> {
           "The writes per shard that the failed nodes miss. Default: a tenth of its edges.")
   @Nullable Long missedWrites;
 
-  @Option(names = "--idle-time", paramLabel = "DURATION", description = "The pause before each trial, in which checkpoints end. Default: the profile's warm-up.") @Nullable Duration idleTime;
+  @Option(
+      names = "--idle-time",
+      paramLabel = "DURATION",
+      description =
+          "The pause before each trial, in which checkpoints end. Default: the profile's warm-up.")
+  @Nullable Duration idleTime;
 
-@Mixin ProfileOptions profile = new ProfileOptions();
+  @Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
 
   RepairCommand() {
@@ -86,7 +91,8 @@ final class RepairCommand implements Callable<Integer> {
             new TreeSet<>(scenarios),
             new TreeSet<>(methods),
             liveRate,
-            profile.getProfile().warmUp, Objects.requireNonNullElse(idleTime, profile.getProfile().warmUp),
+            profile.getProfile().warmUp,
+            Objects.requireNonNullElse(idleTime, profile.getProfile().warmUp),
             missedWrites);
     try (var session =
         new BenchmarkSession(profile.createSessionOptions(output), output::printProgress)) {

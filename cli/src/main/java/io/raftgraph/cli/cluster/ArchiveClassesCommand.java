@@ -1,6 +1,4 @@
 package io.raftgraph.cli.cluster;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.client.Elements;
@@ -18,6 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 
 /** {@code raftgraph admin archive-classes}. See journal/restart.md. */
 @Command(

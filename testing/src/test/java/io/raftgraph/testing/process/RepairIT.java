@@ -96,6 +96,30 @@ class RepairIT {
   }
 
   @Test
+  void segmentTransferSurvivesTheReceiverAndTheLeader() {
+    try (RepairFixture fixture = new RepairFixture(directory, "repair.rate=1MiB")) {
+      TestCluster cluster = fixture.cluster;
+      int leader = cluster.getLeader(0);
+      int receiver = leader % 3 + 1;
+      cluster.killNodes(receiver);
+      fixture.writeVertices(2000);
+
+      cluster.startNodes(receiver);
+      awaitTransferProgress(fixture, receiver);
+      cluster.killNodes(receiver);
+      cluster.startNodes(receiver);
+      awaitTransferProgress(fixture, receiver);
+      cluster.killNodes(leader);
+
+      // This write needs the receiver for its majority.
+      fixture.writeVertices(4);
+      cluster.startNodes(leader);
+      fixture.assertAllReplicasHoldAllWrites();
+      assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
+    }
+  }
+
+  @Test
   void transferEndsAlthoughItsFilesExpireUnderContinuousWrites() {
     try (RepairFixture fixture =
         new RepairFixture(
