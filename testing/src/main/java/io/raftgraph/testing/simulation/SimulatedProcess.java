@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedProcess implements Platform {
   private static final long WALL_CLOCK_START_MS = 1_700_000_000_000L;
   private static final long WAKE_DELAY_NS = 40 * Scheduler.MICROSECOND_NS;
+
+  /** The server pauses a busy loop between cycles, also while a deferred batch waits. */
+  private static final long BUSY_PAUSE_NS = 500 * Scheduler.MICROSECOND_NS;
+
   private static final long NOT_SCHEDULED = Long.MAX_VALUE;
 
   final Machine machine;
@@ -295,7 +299,10 @@ final class SimulatedProcess implements Platform {
 
   private void runCycle(int loopIndex) {
     long idleNs = getLoops().get(loopIndex).runCycle();
-    scheduleCycle(timerTimesNs, loopIndex, Math.max(idleNs, Scheduler.MICROSECOND_NS));
+    scheduleCycle(
+        timerTimesNs,
+        loopIndex,
+        Math.max(idleNs, isBusy ? BUSY_PAUSE_NS : Scheduler.MICROSECOND_NS));
   }
 
   private void writeWalBatch() {
