@@ -1,5 +1,7 @@
 # Compressing bulk entries
 
+Bulk entries are now [packed](packed-entries.md) before zstd.
+
 ## Problem
 
 An import of 8M edges wrote 17.5 GB: two halves of 163 bytes, on three replicas, to the WAL and to a segment. That is 2.2 GB/s

@@ -96,6 +96,35 @@ What did not help:
 - Loading the benchmark's data in time order was considered and not built. The time-ordered file spent 30% of its
   samples in apply, against 33% for the loader's order.
 
+## The second attempt at 1M edges/s
+
+`ImportBenchmark`, in the test sources of `testing`, generates the file described above and times the import from its launch,
+which follows the creation of a `box` cluster at once:
+
+```sh
+bin/raftgraph --version && mvn -q -pl testing -am test-compile
+java $(grep '^--' conf/jvm.options) -cp "$PWD/testing/target/test-classes:$PWD/target/lib/*" \
+  io.raftgraph.testing.bulk.ImportBenchmark /tmp/transfers.csv
+```
+
+The servers' CPUs were saturated during the second pass and idle during the first. Most of the gain came from
+[packed entries](packed-entries.md) and [a cheaper evaluation](write-path.md#a-second-pass). The rest shortens or uses the idle time.
+
+| First pass over 30M rows on 8 cores, from launch | Seconds | CPU seconds |
+|---|--:|--:|
+| Before | 5.7 | 25.6 |
+| A chunk without quotes is split by `indexOf`, and its fields become strings on demand | 4.1-4.4 | 17.3-18.2 |
+| The parsing threads also decode the UTF-8 | 3.7-4.1 | 19.0-20.8 |
+
+The last step was expected to save a second, but the parsing threads became the limit. The JVM's start takes 1.1 s.
+
+**Compilation.** C2 needs 10 s of CPU per node, and the saturated loops starve it: 11.6% of a node's samples ran C1 code. A founding
+node now runs synthetic writes in memory while it is idle. That share fell to 4.4%, and the disk reached its full rate about a
+second sooner. Restarts skip it, because its effect on a rack restart under load was not measured.
+
+Postponing checkpoints until an import ends would save an estimated 5% within the measured time. It was not built: at this size it
+only moves work past the end of the measurement, and it costs memory and restart time.
+
 ## Edge files without vertex files
 
 A Neptune or Neo4j edge names its endpoints without labels. If a command has no vertex file, the label index is now filled

@@ -33,3 +33,11 @@ It assumed that a shard never loses a saved write, but the operator's override d
 
 Batches now carry the history epoch and whether their predecessor was acknowledged, and the target logs a reset.
 `MirrorFailureIT` covers both directions.
+
+## Bulk batches
+
+One request of an import sends about 27 mirrors to each of 63 shards. An entry that small pays a zstd frame, Raft messages and
+cold per-shard state on three replicas. Larger requests would block a loop for longer, and delaying the proposal of an open entry
+would touch the code that assigns log indexes. So the target only delays the calls: they wait for the commit in progress. This was
+measured only together with [packed entries](packed-entries.md), so its own gain is unknown. Raft, mirror and socket code fell
+from 3.9 to 3.2 µs per edge with both.

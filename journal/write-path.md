@@ -73,3 +73,53 @@ validation: 1.5% of the main job, and 7.5% of a bulk load.
 
 Outcomes are per shard, so a reused id is not detected in a shard that the first request did not reach. Detection
 would need a third commit, in a shard chosen by the id, whose failure would then block writes to healthy shards.
+
+## A second pass
+
+The floor for one imported edge, by estimate: six applies of about 10 cache lines each, at the measured 25 ns per overlapped
+miss, are 1.5 µs; the look-ups 0.4 µs; zstd on a warm core 0.7 µs; copies, sockets and files 1.5 µs; and about 10,000
+instructions 3 µs. That is 7 µs, against 23 µs before this pass. The larger changes are in [packed-entries.md](packed-entries.md).
+
+A scratch program ran validation, evaluation, compression, apply and mirrors for 3M imported edges on one thread with 8 shards.
+Builds ran side by side, one to four times each, and times are scaled by the time that building the requests took. Differences
+under 5% are noise.
+
+| ns per edge, cumulative | Validate | Evaluate | Close the entry | Apply both halves once | Evaluate the mirror |
+|---|--:|--:|--:|--:|--:|
+| Start | 610 | 2,010 | 880 | 1,970 | 730 |
+| Packed entries and shorter insertions (closing, apply); no row look-up for a source with edges, no merge for new properties, a flat ring of pending changes (evaluation) | 610 | 1,510 | 1,080 | 1,630 | 690 |
+| Canonical ids not copied (validation); pending in halves indexed only on demand, pending vertices consulted only if the store lacks them (both evaluations) | 560 | 1,410 | 1,080 | 1,550 | 430 |
+| Properties copied once and patched; varints written as one word | 560 | 1,350 | 1,080 | 1,460 | 410 |
+
+With three replicas that is 7.8 µs. The same code takes about 12 µs on a saturated `box`, and the compilers, sockets, files,
+collector, page faults and checkpoints add 7 µs.
+
+| Tried and dropped | Result |
+|---|---|
+| Default inlining, default trap limits, or the serial collector | None beyond noise |
+| Prefetching 96 mutations instead of 32; two hash slots instead of five; second buffers of 256 bytes | None |
+| Loading the pending bucket before the store's look-up, to overlap the misses | None: still 0.7% of a node's samples |
+| Delta blocks of 4 KiB | 9% of an apply, but a look-up in a short list scans twice as much |
+| Writing the client's request identity without a protobuf builder (kept) | 0.27 to 0.25 µs; a third was expected |
+
+The client's unanswered calls moved from a linked hash map, which took 21% of a generator thread at 1.4M writes/s, to blocks of
+128. That change was not profiled again.
+
+### The main job gained nothing
+
+`bench payments --profile box --scale 0.015 --rate 45000 --scenario steady`, with a profiler on three nodes for 8 s. Figures
+are % of samples; there were two runs before and one after.
+
+| Part | Before | After |
+|---|--:|--:|
+| Checking that endpoints exist | 0.90, 0.79 | 0.25 |
+| The rest of the evaluation | 3.41, 3.31 | 3.16 |
+| Outboxes and links | 1.00, 0.85 | 0.85 |
+| The rest of the apply | 8.66, 8.36 | 8.50 |
+| Packing, and unpacking for streams | 0.03, 0.01 | 0.36 |
+| Coordinator and mirror calls | 3.18, 3.32 | 3.76 |
+| Total | 17.2, 16.7 | 16.9 |
+
+Deferring the followers' outboxes was expected to save 0.5%. It replaced three cold lines of an outbox by three of the link and
+the queue of entries. What remains is a chain of cache misses per entry, through the state of its shard and of its pair of shards.
+Not tried: keeping all links and channels of a shard in flat arrays, and prefetching for all entries of a cycle together.
