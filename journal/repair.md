@@ -4,7 +4,7 @@
 
 A replica of 9.4M edges that missed 940,000 writes should be back in 3 s, five times faster than by entry replay, with
 live p99 at most 1.5 times steady and at most 25% of the bytes from the leader. The first design, below, met only
-the last target. [The second](#the-second-design-apply-on-demand) follows it.
+the last target. [The second](#the-second-design-apply-on-demand) and [the third](#the-third-design-whole-ranges) follow it.
 
 ## Design
 
@@ -182,3 +182,77 @@ its 10 s, and the replica's 3 s and the p99 were each missed in one run of three
 The timeouts after a rack's return on 15 machines (`fleet.md`) began when the nodes became ready, not during the transfer. The
 delay of leadership applied only above 2,000 changes per second on a loop, and those loops had about 950. That is an inference from
 the code and the timeline; it was not reproduced.
+
+## The third design: whole ranges
+
+All figures here are from 32-core machines with 4 pinned cores per node. They are faster than the VMs above, so compare only within this section.
+
+### Roofline
+
+Estimates for one replica: 940,000 writes, 1.9M changes, 181 MB of packed log.
+
+| Resource | Time |
+|---|--:|
+| Disk at 1.2 GB/s | 0.15 s |
+| The follower's budget, which starts at 256 MiB/s and grows by a quarter per 50 ms | 0.35 s |
+| Decoding at 150 ns per change, and first touches of 250 MB, on 4 cores | 0.2 s |
+| Partitioning at 70 ns per change, on one loop | 0.13 s |
+
+### Where the time went
+
+A profile of a node with six replicas, 450,000 writes of its own log and 940,000 missed writes each, showed 5 µs of CPU per write:
+
+| Part | Share | Change |
+|---|--:|---|
+| The compiler | 18% | A [class archive](restart.md#a-class-archive) removes the work for class loading |
+| Interpreted and first-tier code, within the other rows | 13% | Less code per entry; recovery verifies segments at a low priority |
+| Outcomes and outboxes on the owner's thread | 10% | One summary per link and run; outcomes are appended in bulk and indexed with the backlog |
+| Buffers of prepared entries, and collection | 10% | The buffers are reused |
+| Decoding records into objects, and encoding them again | 3% | A range stays encoded, and one task verifies and decodes it |
+| Reading the mount table for each direct write | 1.4% | Cached per directory |
+
+That node, with graphs of only 1M edges, a log that is not packed, and no live load. Single runs, in this order; the changes
+in the second row were not measured apart:
+
+| Version | Launch to ready, s | CPU, s |
+|---|--:|--:|
+| Before | 9.7 | 35 |
+| Whole ranges, with deferred outboxes | 6.8 | 24 |
+| With the class archive too | 5.2 | 19 |
+| The same under a profiler | 8.6 | 31 |
+
+Indexing outcomes later moves about 0.1 s per replica into `backlog_ms`. It saves work only for outcomes that expire first.
+
+| Not built | Reason |
+|---|---|
+| A backlog of offsets into the segments | Decoding would only move past the end of the measurement, and make each first read slower |
+| A pool for received ranges | Segments and deferred outboxes share them, so it needs reference counts |
+
+Wrong guess: that loading the target addresses of 32 mutations together would remove the cost of partitioning. Its share went from 6% to 7% of a smaller total.
+
+### Results
+
+`raftgraph bench repair --nodes 3 --shards 1 --rate 1000 --consumers 5 --scenario replica`, commits alternating. Replay ran second in
+each run of 4541631, on 10% more data. That commit also packs entries, which halves the log.
+
+| | Open to current, s | Launch to current, s | Then backlog, s | Leader's bytes | Live p99 ratio |
+|---|--:|--:|--:|--:|--:|
+| a5360a3, all peers | 1.64, 1.13, 1.19 | 4.8, 3.9, 4.4 | 2.7, 2.8, 3.6 | 5 to 12% | 1.88, 1.90, 1.91 |
+| 4541631, all peers | 0.70, 0.85, 0.71 | 2.9, 3.0, 3.1 | 3.0, 3.9, 4.0 | 9 to 14% | 1.44, 1.56, 1.43 |
+| 4541631, replay | 2.58, 2.97, 3.16 | 5.2, 5.4, 5.8 | 1.9, 2.4, 2.9 | 100% | 1.54, 1.70, 1.31 |
+
+Repair is 3.7, 3.5 and 4.4 times faster than replay; **5 times is missed**. Most of the better p99 ratio is a worse baseline: write
+p99 before the launch rose from 2.0-2.6 to 2.8-3.4 ms, and during the repair it fell only from 3.9-4.8 to 4.0-4.1 ms.
+
+Once each, at 5,000 payments/s, with `--shards 6 --method peers --consumers 5 --set checkpoint.rate=400MiB`:
+
+| Run | Open to current | Launch to current | Leader's bytes | p99 ratio of writes, checks |
+|---|--:|--:|--:|--:|
+| `--nodes 6 --scenario rack --set log.retention.size=512MiB`: two nodes with three full replicas each | 4.4 s | 5.9 s | 10% | 1.90, 0.92 |
+| `--nodes 3 --scenario node --scale 0.02 --idle-time 6s`: six replicas, with **a fifth** of the edges and missed writes | 1.9 s | 4.6 s | 11% | 1.82, 1.72 |
+
+Both miss the p99 target. All nodes share one disk there. Direct writes are no longer synced every 2 MiB, and the effect of that
+on WAL latency was not measured. A node with six full replicas was not run again under live load. No run had a violation or a divergent digest.
+
+**For a node, the limit is still the receiver's CPU.** For one replica, the estimates make the sending budget the largest part;
+that run was not profiled. A higher initial rate was not tried, because live latency has no slack.

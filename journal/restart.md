@@ -30,8 +30,8 @@ An empty node on four cores, until it serves, two runs each:
 | `-XX:AOTCache` | 2.0, 2.1 |
 | A dynamic CDS archive | 1.8, 1.7 |
 
-Wrong guess: the AOT cache. With ZGC, JDK 25 archives no heap objects and links no classes in advance. Neither archive is
-used, because 0.4 s does not justify a training run for each installation. Method profiles were not tried.
+Wrong guess: the AOT cache. With ZGC, JDK 25 archives no heap objects and links no classes in advance. Neither archive was
+used at first, because 0.4 s did not justify a training run for each installation. Method profiles were not tried.
 Initializing logging, protobuf and the native libraries on three threads saved about 0.3 s (2.4, 2.3 against 2.1, 2.0).
 
 ## Files
@@ -46,3 +46,27 @@ SIGKILL: `/health/ready` after 6.8, 8.3 and 6.2 s. **The target is missed.** Abo
 of log with code that is not yet compiled. Full replicas with no such log opened 2.5 s after the launch. Normal priority for the
 compiler gave 5.9, 6.9 and 6.4 s, and no gain in a repair. More frequent checkpoints would meet the target, but each writes
 1.2 GB; an incremental checkpoint was not built.
+
+## A class archive
+
+Rejecting the archive for 0.4 s was a mistake, because an empty node hides half of its gain. On a node with data, class loading
+and its compilation take CPU from reading the log. Six replicas with 450,000 writes after each snapshot, on four cores of the
+32-core machine, while each also repaired 940,000 writes; one run each, both with [whole ranges](repair.md#the-third-design-whole-ranges):
+
+| | Listening, s | First four replicas open, s | All open, s | Ready, s |
+|---|--:|--:|--:|--:|
+| Plain | 1.55 | 2.7 | 5.5 | 6.8 |
+| Dynamic CDS archive | 0.79 | 2.2 | 3.0 | 5.2 |
+
+That archive came from the same scenario. `raftgraph admin archive-classes` trains on a new temporary cluster instead. It is an explicit
+step, because a node should not start other listeners by itself. `bench payments` and `bench repair` run it if the archive is missing.
+
+`bench repair` now ends by killing and launching one node (`final_restart_ms`), without live load:
+
+| Replicas | Launch to current, s |
+|---|--:|
+| One full replica, after two trials | 2.8, 3.4, 3.1 |
+| Three full replicas | 3.9 |
+| Six replicas of a fifth of the size | 3.0 |
+
+Six full replicas were not measured again, so the target of 5 s is not confirmed.
