@@ -107,6 +107,16 @@ java $(grep '^--' conf/jvm.options) -cp "$PWD/testing/target/test-classes:$PWD/t
   io.raftgraph.testing.bulk.ImportBenchmark /tmp/transfers.csv
 ```
 
+Each pair of commits ran alternately on an otherwise idle machine. Every run created all 30M edges.
+
+| Commit | Edges/s | Server µs per edge | `a5360a3` on that machine: edges/s | µs |
+|---|---|---|---|---|
+| `8287fda`: packed entries, cheaper evaluation, lazy fields | 991,000; 978,000; 911,000 | 19.6-21.7 | 604,000; 835,000; 833,000 | 23.1-33.2 |
+| `0272a4d`: all changes | 1,016,000; 1,055,000; 1,061,000 | 18.8-19.7 | 613,000; 797,000; 818,000 | 24.0-32.9 |
+
+The first run on each machine was that of `a5360a3`, and probably paid for the first touch of the machine's memory. The target
+is met with a margin of only 2 to 6%, which a contended host removes.
+
 The servers' CPUs were saturated during the second pass and idle during the first. Most of the gain came from
 [packed entries](packed-entries.md) and [a cheaper evaluation](write-path.md#a-second-pass). The rest shortens or uses the idle time.
 

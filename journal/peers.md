@@ -8,6 +8,7 @@ latencies are in ms. `docs/internals/benchmarks.md` has the method.
 |---|---|--:|--:|---|---|
 | Steady payments/s, PostgreSQL 18.6 | `1ed8b31` | 14,000 (all three) | 58,423 (58,423-70,108) | 5x | 4.2x: missed |
 | Vertex writes/s, SOFAJRaft 1.4.1 | `052ce8e` | 657,267 (547,722-657,267) | 1,095,445 (1,095,445-1,200,000) | 2x | 1.7x: missed |
+| The same, with packed log entries | `0272a4d` | 600,000 (380,361-600,000) | 1,440,000 (1,440,000-1,577,440) | 2x | 2.4x: met |
 | Delivery p99 at 10,000 writes/s, etcd 3.4.23 | `2fef6ad` | 11.3 (9.0-18.4) | 4.7 (4.6-6.1) | half | 0.42: met |
 | Delivery p99 at 1,000 writes/s, etcd | `2fef6ad` | 2.8 (2.6-3.5) | 2.2 (1.9-3.0) | half | 0.79: missed |
 | Write outage, nine kills, etcd | `2fef6ad` | 766 (498-1,024) | 66 (7-79) | half | 0.09: met |
@@ -66,7 +67,19 @@ runs gave 237,841 with 1 group, 400,000 with 2, 366,801 with 6 and 282,842 with 
 Wrong guess: SOFAJRaft was expected near 200,000. With one log entry per client batch and one leader per node it does
 three times that.
 
-Not examined: whether the generator's four request threads limit raftgraph's figure.
+The disk limited raftgraph's figure. With [packed entries](packed-entries.md), the same commands gave this for `0272a4d`:
+
+| System | Seed | Trials | Highest |
+|---|--:|---|--:|
+| SOFAJRaft, 3 groups | 255120648 | 500 (28.8, 25.9); 417 (91.6, 34.8); 347 (18.6); 380 (22.0) | 380,361 |
+| | 263612953 | 500 (9.6); 600 (19.2); 720 (64.5, 66.6); 657 (33.0, 82.4) | 600,000 |
+| | 1894963280 | 500 (11.0); 600 (22.8); 720 (41.5, 154); 657 (30.1, 62.0) | 600,000 |
+| raftgraph, 64 shards | 680728495 | 1,200 (10.5); 1,440 (21.9); 1,728 (41.0, 57.6); 1,577 (21.0) | 1,577,440 |
+| | 549168025 | 1,200 (32.1, 11.7); 1,440 (54.8, 20.9); 1,728 (56.1, 33.8); 1,577 (45.6, 52.2) | 1,440,000 |
+| | 95871317 | 1,200 (10.1); 1,440 (36.9, 17.3); 1,728 (31.2, 49.2); 1,577 (47.9, 31.6) | 1,440,000 |
+
+The host was contended during the first run of each side. Against SOFAJRaft's earlier 657,267 the ratio is 2.2. Two of the three
+runs passed 1,440,000 only in their second trial.
 
 ## etcd
 
