@@ -50,5 +50,23 @@ Three 60 s runs with 12M to 18M edges had 99.87 to 99.92% timely checks at 62,00
 A full run examines about 15% more edges per check, and is long enough to meet contention on the host. It also contains a phase that a
 short run ends before. For 20 s or more after catching up, the restarted nodes lead nothing, while the survivors replicate to them again.
 The runs at 50,000 and 52,000/s both collapsed in seconds 213 to 228, with 4 to 5 cores of steal time. I first blamed only the host, but
-equal times suggest that the phase itself causes or invites it. The cause was not separated. Next: return leadership sooner, or let
-the restarted nodes coordinate reads meanwhile.
+equal times suggest that the phase itself causes or invites it.
+
+That guess was wrong too. On a quiet host at 72,000/s, the survivors' loops were 76% busy in that phase, against 71% with the rack down.
+
+## At 80,000 payments/s
+
+Costs are in milliseconds' worth of late checks, of which a full run may have 300. Each figure is one run, so none of the gains is known by itself.
+
+| Finding | Change |
+|---|---|
+| At 90,000/s the run collapsed with all racks up and idle servers. The generator's heap grew under load, and its safepoints waited 35 to 146 ms, probably for page faults | The generator commits its heap before a run. That takes up to 20 s, in which the checkpoints of the bulk load also advance |
+| Elections end 22 ms after the kill, and all shards serve after 44 ms. Yet the kill cost 346 at 78,000/s: the backlog kept the loops saturated for 700 ms, so new requests were late too | A backlog is served only with spare capacity |
+| Cold code took 175 ms of one node's loops in the first half second, about 60 ms of it for consumers' new connections and calls | Consumers wait 50 to 300 ms instead of 0 to 40. With both changes the kill cost 192 at 80,000/s |
+| Writes beyond the 512 that bypass the queue were then probably deferred with the reads: the outage was 324 ms | 2,048 bypass it |
+| A restarted node's first shard cost 0 to 102 | The first compiler tier keeps its normal policy, and a node asks for no shard until its heap has grown, which had paused one for 200 ms |
+| Survivors write to five peers again as soon as the rack is back | A busy node writes to a node that leads nothing only every 3 ms |
+| With a cycle interval of 2.4 ms, one loop per node saturated while the others idled. A loop that skips its pause has short cycles, which counted as spare time | They count as none |
+
+For about 400 ms after a kill, a quarter of the checks are still late. In that time the kernel frees the dead processes' memory, the cache of list
+heads is empty for a third of the shards, and a hundred consumers reconnect. Their shares were not separated.

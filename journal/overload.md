@@ -1,6 +1,6 @@
 # Overload, a cold start under load, and a slow disk
 
-All runs have three nodes and the generator on one 8-core VM. None had a violation.
+Except for one on `box`, all runs have three nodes and the generator on one 8-core VM. None had a violation.
 
 ## Retries
 
@@ -27,6 +27,11 @@ just before 176a54e, single runs:
 So 73% of the offered read work was done. Spread over the 30 s and all 10 s of the timeout, that is at least 18,500 checks' worth a
 second. This counts requests: a check fails if one of its four traversals does, and only 3% of the checks met their 50 ms. The
 nodes stayed within their 2 GB heaps; other memory was not measured. An earlier build at 14,000 and 30,000/s behaved alike.
+
+On `box` at `1fc6c15`, `--rate 160000 --scenario steady --duration 20s --scale 0.01` is twice the rated load. Warm-up included, 21.0M of
+22.4M traversals were answered, which is 94%; 31 answers were beyond the checker's budget. Only 15% of the checks met their 50 ms, which is 24,000 a second.
+The generator's five request threads were 93-100% busy, so that figure includes its own queueing. Each node's resident memory went from 5.9 to 6.5 GB
+while the graph doubled.
 
 ## Power loss of all nodes
 

@@ -49,6 +49,14 @@ over 0.7 ms showed 45 in it, and 784 in encoding requests: each continuation sen
 Stalls of 100 to 280 ms in the first runs had another cause. `cluster start` does not touch the heap in advance, so a runaway's
 allocation grew the heap on an event loop. They ended with a pre-touched heap of fixed size, which the table's runs have.
 
+On `box` at `ff9f28d`, with scale 0.01 and 50,000 payments/s, three seconds without and three with a runaway alternated six times. The runaways
+took 64 steps or enumerated paths, and all 18 ended with `LIMIT_EXCEEDED`. Medians of the seconds' p99, in ms:
+
+| | 64 steps | Paths | 64 steps | Paths | 64 steps | Paths |
+|---|---|---|---|---|---|---|
+| Checks without, with | 12.2, 13.0 | 11.1, 15.3 | 10.0, 10.2 | 11.0, 11.3 | 11.0, 11.0 | 13.4, 11.1 |
+| Writes without, with | 14.7, 16.0 | 14.3, 16.2 | 13.8, 13.9 | 14.0, 14.4 | 13.5, 14.9 | 15.1, 14.5 |
+
 ## Paths on public data
 
 A throwaway script computed answers from the CSV files by breadth-first search over (vertex, time) states, and checked the
