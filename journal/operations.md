@@ -52,6 +52,43 @@ tried, because three replicas would not fit the VM.
 The CLI's time is the JVM's start. Without the class archive a `get` takes 1.2 s, and with it 0.69-0.80 s; the slow first invocation (3.0 s)
 writes the archive. JDK 25's AOT cache gave 0.62-0.67 s in four alternating runs, but takes 5.6 s to create, and was not adopted.
 
+## On `box` at scale 0.05
+
+`bench operations --duration 250ms` at `ff9f28d`, one run, p50 in ms. The first rows ran on cold code, and no operation failed.
+The order is unchanged, and the CLI's start is still the largest gap.
+
+| Operation | Java | gRPC | HTTP | CLI |
+|---|--:|--:|--:|--:|
+| get_vertex | 1.65 | 1.42 | 6.37 | 3309.57 |
+| get_follower | 1.26 | 0.87 | 4.77 | 757.76 |
+| get_edge | 1.17 | 0.71 | 1.99 | 593.92 |
+| recent_payments | 1.24 | 0.84 | 2.46 | 671.74 |
+| transfer_totals | 1.02 | 0.58 | 1.86 | 540.67 |
+| shared_devices | 1.12 | 0.64 | 1.82 | 684.03 |
+| two_hop_transfers | 1.37 | 0.76 | 1.67 | 741.38 |
+| transfer_cycle | 2.21 | 1.26 | 2.58 | 638.98 |
+| shortest_path | 2.19 | 1.67 | 3.06 | 749.57 |
+| subgraph | 2.53 | 1.62 | 3.14 | 671.74 |
+| scan_page | 5.09 | 4.35 | 7.23 | 774.14 |
+| status | 2.96 | 1.70 | 2.50 | 671.74 |
+| stream_latest | 2.67 | 0.83 | 3.54 | 978.94 |
+| stream_earliest | 3932.16 | 3932.16 | 4980.74 | 5832.70 |
+| stream_snapshot | 3522.56 | 3522.56 | 7602.18 | 9043.97 |
+| put_vertex | 1.73 | 1.70 | 3.30 | 745.47 |
+| put_edge | 3.15 | 3.41 | 5.15 | 745.47 |
+| put_1000_edges | 12.16 | 8.64 | 28.54 | 737.28 |
+| delete_edge | 3.31 | 3.17 | 3.12 | 655.36 |
+| delete_vertex | 5.82 | 6.02 | 6.82 | 593.92 |
+| super_degree | 0.40 | 0.49 | 1.10 | 770.05 |
+| super_get_edge | 0.45 | 0.43 | 1.16 | 757.76 |
+| super_newest | 0.72 | 0.56 | 1.26 | 675.84 |
+| super_window | 0.64 | 0.62 | 1.57 | 770.05 |
+| super_page | 2.46 | 2.35 | 8.58 | 819.20 |
+| super_sum_100k | 11.14 | 11.84 | 13.95 | 782.34 |
+| super_sum_all | 387.07 | 370.69 | 366.59 | 1425.41 |
+| super_put_edge | 3.79 | 3.50 | 5.63 | 827.39 |
+| super_delete_edge | 3.41 | 3.87 | 4.80 | 626.69 |
+
 ## Idle CPU
 
 An empty default cluster (3 nodes, 64 shards) on one of those VMs, from 60 s after its start. In three consecutive
