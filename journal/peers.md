@@ -7,6 +7,7 @@ latencies are in ms. `docs/internals/benchmarks.md` has the method.
 | Comparison | Commit | Peer | raftgraph | Target | Result |
 |---|---|--:|--:|---|---|
 | Steady payments/s, PostgreSQL 18.6 | `1ed8b31` | 14,000 (all three) | 58,423 (58,423-70,108) | 5x | 4.2x: missed |
+| The same, with cached list heads | `5878020` | 14,000 (436-14,000) | 100,780 (83,983-100,780) | 5x | 7.2x: met |
 | Vertex writes/s, SOFAJRaft 1.4.1 | `052ce8e` | 657,267 (547,722-657,267) | 1,095,445 (1,095,445-1,200,000) | 2x | 1.7x: missed |
 | The same, with packed log entries | `0272a4d` | 600,000 (380,361-600,000) | 1,440,000 (1,440,000-1,577,440) | 2x | 2.4x: met |
 | Delivery p99 at 10,000 writes/s, etcd 3.4.23 | `2fef6ad` | 11.3 (9.0-18.4) | 4.7 (4.6-6.1) | half | 0.42: met |
@@ -42,6 +43,25 @@ connections, so further tuning of its commit path may raise its figure.
 Commit `1b9de79`, before the second period of speed work, reached 46,265 in two runs on another VM, with its own
 generator (`--side raftgraph --rate 7500 --warm-up 30s --duration 10s`). A third search exceeded its timeout of 200 s and
 gave no figure. So `1ed8b31` gains 1.26x (1.26-1.52x) in steady load.
+
+### With cached list heads
+
+Three systems alternated on a third VM. `a5360a3` had `--rate 15000`, and `5878020` had `--rate 23000`.
+
+| System | Seed | Trials | Highest |
+|---|--:|---|--:|
+| PostgreSQL | 1340638274 | Every rate from 14 down to 0.48 missed the write limit | 436 |
+| | 640333991 | 14 (14/22); 16.8 (89/9, 90/8); 15.3 (34/6, 53/6) | 14,000 |
+| | 782416465 | 14 (14/8); 16.8 (101/11, 107/9); 15.3 (52/11, 61/14) | 14,000 |
+| `a5360a3` | 1530521847 | 60 (19/28); 72 (18/27); 86.4 (21/203, 22/356); 78.9 (19/55, 20/64) | 72,000 |
+| | 1650762241 | 60 (16/19); 72 (21/70, 20/63); 65.7 (20/49) | 65,726 |
+| | 1660973446 | 60 (15/20); 72 (20/41); 86.4 (28/1,012, 26/565); 78.9 (21/261, 25/315) | 72,000 |
+| `5878020` | 1810492384 | 92 (23/44); 110.4 (47/154, 27/88); 100.8 (20/39) | 100,780 |
+| | 881660262 | 92 (67/25, 35/26); 76.7 (88/25, 18/22); 84 (17/22) | 83,983 |
+| | 1869358018 | 92 (20/36); 110.4 (28/647, 28/249); 100.8 (20/64, 19/30) | 100,780 |
+
+The gain over `a5360a3` is 1.40x. It includes the generator's committed heap, because each commit used its own generator. The vCPUs waited
+215, 26 and 22 s during the runs of the first two systems together, and 2 to 4 s during those of the third, which may favor the third.
 
 ## SOFAJRaft
 
