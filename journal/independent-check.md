@@ -78,6 +78,51 @@ On `9e83dc4`, 3,438,265 traversals beside 84,861 writes gave no violation and no
 A data directory of `1b9de79` with 50,000 vertices and 400,000 edges gave an equal export and equal streams in a build
 shortly before `e2339da`. Its resume tokens and its backup worked there too.
 
+## Changes after `a5360a3`
+
+Another model, which also wrote none of the code, extended the recorder. It now compares all properties and timestamps,
+where it had compared only each write's id.
+
+| Feature | Check |
+|---|---|
+| List heads, path plans | A fifth of the reads have the form that heads answer. Traversals of two and three hops must equal some combination of the lists' states during the request. A cycle must consist of such edges, and none that existed throughout may be missed |
+| Packed entries | Values of several types, removed properties, extreme timestamps, labels of up to 244 bytes and 5,600 property names in one request, read from every replica |
+| Deferred outboxes | Two of six nodes are down during writes of 4 KB properties, and three others are then killed in turn |
+| Overrides | All shards are overridden on a survivor that missed 5 s of writes. The others return together, or singly and are killed again. All checks apply to later writes |
+| Admission | Limits of 2 active and 6 pending requests per loop; 9,796 write attempts got `OVERLOADED` in the last run |
+| Upgrade | `a5360a3` runs first, until all nodes are killed or stopped |
+
+The clusters ran on a shared 7-core VM. `45416310` and `0272a4db` have the same server code; the latter ran with a class archive.
+
+| Build | Clusters | Scenarios | Acknowledged writes | Checked reads | Multi-hop and cycle searches | Changes | Violations |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `bf45895` | 9 | 49 | 168,870 | 432,656 | 43,824 | 1,245,209 | finding 11 |
+| `45416310`, `0272a4db` | 10 | 55 | 190,475 | 492,781 | 49,588 | 1,408,901 | none |
+
+Four of the searches had too many combinations and were skipped. Network cuts, power loss, full disks, TLS, consumer groups,
+TTLs, import and backup were not tested, and no graph had more than 55,000 vertices.
+
+The Java check now targets list heads: each request adds six edges to one of 8 vertices and deletes six, and opens or closes
+a cycle. 256 readers, and at the end 8,256, ran while each node was paused and killed. On `0272a4db`, with caches of 8 KiB and
+256 MiB, 5,526,491 traversals and 155,403 cycle searches beside 22,612 writes gave no wrong answer. One answer was flagged
+although it was right: an edge of the setup was still among a list's newest twelve. The setup now writes one more generation,
+and that run was repeated; the totals include both.
+
+Three builds with a deliberate bug show that the load reaches the new code:
+
+| Bug | Violations in one run |
+|---|---|
+| A tenth of the removals from the cache are skipped | 21 reads, 49 multi-hop traversals and 1 cycle search |
+| A reader does not check that its cache entry was overwritten | 161 answers in the Java check; nodes also stopped |
+| A follower drops all deferred entries at each trim | 2 edges whose halves differ |
+
+Reading `OffHeapCache`, `ListHeads`, `ListHeadReader`, `NodeReadHandler` and `LeaderView` found no race. The changes to existing
+fault tests and simulator checks through `0272a4db` keep them as strict as before, except for these:
+
+- The simulated file system now makes a rename durable at a sync of either directory. Only `SnapshotRecycler` renames across
+  directories, and it needs only the removal of the source.
+- One assertion of `QueryLimitsTest` no longer requires that any read times out. Two new tests require each timeout code.
+
 ## Fixed findings
 
 | | Symptom | Cause |
@@ -92,6 +137,8 @@ shortly before `e2339da`. Its resume tokens and its backup worked there too.
 | 8 | `HEAD /health/live` got 404. Unclear errors for an HTTP port in `--address`, too few addresses in `admin init`, and a deleted node directory | |
 | 9 | A restarted node could not bind its peer port, which was in the kernel's ephemeral range | Another node's dial got that port as its source, connected to itself, and took its own hello for the reply. A reply that is not empty now resets the connection |
 | 10 | In a rolling upgrade, an old node stopped at a compressed log entry | The peer protocol had kept its version. Now the builds refuse each other, the upgraded node stays unready, and the old majority goes on serving. Such an upgrade must stop all nodes |
+| 11 | After an override, 146 in halves appeared twice in the stream, although the documents still promised P9 | A source resends its untrimmed mirrors, and the target cannot deduplicate across histories. The behavior remains, and is now documented |
+| 12 | No simulator seed or process fault test read a list head, and no simulated node was ever busy (found by reading the code) | The workload's traversals had no label or limit, and `isBusy` was constant |
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.
@@ -104,3 +151,4 @@ that the application has not read. The test now uses a fixed window.
 - An HTTP client that half-closes its connection gets no response. An oversized body without `Expect: 100-continue` is
   refused only after it has been read.
 - `delete_vertex` of a vertex with edges, and `delete_edges`, return version 0.
+- With clients that drop their gRPC connections, nodes log a Netty stack trace, "Stream closed before write could take place".
