@@ -50,6 +50,9 @@ Two faults were wrong. Overlapping pauses reordered a node's connection events, 
 Four seeds applied a refused write, each with a relay and duplication active: the simulator
 duplicated relayed batches with the calls inside them, which the transport never does.
 
+A third fault was wrong. The first model of a busy node lacked the server's pause between cycles, so a loop spun while a
+deferred batch waited, and three seeds reported a busy loop. The simulated loop now pauses too (a954d82); no check changed.
+
 ## Second reading of those three changes
 
 Read by a model that did not write them.

@@ -44,6 +44,9 @@ change that a later leader read lacks. 64 of 1,000 seeds failed, the first at se
 All eight were planted again at d4c903c, each run until its first failure. In the table's order, the first seeds were
 145, 1, 295, 263, 1, 1, 116 and 1.
 
+The workload at first reached neither compressed entries nor the cache of list heads. It now has bulk writes and neighbor
+reads. A planted cache that never removes a head failed at seed 1 (P2).
+
 The random test of the `raft` module alone missed three planted bugs in 400 seeds: counting a recovering
 follower, committing an earlier term's entry by counting, and the two-replica read shortcut in a group of five.
 Scripted tests cover those cases.
@@ -70,6 +73,10 @@ small at this size. The 300-node rack failure took 1,020 ms instead of 20, which
 | Seeds 1 to 100,000 | 1b9de79 | 0 failed |
 | 50,000 seeds, with override runs; stopped for a fix | b8eb11b | 3 failed, all in override runs |
 | Seeds 1 to 100,000, with 10,000 override runs | 9e83dc4, before its last rebase | 3 failed; see `bugs-consensus.md` |
+| `--focus`: 24,000 override runs, 9,000 with disk damage, 3,000 with membership changes | d4c903c, before its last rebase | 1 override run failed; fixed in 5a1d795 |
+| Seeds 1 to 100,000, with 10,000 override runs: 2.41M faults, 125M requests, 1.62M elections, 31,741 overrides, 363,951 repairs, 183,862 snapshot installs, 9,803 replaced and 302 superseded segments, 2,699 quarantined replicas, 24,411 moves, 3.9M recycled snapshot files | a954d82, before its last rebase, which changed no simulated code | 0 failed |
+| `FaultSoak`, 60 minutes: 1.28M operations, 615 faults, each kind at least 33 times. Nodes had no class archive | 56f1f26 | No violation |
+| `FaultSoak`, 40 minutes: 1.02M operations, 455 faults | d4c903c, before its last rebase | No violation |
 | `FaultSoak`, 60 minutes: 2.22M operations, 990 faults | 176a54e | No violation |
 | `FaultSoak`, 2 x 60 minutes: 2.07M operations, 867 faults | d49c1c6 with the relay connected | No violation |
 | `FaultSoak`, 2 x 32 minutes: 707,000 operations, 323 faults | ba186f3 | No violation |
