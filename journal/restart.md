@@ -68,5 +68,6 @@ step, because a node should not start other listeners by itself. `bench payments
 | One full replica, after two trials | 2.8, 3.4, 3.1 |
 | Three full replicas | 3.9 |
 | Six replicas of a fifth of the size | 3.0 |
+| Six full replicas, with 973,000 entries after their snapshots | 5.1 |
 
-Six full replicas were not measured again, so the target of 5 s is not confirmed.
+The target of 5 s is narrowly missed, in one run.
