@@ -3,6 +3,7 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.graph.store.SnapshotConverter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.ShardLog;
@@ -55,6 +56,10 @@ public final class AppliedState implements AutoCloseable {
    */
   public static AppliedState load(Platform platform, ShardLog log, int shard, int shardCount) {
     SnapshotId snapshotId = log.getSnapshots().getLatest();
+    if (snapshotId != null) {
+      SnapshotConverter.convertFile(
+          platform.getFileSystem(), log.getSnapshots().getPath(snapshotId));
+    }
     AppliedState applied =
         snapshotId == null
             ? createEmpty(shard, shardCount)

@@ -4,34 +4,31 @@ import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.Map;
 import org.agrona.UnsafeApi;
 
 /**
- * One off-heap layer of changes. Each changed list has a set of added records and a set of
- * tombstones. A tombstone cancels exactly one record of an older layer; removing a record of this
- * layer leaves none, so repeated updates of an edge accumulate nothing.
+ * One off-heap layer of changes, with a node for each changed row and list. A list has a set of
+ * added records and a set of tombstones. A tombstone cancels exactly one record of an older layer;
+ * removing a record of this layer leaves none, so repeated updates of an edge accumulate nothing.
+ *
+ * <p>One table holds all nodes by {@link ListId#tableKey}, so the slots of a vertex are adjacent,
+ * with its row first. A node ends with the name of its {@link ListId}.
  *
  * <p>One thread mutates a delta. Once it is frozen, any thread may read it.
  */
 final class Delta {
-  /** The version of a vertex node that only anchors lists, and leaves the row to older layers. */
-  static final long UNCHANGED = -1;
-
-  private static final int VERTEX_VERSION = 0;
-  private static final int VERTEX_PROPERTIES = 8;
-  private static final int VERTEX_FIRST_LIST = 16;
-  private static final int VERTEX_ID = 24;
+  private static final int ROW_VERSION = 0;
+  private static final int ROW_PROPERTIES = 8;
+  private static final int ROW_NAME = 16;
 
   // A list node starts with its set of added records.
   private static final int LIST_TOMBSTONES = RecordSets.SET_BYTES;
-  private static final int LIST_NEXT = LIST_TOMBSTONES + 8;
-  private static final int LIST_TOMBSTONE_COUNT = LIST_NEXT + 8;
-  private static final int LIST_ID = LIST_TOMBSTONE_COUNT + 4;
+  private static final int LIST_TOMBSTONE_COUNT = LIST_TOMBSTONES + 4;
+  private static final int LIST_NAME = LIST_TOMBSTONE_COUNT + 4;
 
-  /** With an id of 32 bytes. A node with a shorter one is followed by enough readable memory. */
-  static final int TYPICAL_VERTEX_NODE_BYTES = VERTEX_ID + Integer.BYTES + 32;
-
-  static final int TYPICAL_LIST_NODE_BYTES = LIST_ID + Integer.BYTES + 32;
+  /** A node with a shorter name is followed by enough readable memory. */
+  private static final int TYPICAL_NAME_BYTES = 32;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -44,46 +41,24 @@ final class Delta {
   long vertexCountChange;
 
   private final OffHeapArena arena = new OffHeapArena();
-  private final OffHeapHashTable vertices = new OffHeapHashTable();
-  private final OffHeapHashTable lists = new OffHeapHashTable();
+  private final NodeArena nodes = new NodeArena(arena);
+  private final OffHeapHashTable table = new OffHeapHashTable();
   private final OffHeapHashTable identities = new OffHeapHashTable();
 
   Delta(SymbolTable labels) {
-    records = new RecordSets(arena, labels, identities);
+    records = new RecordSets(arena, nodes, labels, identities);
     deletedRanges = new DeletedRanges(labels);
-    tombstones = new RecordSets(arena, labels, null);
+    tombstones = new RecordSets(arena, nodes, labels, null);
   }
 
-  /** Returns the version in a vertex node: positive, 0 if deleted, or {@link #UNCHANGED}. */
-  static long getVersion(long vertexNode) {
-    return vertexNode == NULL ? UNCHANGED : UnsafeApi.getLong(vertexNode + VERTEX_VERSION);
+  /** Returns 0 if the row is deleted. */
+  static long getVersion(long rowNode) {
+    return UnsafeApi.getLong(rowNode + ROW_VERSION);
   }
 
-  static WireWriter readVertexId(long vertexNode, WireWriter buffer) {
-    return OffHeapArena.readString(vertexNode + VERTEX_ID, buffer);
-  }
-
-  static WireWriter readProperties(long vertexNode, WireWriter buffer) {
-    long address = UnsafeApi.getLong(vertexNode + VERTEX_PROPERTIES);
+  static WireWriter readProperties(long rowNode, WireWriter buffer) {
+    long address = UnsafeApi.getLong(rowNode + ROW_PROPERTIES);
     return address == NULL ? buffer.clear() : OffHeapArena.readString(address, buffer);
-  }
-
-  static long getFirstList(long vertexNode) {
-    return vertexNode == NULL ? NULL : UnsafeApi.getLong(vertexNode + VERTEX_FIRST_LIST);
-  }
-
-  static long getNextList(long listNode) {
-    return UnsafeApi.getLong(listNode + LIST_NEXT);
-  }
-
-  /** Returns a copy of the list key of {@code listNode}, using {@code buffer} as scratch space. */
-  static Slice copyListKey(long listNode, WireWriter buffer) {
-    byte[] listId = OffHeapArena.readString(listNode + LIST_ID, buffer).array();
-    return Slice.of(Arrays.copyOfRange(listId, Varints.skipDelimited(listId, 0), buffer.size()));
-  }
-
-  static long getTombstoneSet(long listNode) {
-    return listNode == NULL ? NULL : UnsafeApi.getLong(listNode + LIST_TOMBSTONES);
   }
 
   static int getDegreeChange(long listNode) {
@@ -92,46 +67,80 @@ final class Delta {
         : RecordSets.getRecordCount(listNode) - UnsafeApi.getInt(listNode + LIST_TOMBSTONE_COUNT);
   }
 
-  static int getVertexHash(long vertexSlot) {
-    return (int) (OffHeapHashTable.getKey(vertexSlot) >>> Integer.SIZE);
+  static boolean isRowSlot(long slot) {
+    return OffHeapHashTable.getTag(slot) == ListId.ROW_TAG;
   }
 
-  long findVertex(Slice id, int hash) {
-    for (long slot = vertices.findFirst(toVertexKey(hash));
-        slot != NULL;
-        slot = OffHeapHashTable.findNext(slot)) {
-      long node = OffHeapHashTable.getValue(slot);
-      if (OffHeapArena.equalsString(node + VERTEX_ID, id.array(), id.offset(), id.length())) {
-        return node;
-      }
-    }
-    return NULL;
+  long getTombstoneSet(long listNode) {
+    return listNode == NULL ? NULL : nodes.getAddress(UnsafeApi.getInt(listNode + LIST_TOMBSTONES));
   }
 
-  /** Returns the table slot of the first vertex whose hash is at least {@code hash}, or NULL. */
-  long findVertexSlot(int hash) {
-    return vertices.findCeiling(toVertexKey(hash));
+  /** See {@link OffHeapHashTable#findCeilingHash}. */
+  int findCeilingHash(int vertexHash) {
+    return table.findCeilingHash(vertexHash);
+  }
+
+  /** Returns the first table slot of the vertices with {@code vertexHash}, or NULL. */
+  long findFirstSlot(int vertexHash) {
+    return table.findFirstOfHash(vertexHash);
+  }
+
+  /** Returns NULL if {@code slot} is NULL. */
+  long getNode(long slot) {
+    return slot == NULL ? NULL : nodes.getAddress(OffHeapHashTable.getValue(slot));
+  }
+
+  /** Points {@code result} at a copy in {@code buffer} of the vertex id of {@code slot}. */
+  Slice readVertexId(long slot, WireWriter buffer, Slice result) {
+    return Varints.wrapDelimited(OffHeapArena.readString(getName(slot), buffer).array(), 0, result);
+  }
+
+  /** Returns the slot of the row of a vertex, or else of one of its lists, or else NULL. */
+  long findVertexSlot(Slice id, int hash) {
+    return skipOtherVertices(table.findFirstOfHash(hash), id);
+  }
+
+  long findRow(Slice id, int hash) {
+    long slot =
+        skipOtherVertices(table.findFirst(OffHeapHashTable.toKey(hash, ListId.ROW_TAG)), id);
+    return slot != NULL && isRowSlot(slot) ? getNode(slot) : NULL;
   }
 
   long findList(ListId list) {
-    for (long slot = lists.findFirst(list.tableKey);
+    for (long slot = table.findFirst(list.tableKey);
         slot != NULL;
         slot = OffHeapHashTable.findNext(slot)) {
-      long node = OffHeapHashTable.getValue(slot);
-      if (list.hasName(node + LIST_ID)) {
+      long node = getNode(slot);
+      if (list.hasName(node + LIST_NAME)) {
         return node;
       }
     }
     return NULL;
+  }
+
+  /** Adds the net change of degree of each list of a vertex to {@code changes}, by list key. */
+  void addDegreeChanges(Slice id, int hash, WireWriter buffer, Map<Slice, Long> changes) {
+    for (long slot = findVertexSlot(id, hash);
+        slot != NULL;
+        slot = skipOtherVertices(OffHeapHashTable.findNextOfHash(slot), id)) {
+      if (!isRowSlot(slot)) {
+        byte[] name = OffHeapArena.readString(getName(slot), buffer).array();
+        changes.merge(
+            Slice.of(Arrays.copyOfRange(name, Varints.skipDelimited(name, 0), buffer.size())),
+            (long) getDegreeChange(getNode(slot)),
+            Long::sum);
+      }
+    }
   }
 
   /** For prefetching: compares only hashes, because a collision merely loads another list. */
   long findListByHash(ListId list) {
-    return lists.findFirstValue(list.tableKey);
+    return getNode(table.findFirst(list.tableKey));
   }
 
-  void addListSlot(ListId list, CacheLineLoader loader) {
-    lists.addHomeSlot(list.tableKey, loader);
+  /** Adds the table slots of the vertex of {@code list}. */
+  void addSlots(ListId list, CacheLineLoader loader) {
+    table.addHomeSlot(list.tableKey, loader);
   }
 
   /** Returns the node, or NULL. */
@@ -139,23 +148,23 @@ final class Delta {
     long node = findListByHash(list);
     loader.addRange(
         node,
-        LIST_ID + Integer.BYTES + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
+        LIST_NAME + Integer.BYTES + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
     return node;
   }
 
-  void addVertexSlot(int hash, CacheLineLoader loader) {
-    vertices.addHomeSlot(toVertexKey(hash), loader);
-  }
-
-  void addVertexNode(ListId list, CacheLineLoader loader) {
-    loader.addRange(
-        vertices.findFirstValue(toVertexKey(list.vertexHash)),
-        VERTEX_ID + Math.min(list.nameBytes, OffHeapArena.READABLE_PADDING_BYTES));
+  /** Does nothing if {@code slot} is NULL. */
+  void addNode(long slot, CacheLineLoader loader) {
+    if (slot != NULL) {
+      loader.addRange(getNode(slot), getNameOffset(slot) + Integer.BYTES + TYPICAL_NAME_BYTES);
+    }
   }
 
   void setVertex(ListId row, long version, Slice storedProperties) {
-    long node = findOrCreateVertex(row.vertex(), row.vertexHash);
-    long oldProperties = UnsafeApi.getLong(node + VERTEX_PROPERTIES);
+    long node = findRow(row.vertex(), row.vertexHash);
+    if (node == NULL) {
+      node = createNode(row, ROW_NAME);
+    }
+    long oldProperties = UnsafeApi.getLong(node + ROW_PROPERTIES);
     if (oldProperties != NULL) {
       arena.recycleBuffer(oldProperties, Integer.BYTES + UnsafeApi.getInt(oldProperties));
     }
@@ -164,73 +173,79 @@ final class Delta {
       properties = arena.allocateBuffer(OffHeapArena.getStringSize(storedProperties));
       OffHeapArena.writeString(properties, storedProperties);
     }
-    UnsafeApi.putLong(node + VERTEX_PROPERTIES, properties);
-    UnsafeApi.putLong(node + VERTEX_VERSION, version);
+    UnsafeApi.putLong(node + ROW_PROPERTIES, properties);
+    UnsafeApi.putLong(node + ROW_VERSION, version);
   }
 
   /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}. */
   void insertEdge(ListId list, long likelyNode, EdgeRecord record, CacheLineLoader loader) {
     long node =
-        likelyNode != NULL && list.hasName(likelyNode + LIST_ID)
+        likelyNode != NULL && list.hasName(likelyNode + LIST_NAME)
             ? likelyNode
             : findOrCreateList(list);
     records.insert(node, record, loader);
     edgeCountChanges[list.getDirectionOrdinal()]++;
   }
 
-  void removeEdge(ListId list, EdgeRecord position, CacheLineLoader loader) {
-    long node = findOrCreateList(list);
-    if (!records.remove(node, position)) {
-      if (getTombstoneSet(node) == NULL) {
-        UnsafeApi.putLong(node + LIST_TOMBSTONES, arena.allocateNode(RecordSets.SET_BYTES));
-      }
-      tombstones.insert(getTombstoneSet(node), position, loader);
-      // The copy saves a read of the degree one cache miss.
-      UnsafeApi.putInt(
-          node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(getTombstoneSet(node)));
+  /** Returns false if this layer has no record with the identity of {@code position}. */
+  boolean removeRecord(ListId list, EdgeRecord position) {
+    long node = findList(list);
+    if (node == NULL || !records.removeIdentity(node, position)) {
+      return false;
     }
+    edgeCountChanges[list.getDirectionOrdinal()]--;
+    return true;
+  }
+
+  /** Cancels the record of an older layer at {@code position}. */
+  void insertTombstone(ListId list, EdgeRecord position, CacheLineLoader loader) {
+    long node = findOrCreateList(list);
+    if (getTombstoneSet(node) == NULL) {
+      UnsafeApi.putInt(node + LIST_TOMBSTONES, nodes.allocateNode(RecordSets.SET_BYTES));
+    }
+    long set = getTombstoneSet(node);
+    tombstones.insert(set, position, loader);
+    // The copy saves a read of the degree one cache miss.
+    UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(set));
     edgeCountChanges[list.getDirectionOrdinal()]--;
   }
 
   long getAllocatedBytes() {
-    return arena.getAllocatedBytes()
-        + vertices.getAllocatedBytes()
-        + lists.getAllocatedBytes()
-        + identities.getAllocatedBytes();
+    return arena.getAllocatedBytes() + table.getAllocatedBytes() + identities.getAllocatedBytes();
   }
 
-  private long findOrCreateVertex(Slice id, int hash) {
-    long node = findVertex(id, hash);
-    if (node == NULL) {
-      node = arena.allocateNode(VERTEX_ID + OffHeapArena.getStringSize(id));
-      OffHeapArena.writeString(node + VERTEX_ID, id);
-      vertices.insert(toVertexKey(hash), node);
-      UnsafeApi.putLong(node + VERTEX_VERSION, UNCHANGED);
+  /** Returns the first slot from {@code slot} on that has its hash and the vertex {@code id}. */
+  private long skipOtherVertices(long slot, Slice id) {
+    while (slot != NULL && !ListId.hasVertex(getName(slot), id)) {
+      slot = OffHeapHashTable.findNextOfHash(slot);
     }
-    return node;
+    return slot;
   }
 
   private long findOrCreateList(ListId list) {
     long node = findList(list);
-    if (node == NULL) {
-      long vertexNode = findOrCreateVertex(list.vertex(), list.vertexHash);
-      node = arena.allocateNode(LIST_ID + Integer.BYTES + list.nameBytes);
-      list.writeName(node + LIST_ID);
-      lists.insert(list.tableKey, node);
-      UnsafeApi.putLong(node + LIST_NEXT, getFirstList(vertexNode));
-      UnsafeApi.putLong(vertexNode + VERTEX_FIRST_LIST, node);
-    }
+    return node == NULL ? createNode(list, LIST_NAME) : node;
+  }
+
+  private long createNode(ListId id, int nameOffset) {
+    int handle = nodes.allocateNode(nameOffset + Integer.BYTES + id.nameBytes);
+    long node = nodes.getAddress(handle);
+    id.writeName(node + nameOffset);
+    table.insert(id.tableKey, handle);
     return node;
   }
 
-  private static long toVertexKey(int hash) {
-    return ((long) hash << Integer.SIZE) | 1;
+  private long getName(long slot) {
+    return getNode(slot) + getNameOffset(slot);
+  }
+
+  private static int getNameOffset(long slot) {
+    return isRowSlot(slot) ? ROW_NAME : LIST_NAME;
   }
 
   private void free() {
     arena.free();
-    vertices.free();
-    lists.free();
+    table.free();
     identities.free();
   }
 }

@@ -4,26 +4,51 @@ import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 /** Reads a chain of {@link RecordBlocks}. No batch spans two blocks. */
 final class DeltaRecordReader extends RecordReader {
-  /** The assumed size of a record, from which the size of a first batch follows. */
-  static final int TYPICAL_RECORD_BYTES = 64;
+  private static final int MIN_BATCH_BYTES = 128;
 
   private byte[] buffer = new byte[0];
   private long block;
   private int batchOffset;
   private int batchEndOffset;
-  private int maxBatchBytes;
+
+  /** What remains of the caller's estimate. Once it is used up, batches are whole blocks. */
+  private int expectedBytes;
+
+  /** Keeps the compiler from removing the load that prefetches the next descriptor. */
+  @SuppressWarnings("UnusedVariable")
+  private int nextBlockBytes;
 
   DeltaRecordReader open(long firstBlock) {
     return open(firstBlock, 0, Integer.MAX_VALUE);
   }
 
   /** Starts at the record at {@code offset} in the content of {@code firstBlock}. */
-  DeltaRecordReader open(long firstBlock, int offset, int firstBatchBytes) {
+  DeltaRecordReader open(long firstBlock, int offset, int expectedBytes) {
     block = firstBlock;
     batchEndOffset = offset;
-    maxBatchBytes = firstBatchBytes;
+    this.expectedBytes = expectedBytes;
     discardBatch();
     return this;
+  }
+
+  /** Like {@link #next} after {@link #open(long)}, but stays in that block. */
+  boolean nextInBlock() {
+    return record.end < RecordBlocks.getSize(block) && next();
+  }
+
+  /** Searches only {@code searchedBlock} for the identity of {@code position}. */
+  boolean scanBlock(long searchedBlock, EdgeRecord position) {
+    open(searchedBlock);
+    while (nextInBlock()) {
+      if (record.hasIdentityOf(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  long getBlock() {
+    return block;
   }
 
   /** Returns the offset of the current record in the content of its block. */
@@ -44,8 +69,15 @@ final class DeltaRecordReader extends RecordReader {
       batchEndOffset = 0;
     }
     int remainingBytes = RecordBlocks.getSize(block) - batchOffset;
-    copyBatch(Math.min(remainingBytes, maxBatchBytes));
-    if (Varints.skipDelimited(buffer, 0) > maxBatchBytes) {
+    int batchBytes = remainingBytes;
+    if (expectedBytes > 0) {
+      batchBytes = Math.min(remainingBytes, Math.max(expectedBytes, MIN_BATCH_BYTES));
+      expectedBytes -= batchBytes;
+    } else if (RecordBlocks.getNext(block) != NULL) {
+      nextBlockBytes = RecordBlocks.getSize(RecordBlocks.getNext(block));
+    }
+    copyBatch(batchBytes);
+    if (Varints.skipDelimited(buffer, 0) > batchBytes) {
       copyBatch(remainingBytes);
     }
     return true;

@@ -2,17 +2,18 @@ package io.raftgraph.graph.store;
 
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
+import org.agrona.collections.LongArrayList;
+
 /**
  * Loads the nodes and first blocks of a frozen delta ahead of a scan. They were allocated in log
  * order, so each would otherwise be a separate cache miss.
  */
 final class DeltaScanPrefetcher {
   private static final int BATCH_VERTEX_COUNT = 64;
-  private static final int MAX_LISTS_PER_VERTEX = 8;
 
   private final Delta delta;
   private final CacheLineLoader loader = new CacheLineLoader();
-  private final long[] nodes = new long[BATCH_VERTEX_COUNT];
+  private final LongArrayList listNodes = new LongArrayList();
   private int lastLoadedHash = VertexScanner.BEFORE_FIRST;
 
   DeltaScanPrefetcher(Delta delta) {
@@ -24,27 +25,23 @@ final class DeltaScanPrefetcher {
     if (vertexHash < lastLoadedHash) {
       return;
     }
-    int count = 0;
-    while (count < nodes.length && lastLoadedHash < Integer.MAX_VALUE) {
-      long slot = delta.findVertexSlot(lastLoadedHash + 1);
-      lastLoadedHash = slot == NULL ? Integer.MAX_VALUE : Delta.getVertexHash(slot);
-      nodes[count] = slot == NULL ? NULL : OffHeapHashTable.getValue(slot);
-      loader.addRange(nodes[count++], Delta.TYPICAL_VERTEX_NODE_BYTES);
-    }
-    loader.loadAddresses();
-    for (int index = 0; index < count; index++) {
-      nodes[index] = Delta.getFirstList(nodes[index]);
-      loader.addRange(nodes[index], Delta.TYPICAL_LIST_NODE_BYTES);
-    }
-    for (int round = 0; round < MAX_LISTS_PER_VERTEX; round++) {
-      loader.loadAddresses();
-      for (int index = 0; index < count; index++) {
-        if (nodes[index] != NULL) {
-          RecordBlocks.addContent(nodes[index], RecordSets.MAX_BLOCK_BYTES, loader);
-          nodes[index] = Delta.getNextList(nodes[index]);
-          loader.addRange(nodes[index], Delta.TYPICAL_LIST_NODE_BYTES);
+    listNodes.clear();
+    for (int count = 0; count < BATCH_VERTEX_COUNT && lastLoadedHash < Integer.MAX_VALUE; count++) {
+      int hash = delta.findCeilingHash(lastLoadedHash + 1);
+      lastLoadedHash = hash == OffHeapHashTable.NO_HASH ? Integer.MAX_VALUE : hash;
+      for (long slot = delta.findFirstSlot(lastLoadedHash);
+          slot != NULL;
+          slot = OffHeapHashTable.findNextOfHash(slot)) {
+        delta.addNode(slot, loader);
+        if (!Delta.isRowSlot(slot)) {
+          listNodes.addLong(delta.getNode(slot));
         }
       }
+    }
+    loader.loadAddresses();
+
+    for (int index = 0; index < listNodes.size(); index++) {
+      RecordBlocks.addContent(listNodes.getLong(index), RecordSets.MAX_BLOCK_BYTES, loader);
     }
     loader.loadAddresses();
   }

@@ -17,6 +17,8 @@ public final class EdgeCursor {
   private final PositionEncoder positionEncoder = new PositionEncoder();
   private final WireWriter idBuffer = new WireWriter();
   private final WireWriter neighborBuffer = new WireWriter();
+  private final WireWriter neighborKeyBuffer = new WireWriter(0);
+  private final WireWriter keyBuffer = new WireWriter(0);
   private final WireWriter propertiesBuffer = new WireWriter();
 
   private final Slice neighbor = new Slice();
@@ -149,11 +151,11 @@ public final class EdgeCursor {
   }
 
   public Slice neighborKey() {
-    return Varints.wrapDelimited(record.array, record.neighborKeyOffset(), neighborKey);
+    return decodeKey(record.neighborKeyOffset(), neighborKeyBuffer, neighborKey);
   }
 
   public Slice key() {
-    return Varints.wrapDelimited(record.array, record.keyOffset(), key);
+    return decodeKey(record.keyOffset(), keyBuffer, key);
   }
 
   /** Returns the encoded {@code PropertyMap}. */
@@ -177,6 +179,12 @@ public final class EdgeCursor {
   public boolean findProperty(Slice name, PropertyReader result) {
     return PropertyCodec.findProperty(
         record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);
+  }
+
+  private Slice decodeKey(int offset, WireWriter buffer, Slice result) {
+    buffer.clear().reserve(KeyCodec.getLength(record.array, offset) + ShortRanges.MAX_BYTES);
+    return result.wrap(
+        buffer.array(), 0, KeyCodec.decodeKey(record.array, offset, buffer.array(), 0));
   }
 
   private void openList(

@@ -1,6 +1,5 @@
 package io.raftgraph.graph.store;
 
-import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import io.raftgraph.protocol.wire.WireWriter;
@@ -22,6 +21,7 @@ public final class EdgePrefetcher {
 
   private static final int VERTEX_LOOKUP = -1;
   private static final int EDGE_LOOKUP = -2;
+  private static final int TOMBSTONE_BYTES = 256;
   private static final Slice ROW_KEY = new Slice();
 
   private final GraphView[] views = new GraphView[MAX_LIST_COUNT];
@@ -154,17 +154,12 @@ public final class EdgePrefetcher {
 
   private void addSlots(int index) {
     GraphView view = selectRead(index);
-    if (recordCounts[index] == VERTEX_LOOKUP) {
-      for (Delta delta : view.deltas) {
-        delta.addVertexSlot(list.vertexHash, loader);
-      }
-      loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
-      return;
-    }
     for (Delta delta : view.deltas) {
-      delta.addListSlot(list, loader);
+      delta.addSlots(list, loader);
     }
-    if (view.locationCache != null) {
+    if (recordCounts[index] == VERTEX_LOOKUP) {
+      loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
+    } else if (view.locationCache != null) {
       view.locationCache.addEntry(list, loader);
     }
   }
@@ -173,7 +168,7 @@ public final class EdgePrefetcher {
     GraphView view = selectRead(index);
     if (recordCounts[index] == VERTEX_LOOKUP) {
       for (Delta delta : view.deltas) {
-        delta.addVertexNode(list, loader);
+        delta.addNode(delta.findFirstSlot(list.vertexHash), loader);
       }
       loader.addSnapshotHeader(view.getSnapshot(), list.vertexHash);
       return;
@@ -211,14 +206,16 @@ public final class EdgePrefetcher {
       return;
     }
     int byteCount =
-        RecordSets.reachesTime(node, arguments[index]) ? recordCount * TYPICAL_RECORD_BYTES : 0;
+        RecordSets.reachesTime(node, arguments[index])
+            ? RecordSets.estimateBytes(node, recordCount)
+            : 0;
     RecordBlocks.addContent(node, byteCount, loader);
     if (RecordBlocks.getSize(node) < byteCount) {
-      addBlock(RecordBlocks.getNext(node), byteCount);
+      addBlock(RecordBlocks.getNext(node), byteCount - RecordBlocks.getSize(node));
     }
     recordCounts[index] = Math.max(0, recordCount - RecordSets.getRecordCount(node));
     if (recordCounts[index] > 0) {
-      addBlock(Delta.getTombstoneSet(node), MergedListReader.TOMBSTONE_BATCH_BYTES);
+      addBlock(delta.getTombstoneSet(node), TOMBSTONE_BYTES);
     }
   }
 
@@ -242,20 +239,11 @@ public final class EdgePrefetcher {
   private void addSnapshotRecords(int index) {
     SnapshotContent content = views[index].getSnapshot().content;
     int recordCount = recordCounts[index];
-    if (recordCount != EDGE_LOOKUP) {
-      if (recordCount > 0 && location.newestMs >= arguments[index]) {
-        int batchCount = MergedListReader.getSnapshotBatchCount(recordCount, arguments[index]);
-        content.addRange(location.listOffset, location.estimateBytes(batchCount), loader);
-      }
-    } else if (ListIndex.isPresent(location.recordCount)) {
-      int slot =
-          ListIndex.getHomeSlot(arguments[index], ListIndex.getSlotCount(location.recordCount));
-      long tableOffset = location.getIdentityTableOffset(content.listIndex);
-      int entryBits = content.listIndex.getEntryBits(location.recordCount);
-      content.addRange(
-          PackedArrays.getElementOffset(tableOffset, slot, entryBits), 4 * Long.BYTES, loader);
-    } else {
-      content.addRange(location.listOffset, location.estimateBytes(location.recordCount), loader);
+    if (recordCount == EDGE_LOOKUP) {
+      location.addIdentityTargets(content, arguments[index], loader);
+    } else if (recordCount > 0 && location.newestMs >= arguments[index]) {
+      int batchCount = MergedListReader.getSnapshotBatchCount(recordCount, arguments[index]);
+      content.addRange(location.listOffset, location.estimateBytes(batchCount), loader);
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * <pre>
  * record   = length, zigzag timestamp, identity, version, stored properties
- * identity = neighbor label symbol, delimited neighbor key, delimited edge key
+ * identity = neighbor label symbol, neighbor key, edge key; see {@link KeyCodec}
  * </pre>
  *
  * A <em>position</em> is a record that ends after its identity. It serves as a search key and as a
@@ -62,8 +62,8 @@ final class EdgeRecord {
   static void writeIdentity(
       int labelId, Slice label, Slice neighbor, Slice key, WireWriter output) {
     SymbolTable.writeSymbol(labelId, label, output);
-    VertexIds.getKey(neighbor, label).writeDelimited(output);
-    key.writeDelimited(output);
+    KeyCodec.encodeKey(VertexIds.getKey(neighbor, label), output);
+    KeyCodec.encodeKey(key, output);
   }
 
   private void decodeLongHead(int offset) {
@@ -90,11 +90,11 @@ final class EdgeRecord {
   }
 
   int keyOffset() {
-    return Varints.skipDelimited(array, neighborKeyOffset());
+    return KeyCodec.skipKey(array, neighborKeyOffset());
   }
 
   int versionOffset() {
-    return Varints.skipDelimited(array, keyOffset());
+    return KeyCodec.skipKey(array, keyOffset());
   }
 
   int propertiesOffset() {
@@ -151,17 +151,10 @@ final class EdgeRecord {
         return order;
       }
     }
-    int order = compareDelimited(neighborKeyOffset(), other.array, other.neighborKeyOffset());
-    return order != 0 ? order : compareDelimited(keyOffset(), other.array, other.keyOffset());
-  }
-
-  private int compareDelimited(int offset, byte[] otherArray, int otherOffset) {
-    return Arrays.compareUnsigned(
-        array,
-        Varints.skip(array, offset),
-        Varints.skipDelimited(array, offset),
-        otherArray,
-        Varints.skip(otherArray, otherOffset),
-        Varints.skipDelimited(otherArray, otherOffset));
+    int order =
+        KeyCodec.compareKeys(array, neighborKeyOffset(), other.array, other.neighborKeyOffset());
+    return order != 0
+        ? order
+        : KeyCodec.compareKeys(array, keyOffset(), other.array, other.keyOffset());
   }
 }

@@ -22,6 +22,9 @@ public final class EdgeRun implements PropertySource {
 
   private static final int NO_SYMBOL = Integer.MIN_VALUE;
 
+  /** A sum of this many varints of up to 8 bytes cannot overflow. */
+  private static final int MAX_SUMMAND_COUNT = 256;
+
   private final WireWriter nameBuffer = new WireWriter(0);
   private final Slice prefix = new Slice();
   private byte[] array = new byte[0];
@@ -42,7 +45,7 @@ public final class EdgeRun implements PropertySource {
   private int keyOffset;
   private int recordEnd;
   private long timestampMs;
-  private long integerValue;
+  private long sum;
 
   /**
    * Starts after the record of {@code reader}, and ends before a timestamp up to {@code
@@ -75,7 +78,7 @@ public final class EdgeRun implements PropertySource {
   }
 
   long hashIdentity() {
-    int identityOffset = neighborKeyOffset - 2;
+    int identityOffset = neighborKeyOffset - 1;
     return Slice.hash64(array, identityOffset, getVersionOffset() - identityOffset);
   }
 
@@ -83,37 +86,28 @@ public final class EdgeRun implements PropertySource {
     int offset = recordEnd;
     // A batch is followed by padding, so this word and the next exist.
     long word = UnsafeApi.getLong(array, ARRAY_BASE + offset);
-    int end = offset + 1 + (byte) word;
-    if (!EdgeRecord.hasShortHead(word) || end > batchEnd) {
-      return false;
-    }
-    long nextMs = EdgeRecord.decodeTimestamp(word);
-    int symbolOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);
-    int symbolAndLength = UnsafeApi.getShort(array, ARRAY_BASE + symbolOffset);
-    int neighborKeyBytes = symbolAndLength >> Byte.SIZE;
-    if (nextMs <= excludedMs
-        || (byte) symbolAndLength != labelSymbol
-        || neighborKeyBytes <= 0
-        || neighborKeyBytes > maxNeighborKeyBytes) {
+    int neighborOffset = findNeighborKey(offset, word);
+    int keyBytes = neighborOffset < 0 ? 0 : KeyCodec.getLength(array, neighborOffset);
+    if (keyBytes == 0 || keyBytes > maxNeighborKeyBytes) {
       return false;
     }
     recordOffset = offset;
-    neighborKeyOffset = symbolOffset + 2;
-    keyOffset = symbolOffset + 2 + neighborKeyBytes;
-    recordEnd = end;
-    timestampMs = nextMs;
+    neighborKeyOffset = neighborOffset;
+    keyOffset = KeyCodec.skipKey(array, neighborOffset);
+    recordEnd = offset + 1 + (byte) word;
+    timestampMs = EdgeRecord.decodeTimestamp(word);
     return true;
   }
 
   /** Writes the encoded id of the neighbor after its length. */
   public int writeNeighbor(byte[] target, int offset) {
     Objects.checkIndex(offset, target.length - MAX_FIELD_BYTES);
-    int keyBytes = keyOffset - neighborKeyOffset;
+    int keyBytes = KeyCodec.getLength(array, neighborKeyOffset);
     int lengthOffset =
         ShortRanges.copyUnchecked(neighborPrefix, 0, neighborPrefixBytes, target, offset + 1);
     UnsafeApi.putByte(target, ARRAY_BASE + offset, (byte) (neighborPrefixBytes + 1 + keyBytes));
     UnsafeApi.putByte(target, ARRAY_BASE + lengthOffset, (byte) keyBytes);
-    return ShortRanges.copyUnchecked(array, neighborKeyOffset, keyBytes, target, lengthOffset + 1);
+    return KeyCodec.decodeKey(array, neighborKeyOffset, target, lengthOffset + 1);
   }
 
   /** Writes the timestamp as 8 little-endian bytes. */
@@ -131,8 +125,9 @@ public final class EdgeRun implements PropertySource {
 
   /** Writes the edge's key after its length. */
   public int writeKey(byte[] target, int offset) {
-    target[offset] = array[keyOffset];
-    return ShortRanges.appendRange(array, keyOffset + 1, array[keyOffset], target, offset + 1);
+    Objects.checkFromIndexSize(offset, MAX_FIELD_BYTES, target.length);
+    target[offset] = (byte) KeyCodec.getLength(array, keyOffset);
+    return KeyCodec.decodeKey(array, keyOffset, target, offset + 1);
   }
 
   /** Appends the encoded {@code PropertyMap}. */
@@ -146,7 +141,7 @@ public final class EdgeRun implements PropertySource {
         output);
   }
 
-  /** Returns the argument of {@link #findInteger} for the property {@code name}. */
+  /** Returns the argument of {@link #sumIntegers} for the property {@code name}. */
   public int findIntegerSymbol(Slice name) {
     name.writeField(nameBuffer.clear(), Property.NAME_FIELD_NUMBER);
     return 2
@@ -155,23 +150,43 @@ public final class EdgeRun implements PropertySource {
   }
 
   /**
-   * Sets {@link #integerValue}. If it returns false, {@link #findProperty} may still find the name.
+   * Advances over up to {@code maxCount} edges, sets {@link #getSum} to the sum of their property
+   * {@code symbol}, and returns their number. It may stop before the end of the run. The accessors
+   * of the current edge are undefined until {@link #next} returns true.
    */
-  public boolean findInteger(int symbol) {
-    int offset = Varints.skip(array, getVersionOffset());
-    while (offset < recordEnd && array[offset] >= 0 && !SymbolTable.isInline(array, offset)) {
-      if (array[offset] == symbol) {
-        integerValue = CodedInputStream.decodeZigZag64(Varints.readLong(array, offset + 1));
-        return true;
+  public int sumIntegers(int symbol, int maxCount) {
+    byte[] bytes = array;
+    int offset = recordEnd;
+    int countLimit = symbol < 0 ? 0 : Math.min(maxCount, MAX_SUMMAND_COUNT);
+    int count = 0;
+    long total = 0;
+    for (; count < countLimit; count++) {
+      long word = UnsafeApi.getLong(bytes, ARRAY_BASE + offset);
+      int neighborOffset = findNeighborKey(offset, word);
+      if (neighborOffset < 0) {
+        break;
       }
-      int tag = prefixes.getEntryBytes()[prefixes.getEntryOffset(array[offset] / 2 + 1) - 1];
-      offset = PropertyCodec.skipValue(tag, array, offset + 1);
+      int end = offset + 1 + (byte) word;
+      int propertyOffset =
+          Varints.skip(bytes, KeyCodec.skipKey(bytes, KeyCodec.skipKey(bytes, neighborOffset)));
+      if (bytes[propertyOffset] != symbol) {
+        propertyOffset = PropertyCodec.findSymbol(bytes, propertyOffset, end, symbol, prefixes);
+      }
+      long value = UnsafeApi.getLong(bytes, ARRAY_BASE + propertyOffset + 1);
+      if (propertyOffset == end || (~value & Varints.CONTINUATION_BITS) == 0) {
+        break;
+      }
+      total += CodedInputStream.decodeZigZag64(Varints.decodeWord(value));
+      recordOffset = offset;
+      offset = end;
     }
-    return false;
+    recordEnd = offset;
+    sum = total;
+    return count;
   }
 
-  public long integerValue() {
-    return integerValue;
+  public long getSum() {
+    return sum;
   }
 
   @Override
@@ -180,8 +195,21 @@ public final class EdgeRun implements PropertySource {
         array, Varints.skip(array, getVersionOffset()), recordEnd, name, prefixes, result);
   }
 
+  /**
+   * Returns -1 unless the record at {@code offset}, which starts with {@code word}, is in the run.
+   */
+  private int findNeighborKey(int offset, long word) {
+    if (!EdgeRecord.hasShortHead(word)
+        || offset + (byte) word >= batchEnd
+        || EdgeRecord.decodeTimestamp(word) <= excludedMs) {
+      return -1;
+    }
+    int symbolOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);
+    return array[symbolOffset] == labelSymbol ? symbolOffset + 1 : -1;
+  }
+
   private int getVersionOffset() {
-    return keyOffset + 1 + array[keyOffset];
+    return KeyCodec.skipKey(array, keyOffset);
   }
 
   private boolean setNeighborLabel(SymbolTable labels, int id) {

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+import org.agrona.UnsafeApi;
 
 /**
  * A flyweight over the identity of an edge list, with its hashes:
@@ -14,18 +15,21 @@ import io.raftgraph.protocol.wire.WireWriter;
  * An empty list key stands for the row of the vertex.
  */
 final class ListId {
+  static final int ROW_TAG = 0;
+  static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private static final int LIST_TAG_COUNT = (1 << OffHeapHashTable.TAG_BITS) - 1;
   private static final EdgeDirection[] DIRECTIONS = EdgeDirection.values();
   private static final int TABLE_KEY = Integer.BYTES;
   private static final int NAME_SIZE = TABLE_KEY + Long.BYTES;
   private static final int NAME = NAME_SIZE + Integer.BYTES;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   byte[] array = new byte[0];
   int nameOffset;
   int nameBytes;
   int vertexHash;
 
-  /** The key in an {@link OffHeapHashTable}. All lists of a vertex are in one partition. */
+  /** The key in an {@link OffHeapHashTable}: the vertex hash, and a tag for the list key. */
   long tableKey;
 
   private final Slice vertex = new Slice();
@@ -37,6 +41,15 @@ final class ListId {
 
   static Slice getLabel(Slice listKey, SymbolTable labels, Slice result) {
     return labels.resolveSymbol(listKey.array(), listKey.offset() + 1, result);
+  }
+
+  /** Returns whether the name in the off-heap string at {@code address} is of {@code vertex}. */
+  static boolean hasVertex(long address, Slice vertex) {
+    long name = address + Integer.BYTES;
+    long word = UnsafeApi.getLong(name);
+    return Varints.decodeWord(word) == vertex.length()
+        && OffHeapArena.equalsRange(
+            name + Varints.getLength(word), vertex.array(), vertex.offset(), vertex.length());
   }
 
   /** Appends a list id, and returns its offset. */
@@ -96,19 +109,21 @@ final class ListId {
 
   private static int finishId(Slice vertex, int start, int keyOffset, WireWriter output) {
     byte[] array = output.array();
-    int keyBytes = output.size() - keyOffset;
-    long keyHash =
-        keyBytes == 2
-            ? (array[keyOffset + 1] << 1) + array[keyOffset]
-            : Slice.hash64(array, keyOffset, keyBytes);
-    long idHash = vertex.hash64();
-    int vertexHash = VertexIds.toScanHash(idHash);
+    int tag = computeTag(array, keyOffset, output.size() - keyOffset);
+    int vertexHash = VertexIds.hash(vertex);
     ShortRanges.setInt(array, start, vertexHash);
-    ShortRanges.setLong(
-        array,
-        start + TABLE_KEY,
-        OffHeapHashTable.toKey(vertexHash, (idHash + keyHash) * MULTIPLIER));
+    ShortRanges.setLong(array, start + TABLE_KEY, OffHeapHashTable.toKey(vertexHash, tag));
     ShortRanges.setInt(array, start + NAME_SIZE, output.size() - start - NAME);
     return start;
+  }
+
+  /** The lists of the first 64 labels have distinct tags, so their lookups read no other node. */
+  private static int computeTag(byte[] array, int keyOffset, int keyBytes) {
+    if (keyBytes == 2) {
+      return 1 + array[keyOffset] + array[keyOffset + 1];
+    }
+    return keyBytes == 0
+        ? ROW_TAG
+        : 1 + Math.floorMod(Slice.hash64(array, keyOffset, keyBytes), LIST_TAG_COUNT);
   }
 }

@@ -6,45 +6,41 @@ package io.raftgraph.graph.store;
  * relative to the list. The second is a linear-probing table with one entry per record: the block's
  * index plus 1 in the low bits, and bits of the identity's hash in the rest. 0 is an empty slot.
  */
-enum ListIndex {
-  /** Formats 1 and 2: offsets of 64 bits and entries of 32. */
-  FIXED_WIDTH,
-  /** Offsets and entries have only the bits that their list needs. */
-  PACKED;
-
+final class ListIndex {
   static final int BLOCK_RECORDS = 16;
   static final int MAX_UNINDEXED_RECORDS = 64;
 
   /** A lookup of an absent edge passes 12 entries on average, so one in 5 scans a block. */
   private static final int HASH_BITS = 6;
 
+  private ListIndex() {}
+
   static boolean isPresent(int recordCount) {
     return recordCount > MAX_UNINDEXED_RECORDS;
   }
 
-  long getSizeBytes(int recordCount, long recordBytes) {
+  static long getSizeBytes(int recordCount, long recordBytes) {
     return isPresent(recordCount)
         ? getBlockOffsetBytes(recordCount, recordBytes)
             + PackedArrays.getSizeBytes(getSlotCount(recordCount), getEntryBits(recordCount))
         : 0;
   }
 
-  long getBlockOffsetBytes(int recordCount, long recordBytes) {
+  static long getBlockOffsetBytes(int recordCount, long recordBytes) {
     return PackedArrays.getSizeBytes(getBlockCount(recordCount), getOffsetBits(recordBytes));
   }
 
-  int getOffsetBits(long recordBytes) {
-    return this == PACKED ? PackedArrays.getBitLength(recordBytes) : Long.SIZE;
+  static int getOffsetBits(long recordBytes) {
+    return PackedArrays.getBitLength(recordBytes);
   }
 
-  int getEntryBits(int recordCount) {
-    return this == PACKED
-        ? Math.min(PackedArrays.getBitLength(getBlockCount(recordCount)) + HASH_BITS, Integer.SIZE)
-        : Integer.SIZE;
+  static int getEntryBits(int recordCount) {
+    return Math.min(
+        PackedArrays.getBitLength(getBlockCount(recordCount)) + HASH_BITS, Integer.SIZE);
   }
 
   /** Returns the mask of the bits of an entry that hold the hash. */
-  int getHashMask(int recordCount) {
+  static int getHashMask(int recordCount) {
     return (-1 >>> (Integer.SIZE - getEntryBits(recordCount))) & ~getBlockMask(recordCount);
   }
 

@@ -38,8 +38,22 @@ final class ListLocation {
     return (int) Math.min(byteCount, SnapshotRecordReader.MAX_BATCH_BYTES);
   }
 
+  /** Adds the memory that a search for {@code identityHash} touches first. */
+  void addIdentityTargets(SnapshotContent content, long identityHash, CacheLineLoader loader) {
+    if (ListIndex.isPresent(recordCount)) {
+      int slot = ListIndex.getHomeSlot(identityHash, ListIndex.getSlotCount(recordCount));
+      int entryBits = ListIndex.getEntryBits(recordCount);
+      content.addRange(
+          PackedArrays.getElementOffset(getIdentityTableOffset(), slot, entryBits),
+          4 * Long.BYTES,
+          loader);
+    } else {
+      content.addRange(listOffset, estimateBytes(recordCount), loader);
+    }
+  }
+
   /** Returns the offset of the identity table of the list's {@link ListIndex}. */
-  long getIdentityTableOffset(ListIndex layout) {
-    return listOffset + recordBytes + layout.getBlockOffsetBytes(recordCount, recordBytes);
+  long getIdentityTableOffset() {
+    return listOffset + recordBytes + ListIndex.getBlockOffsetBytes(recordCount, recordBytes);
   }
 }

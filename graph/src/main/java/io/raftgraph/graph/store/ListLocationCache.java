@@ -12,7 +12,7 @@ import org.agrona.UnsafeApi;
  * <p>Thread-safe: each entry has a sequence lock, which is odd during a write. Nobody waits for it.
  */
 final class ListLocationCache {
-  private static final int SNAPSHOT_BYTES_PER_CACHE_BYTE = 24;
+  private static final int SNAPSHOT_BYTES_PER_CACHE_BYTE = 16;
   private static final int NARROW_ENTRY_BYTES = 64;
   private static final int WIDE_ENTRY_BYTES = 128;
 
@@ -95,6 +95,7 @@ final class ListLocationCache {
   }
 
   private long getEntry(ListId list) {
-    return address + ((list.tableKey >>> Short.SIZE) & (sizeBytes - entryBytes));
+    return address
+        + (((list.tableKey * ListId.HASH_MULTIPLIER) >>> Integer.SIZE) & (sizeBytes - entryBytes));
   }
 }

@@ -1,6 +1,5 @@
 package io.raftgraph.graph.store;
 
-import static io.raftgraph.graph.store.DeltaRecordReader.TYPICAL_RECORD_BYTES;
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
 
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class MergedListReader {
-  static final int TOMBSTONE_BATCH_BYTES = 256;
+  private static final int TOMBSTONE_BATCH_COUNT = 6;
 
   private static final int MAX_FIRST_BATCH_COUNT = 32;
   private static final int MAX_WINDOW_BATCH_COUNT = 12;
@@ -99,12 +98,7 @@ final class MergedListReader {
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
       long node = RecordSets.reachesTime(listNodes[layer], fromMs) ? listNodes[layer] : NULL;
-      seekSet(
-          deltas[layer].records,
-          node,
-          position,
-          missingCount * TYPICAL_RECORD_BYTES,
-          deltaReaders[2 * layer]);
+      seekSet(deltas[layer].records, node, position, missingCount, deltaReaders[2 * layer]);
       missingCount = Math.max(1, missingCount - RecordSets.getRecordCount(node));
     }
     snapshotBatchCount = getSnapshotBatchCount(missingCount, fromMs);
@@ -128,7 +122,7 @@ final class MergedListReader {
     run.open(view, current, Math.max(otherNewestMs, newestExcludedMs));
   }
 
-  /** Returns the record with the identity of {@code position}, whose timestamp it overwrites. */
+  /** Returns the record with the identity of {@code position}, or null. */
   @Nullable EdgeRecord findIdentity(EdgeRecord position) {
     Delta[] deltas = view.deltas;
     for (int layer = 0; layer < deltas.length; layer++) {
@@ -242,7 +236,7 @@ final class MergedListReader {
           deltas[layer].records,
           listNodes[layer],
           last,
-          MAX_FIRST_BATCH_COUNT * TYPICAL_RECORD_BYTES,
+          MAX_FIRST_BATCH_COUNT,
           deltaReaders[2 * layer]);
     }
     return last;
@@ -264,7 +258,7 @@ final class MergedListReader {
 
   private boolean hasTombstone(RecordReader source) {
     for (int layer = 0; layer < source.layer; layer++) {
-      long set = Delta.getTombstoneSet(listNodes[layer]);
+      long set = view.deltas[layer].getTombstoneSet(listNodes[layer]);
       if (view.deltas[layer].tombstones.findPosition(
           set, source.record, deltaReaders[2 * layer + 1])) {
         return true;
@@ -304,9 +298,9 @@ final class MergedListReader {
     for (int layer = 0; layer < deltas.length; layer++) {
       seekSet(
           deltas[layer].tombstones,
-          Delta.getTombstoneSet(listNodes[layer]),
+          deltas[layer].getTombstoneSet(listNodes[layer]),
           position,
-          TOMBSTONE_BATCH_BYTES,
+          TOMBSTONE_BATCH_COUNT,
           deltaReaders[2 * layer + 1]);
     }
   }
@@ -315,12 +309,12 @@ final class MergedListReader {
       RecordSets sets,
       long set,
       @Nullable EdgeRecord position,
-      int batchBytes,
+      int batchCount,
       DeltaRecordReader reader) {
     reader.hasRecord =
         RecordSets.getRecordCount(set) > 0
             && reader
-                .open(sets.findBlock(set, position), 0, batchBytes)
+                .open(sets.findBlock(set, position), 0, RecordSets.estimateBytes(set, batchCount))
                 .advancePast(position, view.labels);
   }
 

@@ -60,7 +60,7 @@ final class MutationApplier {
         lookupPrefetcher.addVertexLookup(store, list.vertex());
       } else {
         idOffsets[edgeCount++] = offset + 1;
-        delta.addListSlot(list, loader);
+        delta.addSlots(list, loader);
         if (kind != INSERT_EDGE) {
           lookupPrefetcher.addEdgeLookup(store, list, record.wrap(array, list.end()));
         }
@@ -77,9 +77,6 @@ final class MutationApplier {
   private void loadNodes(Delta delta, byte[] array, int edgeCount) {
     for (int index = 0; index < edgeCount; index++) {
       nodes[index] = delta.addListNode(list.wrap(array, idOffsets[index]), loader);
-      if (nodes[index] == NULL) {
-        delta.addVertexSlot(list.vertexHash, loader);
-      }
     }
     loader.loadAddresses();
   }
@@ -87,11 +84,10 @@ final class MutationApplier {
   private void loadBlocks(Delta delta, byte[] array, int edgeCount) {
     int blockCount = 0;
     for (int index = 0; index < edgeCount; index++) {
-      list.wrap(array, idOffsets[index]);
       if (nodes[index] == NULL) {
-        delta.addVertexNode(list, loader);
         continue;
       }
+      list.wrap(array, idOffsets[index]);
       long block =
           delta.records.addInsertionTargets(nodes[index], record.wrap(array, list.end()), loader);
       if (block != NULL) {
@@ -134,11 +130,15 @@ final class MutationApplier {
   }
 
   private void removeExistingEdge(GraphStore store) {
+    EdgeRecord identity = encodePosition(0);
+    if (store.deltas[0].removeRecord(list, identity)) {
+      return;
+    }
     listReader.locate(store, list);
-    EdgeRecord existing = listReader.findIdentity(encodePosition(0));
+    EdgeRecord existing = listReader.findIdentity(identity);
     if (existing != null) {
       listReader.markDeleted(existing);
-      store.deltas[0].removeEdge(list, encodePosition(existing.timestampMs), loader);
+      store.deltas[0].insertTombstone(list, encodePosition(existing.timestampMs), loader);
     }
   }
 

@@ -20,8 +20,8 @@ final class OffHeapArena {
   /** Pairs of address and size. */
   private final LongArrayList chunks = new LongArrayList();
 
-  /** Heads of the lists of recycled buffers, by the base-2 logarithm of their capacity. */
-  private final long[] freeLists = new long[Integer.SIZE];
+  /** Heads of the lists of recycled buffers, by size class. */
+  private final long[] freeLists = new long[2 * Integer.SIZE];
 
   private long position;
   private long limit;
@@ -60,10 +60,11 @@ final class OffHeapArena {
   }
 
   static boolean equalsString(long address, byte[] array, int offset, int length) {
-    if (UnsafeApi.getInt(address) != length) {
-      return false;
-    }
-    long content = address + Integer.BYTES;
+    return UnsafeApi.getInt(address) == length
+        && equalsRange(address + Integer.BYTES, array, offset, length);
+  }
+
+  static boolean equalsRange(long content, byte[] array, int offset, int length) {
     int last = length - Long.BYTES;
     long difference = 0;
     if (last < 0) {
@@ -80,36 +81,31 @@ final class OffHeapArena {
     return UnsafeApi.getLong(content + last) == ShortRanges.getLong(array, offset + last);
   }
 
-  /**
-   * Returns the capacity of the buffer that {@link #allocateBuffer} gives for {@code byteCount}.
-   */
-  static int getBufferCapacity(int byteCount) {
-    return Integer.highestOneBit(Math.max(byteCount, 16) - 1) << 1;
+  /** Returns the class of the buffer that {@link #allocateBuffer} gives for {@code byteCount}. */
+  static int getSizeClass(int byteCount) {
+    int lastOffset = Math.max(byteCount, 16) - 1;
+    int shift = Integer.SIZE - 2 - Integer.numberOfLeadingZeros(lastOffset);
+    return 2 * shift + (lastOffset >>> shift) - 1;
   }
 
-  /** Returns zeroed memory that lives as long as the arena. */
-  long allocateNode(int byteCount) {
-    long address = allocate(byteCount);
-    for (int offset = 0; offset < byteCount; offset += Long.BYTES) {
-      UnsafeApi.putLong(address + offset, 0);
-    }
-    return address;
+  /** Capacities are 16, 24, 32, 48 and so on. Class 0 has none. */
+  static int getCapacity(int sizeClass) {
+    return ((2 + (sizeClass & 1)) << (sizeClass >>> 1)) & -Long.BYTES;
   }
 
   /** Returns uninitialized memory that {@link #recycleBuffer} accepts. */
   long allocateBuffer(int byteCount) {
-    int capacity = getBufferCapacity(byteCount);
-    int sizeClass = Integer.numberOfTrailingZeros(capacity);
+    int sizeClass = getSizeClass(byteCount);
     long address = freeLists[sizeClass];
     if (address == NULL) {
-      return allocate(capacity);
+      return allocate(getCapacity(sizeClass));
     }
     freeLists[sizeClass] = UnsafeApi.getLong(address);
     return address;
   }
 
   void recycleBuffer(long address, int byteCount) {
-    int sizeClass = Integer.numberOfTrailingZeros(getBufferCapacity(byteCount));
+    int sizeClass = getSizeClass(byteCount);
     UnsafeApi.putLong(address, freeLists[sizeClass]);
     freeLists[sizeClass] = address;
   }
@@ -125,7 +121,8 @@ final class OffHeapArena {
     chunks.clear();
   }
 
-  private long allocate(int byteCount) {
+  /** Returns uninitialized memory that lives as long as the arena. */
+  long allocate(int byteCount) {
     long alignedBytes = (byteCount + 7L) & -8;
     if (alignedBytes > limit - position) {
       long chunkBytes =

@@ -17,8 +17,8 @@ import java.util.Arrays;
  * image   = delimited stored properties
  * </pre>
  *
- * Ids and property symbols refer to the entry's own dictionary. Keys and values have the layout of
- * an {@link EdgeRecord}, so a store copies them, and looks up each symbol only once per entry.
+ * Ids and property symbols refer to the entry's own dictionary. Values have the layout of an {@link
+ * EdgeRecord}, so a store copies them, and looks up each symbol only once per entry.
  */
 public final class PackedElement {
   /** The roles of a dictionary entry. The same bytes can have several. */
@@ -35,6 +35,7 @@ public final class PackedElement {
   public long timestampMs;
   public long edgeVersion;
 
+  private final Slice neighborLabel = new Slice();
   private SymbolTable symbols = new SymbolTable();
 
   /** By id and role: the id in the store's dictionary plus 1, or 0 if none is known. */
@@ -51,9 +52,6 @@ public final class PackedElement {
   private int vertexId;
   private int labelId;
   private int neighborId;
-
-  /** The offset of the key of the vertex that was read last, which for an edge is the neighbor. */
-  private int keyOffset;
 
   private int beforeOffset;
   private int afterOffset;
@@ -104,13 +102,11 @@ public final class PackedElement {
   /** Appends the identity of an {@link EdgeRecord}. */
   void writeIdentity(SymbolTable labels, WireWriter output) {
     int index = ROLE_COUNT * neighborId + NEIGHBOR_LABEL;
-    if (storeIds[index] > 0) {
-      writeAfterSymbol(storeIds[index] - 1, keyOffset, key.end(), output);
-    } else {
-      Slice neighborLabel = VertexIds.getLabel(neighbor, new Slice());
-      EdgeRecord.writeIdentity(
-          internSymbol(index, neighborLabel, labels), neighborLabel, neighbor, key, output);
-    }
+    int storeId =
+        storeIds[index] > 0
+            ? storeIds[index] - 1
+            : internSymbol(index, VertexIds.getLabel(neighbor, neighborLabel), labels);
+    EdgeRecord.writeIdentity(storeId, neighborLabel, neighbor, key, output);
   }
 
   /** Appends what {@link PropertyCodec#compress} would for the image after the change. */
@@ -209,7 +205,7 @@ public final class PackedElement {
    */
   private int readVertex(int previousPrefixId, Slice result) {
     int prefixId = readInt();
-    keyOffset = position;
+    int keyOffset = position;
     position = Varints.skipDelimited(array, keyOffset);
     int prefixOffset = symbols.getEntryOffset(prefixId);
     int prefixLength = symbols.getEntryOffset(prefixId + 1) - prefixOffset;

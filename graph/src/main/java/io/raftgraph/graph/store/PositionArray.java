@@ -96,12 +96,7 @@ final class PositionArray {
     if (offset == position.end || array[offset] < 0 || SymbolTable.isInline(array, offset)) {
       return -1;
     }
-    int keyOffset = Varints.skip(array, offset + 1);
-    int keyLength = Varints.readInt(array, offset + 1);
-    long prefix = array[offset];
-    for (int index = 0; index < KEY_PREFIX_BYTES; index++) {
-      prefix = (prefix << Byte.SIZE) | (index < keyLength ? array[keyOffset + index] & 0xFF : 0);
-    }
-    return prefix;
+    return ((long) array[offset] << (KEY_PREFIX_BYTES * Byte.SIZE))
+        | (KeyCodec.readSortWord(array, offset + 1, 0) >>> Byte.SIZE);
   }
 }

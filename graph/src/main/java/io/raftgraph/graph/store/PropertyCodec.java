@@ -94,6 +94,21 @@ final class PropertyCodec {
     return false;
   }
 
+  /**
+   * Returns the offset of the stored property with the one-byte {@code symbol}, or {@code end} if
+   * there is none before a longer symbol.
+   */
+  static int findSymbol(byte[] array, int offset, int end, int symbol, SymbolTable prefixes) {
+    while (offset < end && array[offset] >= 0 && !SymbolTable.isInline(array, offset)) {
+      if (array[offset] == symbol) {
+        return offset;
+      }
+      int tag = prefixes.getEntryBytes()[prefixes.getEntryOffset(array[offset] / 2 + 1) - 1];
+      offset = skipValue(tag, array, offset + 1);
+    }
+    return end;
+  }
+
   static int skipValue(int tag, byte[] array, int offset) {
     return switch (WireFormat.getTagWireType(tag)) {
       case WireFormat.WIRETYPE_VARINT -> Varints.skip(array, offset);

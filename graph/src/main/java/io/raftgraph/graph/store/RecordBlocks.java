@@ -9,11 +9,21 @@ import org.agrona.UnsafeApi;
  * adding the newest record moves nothing. A block is named by the address of its descriptor.
  */
 final class RecordBlocks {
-  static final int DESCRIPTOR_BYTES = 24;
+  static final int DESCRIPTOR_BYTES = 30;
   private static final int BUFFER = 0;
-  private static final int CAPACITY = 8;
-  private static final int SIZE = 12;
-  private static final int NEXT = 16;
+  private static final int NEXT = 8;
+  private static final int SIZE = 16;
+
+  /**
+   * The descriptor's handle. The first block of a set, whose descriptor is embedded, has the handle
+   * of the descriptor that its content will move to.
+   */
+  private static final int ID = 20;
+
+  /** Identifies the block's set, from 1 on. This and the id are 0 until the set has two blocks. */
+  private static final int TREE_NUMBER = 24;
+
+  private static final int SIZE_CLASS = 28;
 
   private RecordBlocks() {}
 
@@ -21,8 +31,21 @@ final class RecordBlocks {
     return UnsafeApi.getInt(block + SIZE);
   }
 
+  static int getId(long block) {
+    return UnsafeApi.getInt(block + ID);
+  }
+
+  static int getTreeNumber(long block) {
+    return UnsafeApi.getInt(block + TREE_NUMBER);
+  }
+
+  static void setIds(long block, int id, int treeNumber) {
+    UnsafeApi.putInt(block + ID, id);
+    UnsafeApi.putInt(block + TREE_NUMBER, treeNumber);
+  }
+
   static int getFreeBytes(long block) {
-    return UnsafeApi.getInt(block + CAPACITY) - getSize(block);
+    return getCapacity(block) - getSize(block);
   }
 
   static long getNext(long block) {
@@ -43,12 +66,11 @@ final class RecordBlocks {
       OffHeapArena arena, long block, int offset, byte[] source, int sourceOffset, int length) {
     int size = getSize(block);
     if (length > getFreeBytes(block)) {
-      int capacity = OffHeapArena.getBufferCapacity(size + length);
+      int capacity = OffHeapArena.getCapacity(OffHeapArena.getSizeClass(size + length));
       long buffer = arena.allocateBuffer(capacity);
       UnsafeApi.copyMemory(getContent(block), buffer + capacity - size, size);
       recycleBuffer(arena, block);
-      UnsafeApi.putLong(block + BUFFER, buffer);
-      UnsafeApi.putInt(block + CAPACITY, capacity);
+      setBuffer(block, buffer, capacity);
     }
     long content = getContent(block);
     if (offset > 0) {
@@ -59,13 +81,13 @@ final class RecordBlocks {
   }
 
   /**
-   * Gives the buffer of {@code source} to the new block {@code target}, and a new one of {@code
-   * capacity} bytes to {@code source}.
+   * Gives the buffer of {@code source}, with its content from {@code offset} on, to the new block
+   * {@code target}, and an empty one of {@code capacity} bytes to {@code source}.
    */
-  static void moveContent(OffHeapArena arena, long source, long target, int capacity) {
-    UnsafeApi.copyMemory(source, target, DESCRIPTOR_BYTES);
-    UnsafeApi.putLong(source + BUFFER, arena.allocateBuffer(capacity));
-    UnsafeApi.putInt(source + CAPACITY, capacity);
+  static void moveSuffix(OffHeapArena arena, long source, int offset, long target, int capacity) {
+    setBuffer(target, UnsafeApi.getLong(source + BUFFER), getCapacity(source));
+    UnsafeApi.putInt(target + SIZE, getSize(source) - offset);
+    setBuffer(source, arena.allocateBuffer(capacity), capacity);
     UnsafeApi.putInt(source + SIZE, 0);
   }
 
@@ -112,7 +134,16 @@ final class RecordBlocks {
   static void recycleBuffer(OffHeapArena arena, long block) {
     long buffer = UnsafeApi.getLong(block + BUFFER);
     if (buffer != NULL) {
-      arena.recycleBuffer(buffer, UnsafeApi.getInt(block + CAPACITY));
+      arena.recycleBuffer(buffer, getCapacity(block));
     }
+  }
+
+  private static int getCapacity(long block) {
+    return OffHeapArena.getCapacity(UnsafeApi.getByte(block + SIZE_CLASS));
+  }
+
+  private static void setBuffer(long block, long buffer, int capacity) {
+    UnsafeApi.putLong(block + BUFFER, buffer);
+    UnsafeApi.putByte(block + SIZE_CLASS, (byte) OffHeapArena.getSizeClass(capacity));
   }
 }

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import static io.raftgraph.graph.store.OffHeapArena.NULL;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,25 +12,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sorted record sets of one delta, each named by its address. A set is a chain of {@link
  * RecordBlocks} and embeds the descriptor of the first. A set that outgrows one block gains a tree
- * over its further blocks and, optionally, entries in an index from identity to timestamp.
+ * over its further blocks and, optionally, entries in an index from identity to block id.
  *
  * <p>Lookups use only the caller's reader, so a frozen delta is safe for concurrent readers.
  */
 final class RecordSets {
-  static final int SET_BYTES = RecordBlocks.DESCRIPTOR_BYTES + 16;
+  static final int SET_BYTES = RecordBlocks.DESCRIPTOR_BYTES + 14;
   static final int MAX_BLOCK_BYTES = 2048;
 
   private static final int SEARCH_BATCH_BYTES = 256;
+  private static final int NO_BLOCK_ID = 0;
+
+  /** The size of the record that was inserted last, from which readers estimate the others. */
+  private static final int LAST_RECORD_BYTES = RecordBlocks.DESCRIPTOR_BYTES;
 
   /** An upper bound of the timestamps of the records and of the tree's keys. */
-  private static final int MAX_TIMESTAMP = RecordBlocks.DESCRIPTOR_BYTES;
+  private static final int MAX_TIMESTAMP = LAST_RECORD_BYTES + 2;
 
   private static final int RECORD_COUNT = MAX_TIMESTAMP + 8;
 
-  /** One more than the index in {@link #trees}, or 0. */
-  private static final int TREE_NUMBER = RECORD_COUNT + 4;
-
   private final OffHeapArena arena;
+  private final NodeArena nodes;
   private final SymbolTable labels;
   private final @Nullable OffHeapHashTable identityIndex;
 
@@ -39,9 +42,15 @@ final class RecordSets {
   private final LongArrayList maxKeyTimestamps = new LongArrayList();
 
   private final DeltaRecordReader mutationReader = new DeltaRecordReader();
+  private final LongArrayList identityKeys = new LongArrayList();
 
-  RecordSets(OffHeapArena arena, SymbolTable labels, @Nullable OffHeapHashTable identityIndex) {
+  RecordSets(
+      OffHeapArena arena,
+      NodeArena nodes,
+      SymbolTable labels,
+      @Nullable OffHeapHashTable identityIndex) {
     this.arena = arena;
+    this.nodes = nodes;
     this.labels = labels;
     this.identityIndex = identityIndex;
   }
@@ -56,6 +65,11 @@ final class RecordSets {
    */
   static boolean reachesTime(long set, long fromMs) {
     return getRecordCount(set) > 0 && UnsafeApi.getLong(set + MAX_TIMESTAMP) >= fromMs;
+  }
+
+  /** Returns the estimated size of {@code recordCount} records of {@code set}. */
+  static int estimateBytes(long set, int recordCount) {
+    return recordCount * UnsafeApi.getShort(set + LAST_RECORD_BYTES) * 17 / 16;
   }
 
   /** Returns the block whose range contains {@code position}, or the first one if it is null. */
@@ -74,18 +88,18 @@ final class RecordSets {
     return !precedesAll(set, position) && findInBlock(findBlock(set, position), position, reader);
   }
 
-  /**
-   * Moves {@code reader} to the record with the identity of {@code position}, if there is one.
-   * Overwrites the timestamp of {@code position}.
-   */
+  /** Moves {@code reader} to the record with the identity of {@code position}, if there is one. */
   boolean findIdentity(long set, EdgeRecord position, DeltaRecordReader reader) {
-    if (!hasTree(set) || identityIndex == null) {
-      return reader.open(set).scanForIdentity(position, Integer.MAX_VALUE);
+    if (!hasTree(set)) {
+      return reader.scanBlock(set, position);
     }
-    long slot = identityIndex.findFirst(getIdentityKey(set, position.hashIdentity()));
+    long slot =
+        requireNonNull(identityIndex).findFirst(getIdentityKey(set, position.hashIdentity()));
     for (; slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
-      position.timestampMs = OffHeapHashTable.getValue(slot);
-      if (findPosition(set, position, reader)) {
+      int blockId = OffHeapHashTable.getValue(slot);
+      long block = blockId == RecordBlocks.getId(set) ? set : nodes.getAddress(blockId);
+      if (RecordBlocks.getTreeNumber(block) == RecordBlocks.getTreeNumber(set)
+          && reader.scanBlock(block, position)) {
         return true;
       }
     }
@@ -135,38 +149,39 @@ final class RecordSets {
       int size = RecordBlocks.getSize(block);
       if (size == 0 || size + record.length() <= MAX_BLOCK_BYTES) {
         RecordBlocks.insertBytes(arena, block, offset, record.array, record.start, record.length());
+        if (identityIndex != null && hasTree(set)) {
+          identityIndex.insert(
+              getIdentityKey(set, record.hashIdentity()), RecordBlocks.getId(block));
+        }
         break;
       }
       if (!hasTree(set)) {
         createTree(set, loader);
       }
-      splitBlock(set, block, offset, record);
+      splitBlock(set, block, offset, record, loader);
     }
     if (isFirst) {
       UnsafeApi.putLong(set + MAX_TIMESTAMP, record.timestampMs);
     }
     UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) + 1);
-    indexIdentity(set, record);
+    UnsafeApi.putShort(set + LAST_RECORD_BYTES, (short) Math.min(record.length(), MAX_BLOCK_BYTES));
   }
 
-  /** Removes the record at {@code position}, and returns whether there was one. */
-  boolean remove(long set, EdgeRecord position) {
-    if (precedesAll(set, position)) {
+  /** Removes the record with the identity of {@code position}; returns whether there was one. */
+  boolean removeIdentity(long set, EdgeRecord position) {
+    if (!findIdentity(set, position, mutationReader)) {
       return false;
     }
-    long block = findBlock(set, position);
-    if (!findInBlock(block, position, mutationReader)) {
-      return false;
-    }
-    RecordBlocks.removeBytes(
-        block, mutationReader.getRecordOffset(), mutationReader.record.length());
+    long block = mutationReader.getBlock();
+    EdgeRecord record = mutationReader.record;
+    RecordBlocks.removeBytes(block, mutationReader.getRecordOffset(), record.length());
     UnsafeApi.putInt(set + RECORD_COUNT, getRecordCount(set) - 1);
     if (identityIndex != null && hasTree(set)) {
-      identityIndex.remove(getIdentityKey(set, position.hashIdentity()), position.timestampMs);
+      identityIndex.remove(getIdentityKey(set, record.hashIdentity()), RecordBlocks.getId(block));
     }
     if (block != set && RecordBlocks.getSize(block) == 0) {
-      getTree(set).removeFloor(position);
-      RecordBlocks.setNext(findBlock(set, position), RecordBlocks.getNext(block));
+      getTree(set).removeFloor(record);
+      RecordBlocks.setNext(findBlock(set, record), RecordBlocks.getNext(block));
       RecordBlocks.recycleBuffer(arena, block);
     }
     return true;
@@ -203,74 +218,101 @@ final class RecordSets {
   }
 
   /** Moves a suffix of {@code block} to a new block, to make room at {@code insertOffset}. */
-  private void splitBlock(long set, long block, int insertOffset, EdgeRecord inserted) {
+  private void splitBlock(
+      long set, long block, int insertOffset, EdgeRecord inserted, CacheLineLoader loader) {
     int size = RecordBlocks.getSize(block);
     EdgeRecord boundary =
-        mutationReader.open(block, 0, insertOffset == 0 ? SEARCH_BATCH_BYTES : size).record;
+        mutationReader.open(block, 0, block == set && insertOffset == 0 ? SEARCH_BATCH_BYTES : size)
+            .record;
     mutationReader.next();
     // Splitting at the insertion point keeps blocks full when records arrive in sorted order.
-    boolean appends =
-        insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size);
-    long newBlock = arena.allocateNode(RecordBlocks.DESCRIPTOR_BYTES);
-    if (insertOffset == 0) {
-      RecordBlocks.moveContent(arena, block, newBlock, MAX_BLOCK_BYTES);
-    } else if (!appends) {
-      while (boundary.start < size / 2 && boundary.end < size) {
-        mutationReader.next();
-      }
-      int movedBytes = size - boundary.start;
-      RecordBlocks.insertBytes(arena, newBlock, 0, boundary.array, boundary.start, movedBytes);
-      RecordBlocks.removeBytes(block, boundary.start, movedBytes);
+    if (insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size)) {
+      addBlock(block, allocateDescriptor(), inserted);
+      return;
     }
-    RecordBlocks.setNext(newBlock, RecordBlocks.getNext(block));
-    RecordBlocks.setNext(block, newBlock);
-    EdgeRecord lowerBound = appends ? inserted : boundary;
-    getTree(set).addBlock(lowerBound, newBlock);
-    int treeIndex = getTreeIndex(set);
+    int minPrefixBytes = block == set ? Math.min(insertOffset, size / 2) : size / 2;
+    while (boundary.start < minPrefixBytes && boundary.end < size) {
+      mutationReader.next();
+    }
+    int prefixBytes = boundary.start;
+    int oldId = RecordBlocks.getId(block);
+    if (block == set) {
+      // The suffix is the larger part, so it keeps the buffer and the id.
+      long newBlock = addBlock(set, oldId, boundary);
+      RecordBlocks.moveSuffix(arena, set, prefixBytes, newBlock, MAX_BLOCK_BYTES);
+      RecordBlocks.setIds(set, allocateDescriptor(), RecordBlocks.getTreeNumber(set));
+      RecordBlocks.insertBytes(arena, set, 0, boundary.array, 0, prefixBytes);
+      indexBlock(set, oldId, loader);
+    } else {
+      long newBlock = addBlock(block, allocateDescriptor(), boundary);
+      RecordBlocks.insertBytes(arena, newBlock, 0, boundary.array, prefixBytes, size - prefixBytes);
+      RecordBlocks.removeBytes(block, prefixBytes, size - prefixBytes);
+      indexBlock(newBlock, oldId, loader);
+    }
+  }
+
+  /**
+   * Links the unused descriptor {@code blockId} after {@code previous}, and returns its address.
+   */
+  private long addBlock(long previous, int blockId, EdgeRecord lowerBound) {
+    long block = nodes.getAddress(blockId);
+    RecordBlocks.setIds(block, blockId, RecordBlocks.getTreeNumber(previous));
+    RecordBlocks.setNext(block, RecordBlocks.getNext(previous));
+    RecordBlocks.setNext(previous, block);
+    getTree(block).addBlock(lowerBound, block);
+    int treeIndex = getTreeIndex(block);
     maxKeyTimestamps.setLong(
         treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs));
+    return block;
+  }
+
+  private int allocateDescriptor() {
+    return nodes.allocateNode(RecordBlocks.DESCRIPTOR_BYTES);
   }
 
   private void createTree(long set, CacheLineLoader loader) {
     trees.add(new BlockTree(labels));
     maxKeyTimestamps.addLong(Long.MIN_VALUE);
-    UnsafeApi.putInt(set + TREE_NUMBER, trees.size());
+    RecordBlocks.setIds(set, allocateDescriptor(), trees.size());
+    indexBlock(set, NO_BLOCK_ID, loader);
+  }
+
+  /** Maps the identities in {@code block} to its id, instead of {@code oldId} or no entry. */
+  private void indexBlock(long block, int oldId, CacheLineLoader loader) {
     if (identityIndex == null) {
       return;
     }
-    long[] keysAndTimestamps = new long[2 * getRecordCount(set)];
-    mutationReader.open(set);
-    for (int index = 0; mutationReader.next(); index += 2) {
-      keysAndTimestamps[index] = getIdentityKey(set, mutationReader.record.hashIdentity());
-      keysAndTimestamps[index + 1] = mutationReader.record.timestampMs;
-      identityIndex.addHomeSlot(keysAndTimestamps[index], loader);
+    identityKeys.clear();
+    mutationReader.open(block);
+    while (mutationReader.nextInBlock()) {
+      long key = getIdentityKey(block, mutationReader.record.hashIdentity());
+      identityKeys.addLong(key);
+      identityIndex.addHomeSlot(key, loader);
     }
     loader.loadAddresses();
-    for (int index = 0; index < keysAndTimestamps.length; index += 2) {
-      identityIndex.insert(keysAndTimestamps[index], keysAndTimestamps[index + 1]);
+    for (int index = 0; index < identityKeys.size(); index++) {
+      if (oldId == NO_BLOCK_ID) {
+        identityIndex.insert(identityKeys.getLong(index), RecordBlocks.getId(block));
+      } else {
+        identityIndex.replaceValue(identityKeys.getLong(index), oldId, RecordBlocks.getId(block));
+      }
     }
   }
 
-  private void indexIdentity(long set, EdgeRecord record) {
-    if (identityIndex != null && hasTree(set)) {
-      identityIndex.insert(getIdentityKey(set, record.hashIdentity()), record.timestampMs);
-    }
-  }
-
-  private static long getIdentityKey(long set, long identityHash) {
-    long treeHash = UnsafeApi.getInt(set + TREE_NUMBER) * 0x9E3779B97F4A7C15L;
-    return OffHeapHashTable.toKey(identityHash + treeHash);
+  private static long getIdentityKey(long block, long identityHash) {
+    return OffHeapHashTable.toKey(
+        identityHash + RecordBlocks.getTreeNumber(block) * ListId.HASH_MULTIPLIER);
   }
 
   private static boolean hasTree(long set) {
-    return UnsafeApi.getInt(set + TREE_NUMBER) != 0;
+    return RecordBlocks.getTreeNumber(set) != 0;
   }
 
-  private BlockTree getTree(long set) {
-    return trees.get(getTreeIndex(set));
+  private BlockTree getTree(long block) {
+    return trees.get(getTreeIndex(block));
   }
 
-  private static int getTreeIndex(long set) {
-    return UnsafeApi.getInt(set + TREE_NUMBER) - 1;
+  private static int getTreeIndex(long block) {
+    return RecordBlocks.getTreeNumber(block) - 1;
   }
 }

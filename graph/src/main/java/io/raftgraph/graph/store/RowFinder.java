@@ -16,10 +16,9 @@ final class RowFinder {
   /** Returns the version of the row, or 0 if it does not exist. */
   long findVersion(GraphView view, Slice id, int hash) {
     for (Delta delta : view.deltas) {
-      rowNode = delta.findVertex(id, hash);
-      long version = Delta.getVersion(rowNode);
-      if (version != Delta.UNCHANGED) {
-        return version;
+      rowNode = delta.findRow(id, hash);
+      if (rowNode != NULL) {
+        return Delta.getVersion(rowNode);
       }
     }
     rowNode = NULL;
@@ -29,9 +28,9 @@ final class RowFinder {
   /** See {@link GraphStore#containsEndpoint}. */
   boolean containsEndpoint(GraphView view, Slice id, int hash) {
     for (Delta delta : view.deltas) {
-      long node = delta.findVertex(id, hash);
-      if (node != NULL) {
-        return Delta.getVersion(node) != 0;
+      long slot = delta.findVertexSlot(id, hash);
+      if (slot != NULL) {
+        return !Delta.isRowSlot(slot) || Delta.getVersion(delta.getNode(slot)) != 0;
       }
     }
     return header.find(view.getSnapshot(), id, hash) && header.version != 0;
@@ -44,8 +43,6 @@ final class RowFinder {
     if (rowNode != NULL) {
       return result.wrap(Delta.readProperties(rowNode, buffer));
     }
-    int length = (int) (header.endOffset - header.propertiesOffset);
-    int index = window.loadRange(view.getSnapshot().content, header.propertiesOffset, length);
-    return result.wrap(window.array(), index, length);
+    return header.readProperties(view.getSnapshot(), window, result);
   }
 }

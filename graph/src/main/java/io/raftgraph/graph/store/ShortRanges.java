@@ -33,6 +33,11 @@ public final class ShortRanges {
     return UnsafeApi.getLong(array, getCheckedOffset(array, offset, Long.BYTES));
   }
 
+  /** Like {@link #getLong}, but bytes after the end of {@code array} are 0. */
+  static long getPaddedLong(byte[] array, int offset) {
+    return offset <= array.length - Long.BYTES ? getLong(array, offset) : getTail(array, offset);
+  }
+
   public static void setLong(byte[] array, int offset, long value) {
     UnsafeApi.putLong(array, getCheckedOffset(array, offset, Long.BYTES), value);
   }
@@ -85,6 +90,14 @@ public final class ShortRanges {
     long rightStart = getCheckedOffset(right, rightOffset, length);
     return getFirstWord(left, leftStart, length) == getFirstWord(right, rightStart, length)
         && getLastWord(left, leftStart, length) == getLastWord(right, rightStart, length);
+  }
+
+  private static long getTail(byte[] array, int offset) {
+    long word = 0;
+    for (int index = array.length - 1; index >= offset; index--) {
+      word = (word << Byte.SIZE) | (array[index] & 0xFF);
+    }
+    return word;
   }
 
   private static void copyTwoWords(byte[] source, int offset, byte[] target, int targetOffset) {

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.io.InputStream;
@@ -17,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshot extends GraphView {
   /** Opening does not verify the version, so any two versions must differ in at least two bits. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 7;
 
-  static final Snapshot EMPTY =
-      new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty(), Runnable::run, () -> {});
+  static final Snapshot EMPTY = new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty());
 
   final SnapshotContent content;
   final SnapshotFooter footer;
@@ -29,12 +29,18 @@ public final class Snapshot extends GraphView {
   private final ReferenceCount references;
   private volatile Runnable releaseListener = () -> {};
 
+  /** Views {@code content}, which the caller keeps mapped. */
+  Snapshot(SnapshotContent content, SnapshotFooter footer) {
+    this(content, footer, Runnable::run, () -> {});
+  }
+
   private Snapshot(
       SnapshotContent content, SnapshotFooter footer, Executor executor, Runnable unmap) {
     super(new Delta[0], footer.labels(), footer.propertyPrefixes());
     this.content = content;
     this.footer = footer;
-    vertexSlotBytes = VertexTable.getSlotBytes(content.listIndex, footer.tableOffset());
+    vertexSlotBytes =
+        VertexTable.getSlotBytes(content.hasFixedWidthIndexes(), footer.tableOffset());
     references =
         new ReferenceCount(
             () ->
@@ -47,7 +53,7 @@ public final class Snapshot extends GraphView {
 
   /**
    * Opens what a {@link SnapshotWriter} wrote, with one reference that the caller owns. {@code
-   * file} need not be verified.
+   * file} need not be verified. One of an earlier format needs {@link SnapshotConverter} first.
    *
    * @param unmap runs on the thread that releases the last reference, or at once if opening fails
    */
@@ -62,6 +68,10 @@ public final class Snapshot extends GraphView {
   public static Snapshot open(ChecksummedFile file, Executor executor, Runnable unmap) {
     try {
       SnapshotContent content = SnapshotContent.open(file);
+      if (content.formatVersion != FORMAT_VERSION) {
+        throw new MalformedDataException(
+            "snapshot format " + content.formatVersion + " must be converted before it is opened");
+      }
       return new Snapshot(content, SnapshotFooter.readFrom(content), executor, unmap);
     } catch (RuntimeException e) {
       unmap.run();
@@ -88,8 +98,9 @@ public final class Snapshot extends GraphView {
     releaseListener = listener;
   }
 
+  /** Returns the size of the body and its checksums. */
   public long getSizeBytes() {
-    return content.sizeBytes;
+    return content.sizeBytes + SnapshotContent.getChecksumBytes(content.sizeBytes);
   }
 
   /** Returns the damage that a read on any thread has found, or null. */

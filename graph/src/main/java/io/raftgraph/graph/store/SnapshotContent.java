@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * time, so bytes are used only after they were copied to the heap and verified there. Thread-safe.
  *
  * <pre>
- * format 4 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
- * format 2 = the same, with an earlier {@link ListIndex} in the body
+ * format 7 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
+ * format 2 and 4 = the same, with an earlier body; see {@link SnapshotConverter}
  * format 1 = body of format 2, version:i32, magic:i32
  * </pre>
  *
@@ -33,6 +33,7 @@ final class SnapshotContent {
 
   private static final int FORMAT_WITHOUT_CHECKSUMS = 1;
   private static final int FORMAT_WITH_FIXED_WIDTH_INDEXES = 2;
+  private static final int FORMAT_WITH_DELIMITED_KEYS = 4;
   private static final int VERSION_AND_MAGIC_BYTES = 2 * Integer.BYTES;
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -40,7 +41,7 @@ final class SnapshotContent {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   final long sizeBytes;
-  final ListIndex listIndex;
+  final int formatVersion;
 
   private final long address;
   private final long checksumsAddress;
@@ -54,8 +55,7 @@ final class SnapshotContent {
 
   private SnapshotContent(String path, int version, MemorySegment body, MemorySegment checksums) {
     this.path = path;
-    listIndex =
-        version <= FORMAT_WITH_FIXED_WIDTH_INDEXES ? ListIndex.FIXED_WIDTH : ListIndex.PACKED;
+    formatVersion = version;
     segments = List.of(body, checksums);
     sizeBytes = body.byteSize();
     address = body.address();
@@ -79,7 +79,7 @@ final class SnapshotContent {
     }
     if (version != Snapshot.FORMAT_VERSION) {
       file.verify();
-      if (version != FORMAT_WITH_FIXED_WIDTH_INDEXES) {
+      if (version != FORMAT_WITH_FIXED_WIDTH_INDEXES && version != FORMAT_WITH_DELIMITED_KEYS) {
         throw new MalformedDataException(
             "snapshot format " + version + " is unknown to this release");
       }
@@ -91,6 +91,10 @@ final class SnapshotContent {
     }
     return new SnapshotContent(
         file.path(), version, content.asSlice(0, bodyBytes), content.asSlice(bodyBytes));
+  }
+
+  boolean hasFixedWidthIndexes() {
+    return formatVersion <= FORMAT_WITH_FIXED_WIDTH_INDEXES;
   }
 
   /** Returns the last mismatch that a read found, or null. */
@@ -166,7 +170,7 @@ final class SnapshotContent {
     return mismatch;
   }
 
-  private static long getChecksumBytes(long bodyBytes) {
+  static long getChecksumBytes(long bodyBytes) {
     return Math.ceilDiv(bodyBytes, UNIT_BYTES) * Integer.BYTES;
   }
 

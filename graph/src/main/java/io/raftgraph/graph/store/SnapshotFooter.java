@@ -50,7 +50,8 @@ record SnapshotFooter(
             new TreeMap<>());
     content.checkRange(
         footer.tableOffset,
-        (long) footer.slotCount * VertexTable.getSlotBytes(content.listIndex, footer.tableOffset));
+        (long) footer.slotCount
+            * VertexTable.getSlotBytes(content.hasFixedWidthIndexes(), footer.tableOffset));
     while (input.hasRemaining()) {
       String name = input.readString();
       Extent extent = new Extent(input.readVarint(), input.readVarint());

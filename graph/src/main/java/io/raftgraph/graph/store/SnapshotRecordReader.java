@@ -41,6 +41,9 @@ final class SnapshotRecordReader extends RecordReader {
    * returns true.
    */
   boolean skipPages(DeletedPages deletedPages) {
+    if (!ListIndex.isPresent(list.recordCount)) {
+      return false;
+    }
     long offset = getRecordOffset();
     long runEnd = deletedPages.findLivePage(offset);
     if (runEnd - offset <= DeletedPages.PAGE_BYTES) {
@@ -86,9 +89,9 @@ final class SnapshotRecordReader extends RecordReader {
       return scanForIdentity(position, list.recordCount);
     }
     long hash = position.hashIdentity();
-    long tableOffset = list.getIdentityTableOffset(content.listIndex);
-    int entryBits = content.listIndex.getEntryBits(list.recordCount);
-    int hashMask = content.listIndex.getHashMask(list.recordCount);
+    long tableOffset = list.getIdentityTableOffset();
+    int entryBits = ListIndex.getEntryBits(list.recordCount);
+    int hashMask = ListIndex.getHashMask(list.recordCount);
     int slotCount = ListIndex.getSlotCount(list.recordCount);
     int blockMask = ListIndex.getBlockMask(list.recordCount);
     int slot = ListIndex.getHomeSlot(hash, slotCount);
@@ -135,7 +138,7 @@ final class SnapshotRecordReader extends RecordReader {
 
   private long getBlockOffset(int block) {
     long indexOffset = list.listOffset + list.recordBytes;
-    int offsetBits = content.listIndex.getOffsetBits(list.recordBytes);
+    int offsetBits = ListIndex.getOffsetBits(list.recordBytes);
     return list.listOffset
         + PackedArrays.readElement(content, window, indexOffset, block, offsetBits);
   }

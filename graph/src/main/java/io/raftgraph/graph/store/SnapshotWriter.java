@@ -83,12 +83,9 @@ public final class SnapshotWriter {
   private Phase findChangedVertex() {
     int previousHash = hasChangedVertex ? changedVertices.hash : VertexScanner.BEFORE_FIRST;
     prefetchers.forEach(prefetcher -> prefetcher.advanceTo(previousHash));
-    // Every vertex of an earlier format is rewritten, so that all replicas write the same bytes.
-    Snapshot outdatedSnapshot =
-        oldSnapshot.content.listIndex == ListIndex.PACKED ? Snapshot.EMPTY : oldSnapshot;
     hasChangedVertex =
         changedVertices.findSuccessor(
-            source.deltas, outdatedSnapshot, previousHash, vertexMerger.getId());
+            source.deltas, Snapshot.EMPTY, previousHash, vertexMerger.getId());
     long displacement = output.getPosition() - oldOffset;
     oldSlot = oldTable.skipEmptySlots(oldSlot);
     while (oldSlot < oldTable.slotCount && precedesChangedVertex(oldSlot)) {
@@ -136,6 +133,17 @@ public final class SnapshotWriter {
   }
 
   private Phase writeFooter() throws IOException {
+    finishSnapshot(source, table, sections, output);
+    return Phase.COMPLETE;
+  }
+
+  /** Writes all that follows the vertices. */
+  static void finishSnapshot(
+      GraphView source,
+      VertexTableWriter table,
+      SortedMap<String, SnapshotSection> sections,
+      SnapshotOutput output)
+      throws IOException {
     long tableOffset = output.getPosition();
     int slotCount = table.writeTo(output);
     SortedMap<String, SnapshotFooter.Extent> extents = new TreeMap<>();
@@ -157,6 +165,5 @@ public final class SnapshotWriter {
             extents)
         .writeTo(output.buffer);
     output.finishContent();
-    return Phase.COMPLETE;
   }
 }

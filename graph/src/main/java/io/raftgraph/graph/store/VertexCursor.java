@@ -1,7 +1,5 @@
 package io.raftgraph.graph.store;
 
-import static io.raftgraph.graph.store.OffHeapArena.NULL;
-
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -127,11 +125,7 @@ public final class VertexCursor {
     view.applyQueueFor(hash, true);
     SortedMap<Slice, Long> changes = new TreeMap<>();
     for (Delta delta : view.deltas) {
-      long list = Delta.getFirstList(delta.findVertex(id, hash));
-      for (; list != NULL; list = Delta.getNextList(list)) {
-        changes.merge(
-            Delta.copyListKey(list, storedBuffer), (long) Delta.getDegreeChange(list), Long::sum);
-      }
+      delta.addDegreeChanges(id, hash, storedBuffer, changes);
     }
     return changes;
   }

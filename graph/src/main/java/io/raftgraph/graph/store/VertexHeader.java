@@ -36,7 +36,6 @@ final class VertexHeader {
   private final WireReader input = new WireReader();
   private final VertexTable table = new VertexTable();
   private final SnapshotWindow window = new SnapshotWindow();
-  private ListIndex listIndex = ListIndex.PACKED;
   private int entriesOffset;
   private int entriesBytes;
 
@@ -53,7 +52,6 @@ final class VertexHeader {
 
   VertexHeader load(Snapshot snapshot, long offset) {
     SnapshotContent content = snapshot.content;
-    listIndex = content.listIndex;
     int index =
         window.loadRange(
             content, offset, (int) Math.min(FIRST_READ_BYTES, content.sizeBytes - offset));
@@ -68,6 +66,13 @@ final class VertexHeader {
     entriesOffset = input.position();
     entriesBytes = input.remaining();
     return this;
+  }
+
+  /** Points {@code result} at a copy in {@code target} of the stored properties. */
+  Slice readProperties(Snapshot snapshot, SnapshotWindow target, Slice result) {
+    int length = (int) (endOffset - propertiesOffset);
+    int index = target.loadRange(snapshot.content, propertiesOffset, length);
+    return result.wrap(target.array(), index, length);
   }
 
   void rewindLists() {
@@ -100,6 +105,6 @@ final class VertexHeader {
 
   /** Returns the size of the current list, with its index. */
   long getListBytes() {
-    return recordBytes + listIndex.getSizeBytes(recordCount, recordBytes);
+    return recordBytes + ListIndex.getSizeBytes(recordCount, recordBytes);
   }
 }

@@ -48,11 +48,7 @@ public final class VertexIds {
    * because shard routing fixes the high ones.
    */
   static int hash(Slice id) {
-    return toScanHash(id.hash64());
-  }
-
-  static int toScanHash(long idHash) {
-    return (int) idHash & Integer.MAX_VALUE;
+    return (int) id.hash64() & Integer.MAX_VALUE;
   }
 
   private static boolean hasLabel(Slice id) {

@@ -36,20 +36,23 @@ final class VertexScanner {
   }
 
   private void searchDelta(Delta delta) {
-    long slot = delta.findVertexSlot(Math.max(previousHash, 0));
-    offerDeltaVertices(slot);
-    if (slot != NULL
-        && Delta.getVertexHash(slot) == previousHash
-        && previousHash < Integer.MAX_VALUE) {
-      offerDeltaVertices(delta.findVertexSlot(previousHash + 1));
+    if (previousHash != BEFORE_FIRST) {
+      offerDeltaVertices(delta, previousHash);
+    }
+    int nextHash =
+        previousHash == Integer.MAX_VALUE
+            ? OffHeapHashTable.NO_HASH
+            : delta.findCeilingHash(previousHash + 1);
+    if (nextHash != OffHeapHashTable.NO_HASH) {
+      offerDeltaVertices(delta, nextHash);
     }
   }
 
-  /** Offers all vertices that have the hash of {@code firstSlot}. */
-  private void offerDeltaVertices(long firstSlot) {
-    for (long slot = firstSlot; slot != NULL; slot = OffHeapHashTable.findNext(slot)) {
-      Delta.readVertexId(OffHeapHashTable.getValue(slot), candidateBuffer);
-      offerCandidate(Delta.getVertexHash(slot), candidate.wrap(candidateBuffer));
+  private void offerDeltaVertices(Delta delta, int vertexHash) {
+    for (long slot = delta.findFirstSlot(vertexHash);
+        slot != NULL;
+        slot = OffHeapHashTable.findNextOfHash(slot)) {
+      offerCandidate(vertexHash, delta.readVertexId(slot, candidateBuffer, candidate));
     }
   }
 

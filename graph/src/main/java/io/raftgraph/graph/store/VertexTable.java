@@ -16,8 +16,8 @@ final class VertexTable {
   private int slotBytes;
 
   /** A slot is an int hash followed by the header offset, which is an unsigned int or a long. */
-  static int getSlotBytes(ListIndex layout, long tableOffset) {
-    boolean hasIntOffsets = layout == ListIndex.PACKED && tableOffset >>> Integer.SIZE == 0;
+  static int getSlotBytes(boolean hasFixedWidth, long tableOffset) {
+    boolean hasIntOffsets = !hasFixedWidth && tableOffset >>> Integer.SIZE == 0;
     return Integer.BYTES + (hasIntOffsets ? Integer.BYTES : Long.BYTES);
   }
 

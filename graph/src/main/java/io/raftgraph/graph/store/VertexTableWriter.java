@@ -21,7 +21,7 @@ final class VertexTableWriter {
   /** Writes the table, and returns its number of slots. */
   int writeTo(SnapshotOutput output) throws IOException {
     int homeSlotCount = getHomeSlotCount();
-    int slotBytes = VertexTable.getSlotBytes(ListIndex.PACKED, output.getPosition());
+    int slotBytes = VertexTable.getSlotBytes(/* hasFixedWidth= */ false, output.getPosition());
     int slotCount = 0;
     for (int index = 0; index < hashes.size(); slotCount++) {
       int slotEnd = output.buffer.size() + slotBytes;

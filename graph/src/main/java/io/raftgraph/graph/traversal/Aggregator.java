@@ -92,16 +92,15 @@ public final class Aggregator {
   /** Adds up to {@code maxCount} edges of {@code run} to group 0, and returns their number. */
   int addRun(EdgeRun run, int maxCount) {
     boolean hasOnlyOneSum = groupSlots == 1 + SUM_SLOTS && sumNames.size() == 1;
-    int symbol = hasOnlyOneSum ? run.findIntegerSymbol(sumNames.get(0)) : -1;
-    int slot = getFirstSlot(0);
     int count = 0;
+    if (hasOnlyOneSum) {
+      count = run.sumIntegers(run.findIntegerSymbol(sumNames.get(0)), maxCount);
+      int slot = getFirstSlot(0);
+      state[slot] += count;
+      addInteger(slot + 1, run.getSum(), run.getSum() >> 63);
+    }
     for (; count < maxCount && run.next(); count++) {
-      if (hasOnlyOneSum && run.findInteger(symbol)) {
-        state[slot]++;
-        addInteger(slot + 1, run.integerValue(), run.integerValue() >> 63);
-      } else {
-        addEdge(0, run);
-      }
+      addEdge(0, run);
     }
     return count;
   }

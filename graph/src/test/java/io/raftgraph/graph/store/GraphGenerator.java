@@ -22,6 +22,11 @@ final class GraphGenerator {
 
   private static final List<String> PROPERTY_NAMES =
       List.of("", "amount", "channel", "n".repeat(150), "risk");
+
+  /** One for each stored form of a key. */
+  private static final List<String> KEY_SUFFIXES =
+      List.of("", "0123456789abcdef", "_Card-x", "@example.com", "é");
+
   private static final List<VertexId> COLLIDING_VERTICES = findHashCollisions();
 
   private final Random random;
@@ -89,7 +94,10 @@ final class GraphGenerator {
 
   private String nextKey(int distinctCount) {
     int number = random.nextInt(distinctCount);
-    return number == 0 ? "" : Integer.toString(number).repeat(number == 7 ? 300 : 1);
+    return number == 0
+        ? ""
+        : Integer.toString(number).repeat(number == 7 ? 300 : 1)
+            + KEY_SUFFIXES.get(number % KEY_SUFFIXES.size());
   }
 
   /** Returns pairs of vertices whose scan hashes are equal. */

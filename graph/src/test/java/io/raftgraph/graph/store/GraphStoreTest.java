@@ -62,6 +62,23 @@ class GraphStoreTest {
   }
 
   @Test
+  void everyListOfAVertexWithManyLabelsIsFound() {
+    int labelCount = 1000;
+    for (int index = 0; index < labelCount; index++) {
+      store
+          .getMutations()
+          .insertEdge(SOURCE, OUT, Slice.of("label" + index), TARGET, EMPTY, index, 1, EMPTY);
+    }
+
+    for (int index = 0; index < labelCount; index++) {
+      assertThat(edges.open(store, SOURCE, OUT, Slice.of("label" + index)).next()).isTrue();
+      assertThat(edges.timestampMs()).isEqualTo(index);
+      assertThat(edges.open(store, SOURCE, IN, Slice.of("label" + index)).degree()).isZero();
+    }
+    assertThat(GraphDigest.compute(store).outEdgeCount()).isEqualTo(labelCount);
+  }
+
+  @Test
   void repeatedUpdatesDoNotGrowTheDelta() {
     store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 0, 1, EMPTY);
     takeCheckpoint(store);

@@ -9,8 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +17,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
   private static final Slice LABEL = Slice.of("transfer");
@@ -125,27 +121,6 @@ class SnapshotTest {
     }
   }
 
-  /** The resources are the output of {@link #createContent} with the writer of each format. */
-  @ParameterizedTest
-  @ValueSource(strings = {"snapshot-format-1.bin", "snapshot-format-2.bin"})
-  void earlierFormatIsReadVerifiedAndConverted(String resourceName) throws IOException {
-    byte[] content = createContent(Map.of());
-    Snapshot current = openSnapshot(content);
-    ChecksummedFile file;
-    try (InputStream resource = SnapshotTest.class.getResourceAsStream(resourceName)) {
-      file = StoreFixtures.createFile(resource.readAllBytes());
-    }
-    Snapshot snapshot = Snapshot.open(file, () -> {});
-    assertThat(readAllRows(snapshot)).isEqualTo(readAllRows(current));
-    try (GraphStore store = new GraphStore(snapshot)) {
-      assertThat(StoreFixtures.takeCheckpoint(store)).isEqualTo(content);
-    }
-    flipBit(file, 500);
-    assertThatThrownBy(() -> readAllRows(snapshot)).isInstanceOf(CorruptFileException.class);
-    assertThatThrownBy(() -> Snapshot.open(file, () -> {}))
-        .isInstanceOf(CorruptFileException.class);
-  }
-
   private static void flipBit(ChecksummedFile file, int offset) {
     byte value = file.content().get(ValueLayout.JAVA_BYTE, offset);
     file.content().set(ValueLayout.JAVA_BYTE, offset, (byte) (value ^ (1 << (offset % Byte.SIZE))));
@@ -167,7 +142,7 @@ class SnapshotTest {
   }
 
   /** Returns a snapshot with one indexed list and ten short ones. */
-  private static byte[] createContent(Map<String, SnapshotSection> sections) {
+  static byte[] createContent(Map<String, SnapshotSection> sections) {
     try (GraphStore store = new GraphStore()) {
       for (int index = 0; index < 80; index++) {
         Slice vertex = encodeAccount(index < 70 ? 0 : index);

@@ -1,6 +1,7 @@
 package io.raftgraph.testing.store;
 
 import io.raftgraph.bench.cluster.RequestEncoder;
+import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.VertexLabel;
@@ -9,6 +10,9 @@ import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.EdgeCursor;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
@@ -20,11 +24,13 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** Builds the log entries that the payments workload causes, without evaluating any write. */
 final class PaymentEntries {
   private static final int OUTCOME_BYTES = 29;
+  private static final int LOAD_BATCH_SIZE = 4000;
 
   private final ShardState[] shards;
   private final EntryWriter[] entries;
@@ -33,20 +39,74 @@ final class PaymentEntries {
   private final WireWriter request = new WireWriter();
   private final ChangeView change = new ChangeView();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final EdgeCursor edges = new EdgeCursor();
+  private final KeyFormat keyFormat;
+  private final PropertyShape propertyShape;
+  private long logBytes;
 
-  PaymentEntries(Workload workload, ShardState[] shards) {
+  PaymentEntries(
+      Workload workload, ShardState[] shards, KeyFormat keyFormat, PropertyShape propertyShape) {
+    this.keyFormat = keyFormat;
+    this.propertyShape = propertyShape;
     this.workload = workload;
     this.shards = shards;
     encoder = new RequestEncoder(workload.getDataSet().getKeys());
     entries = Stream.generate(EntryWriter::new).limit(shards.length).toArray(EntryWriter[]::new);
   }
 
-  void addVertex(VertexLabel label, int index) {
+  /** Applies the whole data set to the shards. */
+  void loadDataSet() {
+    DataSet dataSet = workload.getDataSet();
+    for (VertexLabel label : VertexLabel.values()) {
+      loadItems(dataSet.getVertexCount(label), index -> addVertex(label, index));
+    }
+    double elapsedUs = 0;
+    for (EdgeLabel label : EdgeLabel.values()) {
+      elapsedUs += loadItems(dataSet.getEdgeCount(label), number -> addEdge(label, number));
+    }
+    System.out.printf(
+        "load: %.2f us per half%n", elapsedUs / 2 / (double) dataSet.getTotalEdgeCount());
+  }
+
+  /** Returns the size of the payloads of all entries so far. A real log adds framing. */
+  long getLogBytes() {
+    return logBytes;
+  }
+
+  /** Performs the lookups with which leaders would evaluate the last write and its mirror. */
+  void lookUpLastChange() {
+    GraphStore sourceGraph = getGraph(change.source);
+    if (change.isVertex()) {
+      sourceGraph.getVertexVersion(change.source);
+    } else {
+      edges.find(
+          sourceGraph, change.source, EdgeDirection.OUT, change.label, change.target, change.key);
+      getGraph(change.target).containsEndpoint(change.target);
+    }
+  }
+
+  private GraphStore getGraph(Slice vertex) {
+    return shards[shards[0].getShardOf(vertex)].getGraph();
+  }
+
+  private double loadItems(int itemCount, IntConsumer addItem) {
+    double elapsedUs = 0;
+    for (int item = itemCount - 1; item >= 0; item--) {
+      addItem.accept(item);
+      if (item % LOAD_BATCH_SIZE == 0) {
+        addMirrorProgress();
+        elapsedUs += StoreBenchmark.measureUs(takeEntries());
+      }
+    }
+    return elapsedUs;
+  }
+
+  private void addVertex(VertexLabel label, int index) {
     encoder.writeVertex(request.clear(), label, index, 0, Workload.NO_PAYMENT);
     addChanges(false);
   }
 
-  void addEdge(EdgeLabel label, int edgeNumber) {
+  private void addEdge(EdgeLabel label, int edgeNumber) {
     encoder.writeNewEdge(request.clear(), workload.getDataSet().getEdge(label, edgeNumber));
     addChanges(false);
   }
@@ -84,6 +144,7 @@ final class PaymentEntries {
     return () -> {
       for (int shard = 0; shard < shards.length; shard++) {
         if (payloads[shard] != null) {
+          logBytes += payloads[shard].length;
           shards[shard].apply(0, payloads[shard]);
           shards[shard].getGraph().applyQueue();
         }
@@ -97,7 +158,7 @@ final class PaymentEntries {
     change.hasBefore = hasBefore;
     if (mutation.hasPutVertex()) {
       change.operation = Change.Operation.PUT_VERTEX;
-      change.source.wrap(mutation.getPutVertex().getVertex().toByteArray());
+      change.source.wrap(keyFormat.encodeVertex(mutation.getPutVertex().getVertex()));
       setProperties(mutation.getPutVertex().getPropertiesList());
       openEntry(change.source).appendChange(change);
     } else if (mutation.hasPutEdge()) {
@@ -112,13 +173,13 @@ final class PaymentEntries {
 
   private void addHalves(Change.Operation operation, PutEdge edge) {
     change.operation = operation;
-    change.source.wrap(edge.getSource().toByteArray());
+    change.source.wrap(keyFormat.encodeVertex(edge.getSource()));
     change.label.wrap(Slice.of(edge.getLabel()));
-    change.target.wrap(edge.getTarget().toByteArray());
-    change.key.wrap(Slice.of(edge.getKey()));
+    change.target.wrap(keyFormat.encodeVertex(edge.getTarget()));
+    change.key.wrap(Slice.of(keyFormat.convertKey(edge.getKey())));
     change.timestampMs = edge.getTimestampMs();
     change.edgeVersion = openEntry(change.source).nextSequence();
-    setProperties(edge.getPropertiesList());
+    setProperties(propertyShape.convertProperties(edge));
     openEntry(change.source).appendChange(change);
     change.convertToMirror();
     openEntry(change.target).appendChange(change);

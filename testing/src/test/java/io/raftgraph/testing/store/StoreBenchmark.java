@@ -1,13 +1,13 @@
 package io.raftgraph.testing.store;
 
 import io.raftgraph.bench.workload.DataSet;
-import io.raftgraph.bench.workload.EdgeLabel;
-import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.graph.state.FrozenState;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.Snapshot;
+import io.raftgraph.graph.store.SnapshotSection;
 import io.raftgraph.graph.store.SnapshotWriter;
 import io.raftgraph.server.loop.MemoryThread;
 import io.raftgraph.storage.file.ChecksummedFile;
@@ -18,7 +18,6 @@ import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +26,7 @@ import java.util.stream.IntStream;
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 8;
-  private static final int LOAD_BATCH_SIZE = 4000;
+
   private static final int ROUND_PAYMENT_COUNT = 180_000;
   private static final int CYCLE_PAYMENT_COUNT = 12;
   private static final int REPLICA_COUNT = 3;
@@ -38,7 +37,8 @@ public final class StoreBenchmark {
       IntStream.range(0, SHARD_COUNT)
           .mapToObj(shard -> new ShardState(shard, SHARD_COUNT))
           .toArray(ShardState[]::new);
-  private final PaymentEntries entries = new PaymentEntries(workload, shards);
+  private final PaymentEntries entries =
+      new PaymentEntries(workload, shards, KeyFormat.HEXADECIMAL, PropertyShape.PAYMENT);
   private final RiskCheckReads reads = new RiskCheckReads(dataSet, shards);
 
   /** Stands for the other work of a loop cycle, which replaces half of the second-level cache. */
@@ -54,7 +54,7 @@ public final class StoreBenchmark {
   public static void main(String[] arguments) throws IOException {
     StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
     MemoryThread.start();
-    benchmark.loadDataSet();
+    benchmark.entries.loadDataSet();
     benchmark.takeCheckpoints();
     for (int round = 1; round <= 4; round++) {
       benchmark.runPayments();
@@ -69,38 +69,16 @@ public final class StoreBenchmark {
         reads.outputHash);
   }
 
-  private void loadDataSet() {
-    for (VertexLabel label : VertexLabel.values()) {
-      loadItems(dataSet.getVertexCount(label), index -> entries.addVertex(label, index));
-    }
-    double elapsedUs = 0;
-    for (EdgeLabel label : EdgeLabel.values()) {
-      elapsedUs += loadItems(dataSet.getEdgeCount(label), number -> entries.addEdge(label, number));
-    }
-    System.out.printf(
-        "load: %.2f us per half%n", elapsedUs / 2 / (double) dataSet.getTotalEdgeCount());
-  }
-
-  private double loadItems(int itemCount, IntConsumer addItem) {
-    double elapsedUs = 0;
-    for (int item = itemCount - 1; item >= 0; item--) {
-      addItem.accept(item);
-      if (item % LOAD_BATCH_SIZE == 0) {
-        entries.addMirrorProgress();
-        elapsedUs += measureUs(entries.takeEntries());
-      }
-    }
-    return elapsedUs;
-  }
-
   /** A loop leads a third of its replicas, so it serves one check for three applied payments. */
   private void runPayments() {
     long startNs = System.nanoTime();
     double applyUs = 0;
     double readUs = 0;
+    double lookupUs = 0;
     for (int count = 1; count <= ROUND_PAYMENT_COUNT; count++, nextPayment++) {
       entries.addPayment(nextPayment);
       if (count % REPLICA_COUNT == 0) {
+        lookupUs += measureUs(entries::lookUpLastChange);
         reads.addCheck(workload.getRiskCheck(nextPayment));
       }
       if (count % 1000 == 0) {
@@ -117,10 +95,10 @@ public final class StoreBenchmark {
     }
     double checkCount = (double) ROUND_PAYMENT_COUNT / REPLICA_COUNT;
     // The time to build requests shows how fast a shared machine was during the round.
-    double otherUs = (double) (System.nanoTime() - startNs) / 1e3 - readUs - applyUs;
+    double otherUs = (double) (System.nanoTime() - startNs) / 1e3 - readUs - lookupUs - applyUs;
     System.out.printf(
-        "per payment: reads %.1f us, applies %.1f us, other %.0f us%n",
-        readUs / checkCount, applyUs / checkCount, otherUs / checkCount);
+        "per payment: reads %.1f us, lookups %.1f us, applies %.1f us, other %.0f us%n",
+        readUs / checkCount, lookupUs / checkCount, applyUs / checkCount, otherUs / checkCount);
   }
 
   private void takeCheckpoints() throws IOException {
@@ -140,26 +118,41 @@ public final class StoreBenchmark {
         cpuNs / edgeCount, memoryBytes / edgeCount, fileBytes / edgeCount);
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   private long takeCheckpoint(ShardState shard) throws IOException {
-    try (FrozenState frozen = shard.freeze();
-        var file =
-            new ChecksummedFileWriter(
-                fileSystem, "snapshot", ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
-      new SnapshotWriter(frozen.graph(), Map.of(), file).writeNext(Long.MAX_VALUE);
-      file.commit();
-      Arena arena = Arena.ofShared();
-      ChecksummedFile mapped = ChecksummedFile.map(fileSystem, "snapshot", arena);
-      mapped.content().load();
-      Snapshot snapshot = Snapshot.open(mapped, arena::close);
+    try (FrozenState frozen = shard.freeze()) {
+      long sizeBytes = writeSnapshot(frozen.graph(), Map.of(), fileSystem, "snapshot");
+      Snapshot snapshot = mapSnapshot(fileSystem, "snapshot");
       shard.install(frozen, snapshot);
       snapshot.release();
       fileSystem.delete("snapshot");
+      return sizeBytes;
+    }
+  }
+
+  /** Returns the size of the file's content. */
+  static long writeSnapshot(
+      FrozenGraph graph,
+      Map<String, SnapshotSection> sections,
+      LocalFileSystem fileSystem,
+      String path)
+      throws IOException {
+    try (var file =
+        new ChecksummedFileWriter(fileSystem, path, ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
+      new SnapshotWriter(graph, sections, file).writeNext(Long.MAX_VALUE);
+      file.commit();
       return file.getPosition();
     }
   }
 
-  private static double measureUs(Runnable task) {
+  @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
+  static Snapshot mapSnapshot(LocalFileSystem fileSystem, String path) {
+    Arena arena = Arena.ofShared();
+    ChecksummedFile mapped = ChecksummedFile.map(fileSystem, path, arena);
+    mapped.content().load();
+    return Snapshot.open(mapped, arena::close);
+  }
+
+  static double measureUs(Runnable task) {
     long startNs = System.nanoTime();
     task.run();
     return (double) (System.nanoTime() - startNs) / 1e3;
