@@ -23,3 +23,17 @@ without a leader; the coordinator then turns `NO_QUORUM` into `STORAGE_FULL`, if
 
 Checked once: three nodes loaded 7.2M edges and ran payments for 70 s with default settings on a 252 GB file system with 5.7 GB free.
 Free space fell to 1.4 GB and recovered to 2.0 GB. No put was refused.
+
+## Reads when a majority of disks is full
+
+Leader reads got `NO_QUORUM`, although confirming a leader writes nothing. The leader caused that itself: with a stalled WAL it
+handed over or stepped down, and the votes for a successor could not be stored.
+
+| Option | Verdict |
+|---|---|
+| Hand over only while the followers still commit | A follower's WAL can stall between its last commit and its vote |
+| Stop all proposals early, to keep WAL space for elections | Retention frees space through the log |
+| **Nodes report a used-up reserve, and a leader stays while a majority has** | Chosen. The pre-written WAL files usually last beyond the report |
+
+The stalled leader's read index was also beyond what it could apply. It is now the commit index that the leader may announce.
+A shard that loses this leader still has none until space returns.

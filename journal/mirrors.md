@@ -41,3 +41,21 @@ cold per-shard state on three replicas. Larger requests would block a loop for l
 would touch the code that assigns log indexes. So the target only delays the calls: they wait for the commit in progress. This was
 measured only together with [packed entries](packed-entries.md), so its own gain is unknown. Raft, mirror and socket code fell
 from 3.9 to 3.2 µs per edge with both.
+
+## Repeats after an override
+
+The reset made the target accept the survivor's whole outbox again, so the independent check saw 146 in halves twice.
+
+| Option | Verdict |
+|---|---|
+| The override records the last sequence of the survivor's log, and the target skips what it has up to there | A deposed leader's uncommitted entries reuse sequences that the old history delivered for other edges. Their in halves would be dropped, and a retry acknowledged |
+| The same with the survivor's applied sequence | Its unapplied entries were usually committed and delivered, so they would repeat |
+| Compare a mirror with the stored in half | A later change or delete of that edge hides the first delivery |
+| **Identify a mirror by term and sequence** | Chosen. Raft's log matching makes it exact, for any number of overrides of either shard |
+
+Only the target knows where a term ended in the replaced history, so it keeps the last sequence per term. Both lists are
+system values, so no stored format changed; earlier data counts as term 0. The cost is one varint per batch, one entry per
+election, and one record per pair of shards after it. After a failover, new mirrors wait one round trip for the resent ones.
+
+What cannot be fixed: a lost write takes its outcome with it, so its retry is a new write, and the target's stream cannot
+retract the first attempt's in half.

@@ -19,14 +19,14 @@ All but the first were found by reading the code against the rules.
 |---|---|---|---|
 | 2 | Seed 51550 | The stage `DISCARDED` is durable, with the new term, before a file is deleted | `OverrideFailureTest` |
 | 2 | The deletion of the directory was not synced, so old files could return under the new term. The simulated disk hid it: it made `rmdir` durable at once | Sync the parent; the simulated disk now loses such a deletion | The same |
-| 1, 2 | An empty replica adopted the new term and copied entries before that term was durable. After a crash it held, as committed in the old history, entries that only the override had committed | Empty replicas take the same path as all others | None |
-| 2 | A repair source compared the epoch of its last applied entry, once. It served such entries to the old history, and a queued read could return entries from after its own override | Compare the term's epoch, before and after the read | None |
+| 1, 2 | An empty replica adopted the new term and copied entries before that term was durable. After a crash it held, as committed in the old history, entries that only the override had committed | Empty replicas take the same path as all others | `OverrideDurabilityTest` |
+| 2 | A repair source compared the epoch of its last applied entry, once. It served such entries to the old history, and a queued read could return entries from after its own override | Compare the term's epoch, before and after the read | `OverrideDurabilityTest` |
 | 3 | If the overriding replica died, a replica that had discarded made the last copy discard too | Such a message only stops the replica | `OverrideTest` |
 | 4 | Two replicas overridden without knowledge of each other used the same terms. The result was a halt or a silent divergence | The epoch includes the node id | `OverrideTest` |
 | | The survivor, after a reboot, waited for the dead voters until the override's entry had reached a synced segment | That configuration counts as committed when appended | `OverrideTest` |
 | | A term query could finish on the voters from before the override | It needs a configuration of the present epoch | `OverrideTest` |
 | | After an override of the metadata group, a returning node kept a map of the old history with an equal or higher version | Map versions carry the epoch | `OverrideFailureTest` |
-| | The operator got success before the override was durable | Reply when its entry is applied | None |
+| | The operator got success before the override was durable | Reply when its entry is applied | `OverrideDurabilityTest` |
 
 ## Options for rule 4
 
@@ -42,5 +42,6 @@ heard of the first override. And when nobody heard of it, the higher epoch wins,
 ## Why the simulator missed them
 
 Its operator overrode only replicas that had seen the last override, never the metadata group, and never with disk damage.
-It now does all three. The rows without a scripted test need a crash inside a window of about one fsync, together with
-uncommitted entries on the overriding replica; no random run has been seen to reach them.
+It now does all three. Three of the bugs need a crash inside a window of about one fsync, together with
+uncommitted entries on the overriding replica; no random run has been seen to reach them. `OverrideDurabilityTest` holds that
+window open by stalling a node's WAL syncs or its background tasks.

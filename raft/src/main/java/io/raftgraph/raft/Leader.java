@@ -82,7 +82,9 @@ final class Leader {
    */
   private boolean checkDisk(long nowNs) {
     long durableIndex = state.log.durableIndex();
-    if (durableIndex >= state.log.commitIndex() || durableIndex > observedDurableIndex) {
+    if (durableIndex >= state.log.commitIndex()
+        || durableIndex > observedDurableIndex
+        || state.host.lacksSpaceForElection()) {
       observedDurableIndex = durableIndex;
       diskProgressTimeNs = nowNs;
     }

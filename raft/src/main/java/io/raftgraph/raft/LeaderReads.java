@@ -109,9 +109,12 @@ final class LeaderReads {
     return quorumSize == 1 || (quorumSize == 2 && member.voter && current);
   }
 
-  /** Until this term's first entry commits, any entry before it may already be committed. */
+  /**
+   * Until this term's first entry commits, any entry before it may already be committed. No replica
+   * applies a later entry before it is durable here, so reads need not wait for a stalled disk.
+   */
   private long getReadIndex() {
-    return Math.max(state.log.commitIndex(), termStartIndex);
+    return Math.max(Math.min(state.log.commitIndex(), state.log.durableIndex()), termStartIndex);
   }
 
   private void confirmRounds() {

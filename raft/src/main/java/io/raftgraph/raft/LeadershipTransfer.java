@@ -31,7 +31,7 @@ final class LeadershipTransfer {
         target = member;
       }
     }
-    if (target == null) {
+    if (target == null || state.host.lacksSpaceForElection()) {
       return false;
     }
     targetId = target.nodeId;

@@ -18,6 +18,14 @@ public interface RaftHost {
     return 0;
   }
 
+  /**
+   * Returns whether so many voters' disks are full that an election may not be stored. The leader
+   * then keeps its role, and serves reads.
+   */
+  default boolean lacksSpaceForElection() {
+    return false;
+  }
+
   /** Sends a message, without any delivery guarantee. */
   void sendMessage(int nodeId, Envelope envelope);
 

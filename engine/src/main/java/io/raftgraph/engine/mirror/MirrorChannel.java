@@ -8,6 +8,7 @@ import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
+import io.raftgraph.graph.state.MirrorTerms;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
@@ -35,6 +36,7 @@ final class MirrorChannel {
   private final EngineLoop loop;
   private final int targetShard;
   private final MirrorLink link;
+  private final MirrorTerms terms;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
   private OutboxPosition sent;
@@ -42,7 +44,8 @@ final class MirrorChannel {
   private long acknowledgedIndex;
   private boolean isRetryScheduled;
 
-  MirrorChannel(MirrorSender sender, Replica replica, int targetShard) {
+  MirrorChannel(MirrorSender sender, Replica replica, MirrorTerms terms, int targetShard) {
+    this.terms = terms;
     this.sender = sender;
     this.replica = replica;
     this.loop = replica.getLoop();
@@ -90,7 +93,12 @@ final class MirrorChannel {
     while (sent.version() < link.getTailVersion()
         && batches.size() < MAX_BATCHES_IN_FLIGHT
         && !isRetryScheduled) {
-      Batch batch = new Batch();
+      MirrorTerms.Term term = terms.findTermAfter(link, sent);
+      if (!batches.isEmpty() && batches.getLast().term != term.number()) {
+        // The target detects a gap only within one term.
+        return;
+      }
+      Batch batch = new Batch(term);
       batches.add(batch);
       sent = batch.end;
       loop.getCalls()
@@ -117,26 +125,15 @@ final class MirrorChannel {
     waits.clear();
   }
 
-  private void acknowledge(long version, long index) {
-    if (version <= acknowledged.version()) {
-      return;
-    }
-    OutboxPosition position = acknowledged;
-    while (!batches.isEmpty() && batches.getFirst().end.version() <= version) {
-      position = batches.getFirst().end;
+  /** The target accepts batches in order, so {@code batch} also stands for those before it. */
+  private void acknowledge(Batch batch, long index) {
+    while (!batches.isEmpty() && batches.getFirst().end.version() <= batch.end.version()) {
       loop.getCalls().cancel(batches.removeFirst());
     }
-    // The target may also have mirrors from an earlier or a later leader of this shard.
-    if (position.version() < version) {
-      position = link.advancePosition(position, version, Long.MAX_VALUE);
-    }
-    sender.onAcknowledged(position.offset() - acknowledged.offset());
-    acknowledged = position;
+    sender.onAcknowledged(batch.end.offset() - acknowledged.offset());
+    acknowledged = batch.end;
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
-    if (batches.isEmpty()) {
-      sent = position;
-    }
-    while (!waits.isEmpty() && waits.getFirst().version <= position.version()) {
+    while (!waits.isEmpty() && waits.getFirst().version <= acknowledged.version()) {
       waits.removeFirst().barrier.onTargetSaved();
     }
   }
@@ -153,27 +150,32 @@ final class MirrorChannel {
 
   private final class Batch extends ShardCall {
     private final OutboxPosition start = sent;
-    private final OutboxPosition end = link.advancePosition(start, Long.MAX_VALUE, BATCH_BYTES);
+    private final OutboxPosition end;
+    private final long term;
+
+    Batch(MirrorTerms.Term term) {
+      this.term = term.number();
+      end = link.advancePosition(start, term.lastVersion(), BATCH_BYTES);
+    }
 
     @Override
     protected void writeRequest(WireWriter output) {
-      // An acknowledged prefix may have been trimmed since the first attempt.
-      boolean isFirst = start.version() <= acknowledged.version();
-      OutboxPosition previous = isFirst ? acknowledged : start;
       new MirrorBatchHeader(
               replica.getShard(),
               HistoryEpochs.getEpoch(replica.getTerm()),
+              term,
               BookmarkPositions.getAppliedPosition(replica),
-              previous.version(),
-              isFirst)
+              start.version(),
+              start.version() == acknowledged.version())
           .encode(output);
-      link.writeMirrors(previous, end, output);
+      link.writeMirrors(start, end, output);
     }
 
     @Override
     protected void onReply(WireReader reply) {
-      acknowledge(reply.readVarint(), reply.readVarint());
-      if (acknowledged.version() < end.version()) {
+      if (reply.readBoolean()) {
+        acknowledge(this, reply.readVarint());
+      } else {
         rewind();
       }
       sendBatches();

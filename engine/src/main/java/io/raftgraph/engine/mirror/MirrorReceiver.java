@@ -6,8 +6,6 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayDeque;
 
@@ -72,18 +70,15 @@ final class MirrorReceiver {
 
   /** Applies no admission control: two shards with full outboxes would deadlock. */
   private static void acceptBatch(Replica leader, Caller caller, WireReader request) {
-    MirrorBatchHeader header = MirrorBatchHeader.decode(request);
-    if (!leader.getEvaluator().acceptMirrors(header, request)) {
-      throw new RaftGraphException(
-          ErrorCode.FENCED, "the received mirrors belong to another history epoch");
-    }
+    boolean isAccepted =
+        leader.getEvaluator().acceptMirrors(MirrorBatchHeader.decode(request), request);
     LeaderCalls.awaitCommit(
         leader,
         caller,
         () ->
             caller
                 .reply()
-                .writeVarint(leader.getState().getLink(header.sourceShard()).getReceivedVersion())
+                .writeBoolean(isAccepted)
                 .writeVarint(BookmarkPositions.getAppliedPosition(leader)));
   }
 }

@@ -3,6 +3,7 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorLink;
+import io.raftgraph.graph.state.MirrorTerms;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.Slice;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class MirrorSender {
   private final Replica replica;
   private final ShardState state;
+  private final MirrorTerms terms;
   private final @Nullable MirrorChannel[] channels;
   private final BitSet unsentTargets = new BitSet();
   private final BitSet untrimmedTargets = new BitSet();
@@ -26,6 +28,7 @@ public final class MirrorSender {
   MirrorSender(Replica replica) {
     this.replica = replica;
     this.state = replica.getState();
+    this.terms = new MirrorTerms(state, replica.getEvaluator(), replica.getTerm());
     this.channels = new MirrorChannel[state.getShardCount()];
     state.setOutboxListener(this::onMirrorsAdded);
     for (int target = 0; target < channels.length; target++) {
@@ -132,7 +135,7 @@ public final class MirrorSender {
   private MirrorChannel getChannel(int targetShard) {
     MirrorChannel channel = channels[targetShard];
     if (channel == null) {
-      channel = new MirrorChannel(this, replica, targetShard);
+      channel = new MirrorChannel(this, replica, terms, targetShard);
       channels[targetShard] = channel;
     }
     return channel;

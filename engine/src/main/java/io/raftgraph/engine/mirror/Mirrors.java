@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /** One loop's mirroring: the senders of the shards that it leads, and the receiving handler. */
 public final class Mirrors {
   /**
-   * Request: a {@link MirrorBatchHeader}, then the mirrors. Reply: the last version that the target
-   * has saved, and its applied position, as in {@link BookmarkPositions}.
+   * Request: a {@link MirrorBatchHeader}, then the mirrors. Reply: whether the target has saved
+   * them, and its applied position, as in {@link BookmarkPositions}.
    */
   static final MessageType MIRROR_BATCH = new MessageType(60);
 

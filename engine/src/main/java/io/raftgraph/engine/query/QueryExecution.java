@@ -36,6 +36,11 @@ final class QueryExecution {
   /** A request is large once it has used this fraction of the node's edge budget. */
   private static final int LARGE_REQUEST_DIVISOR = 50;
 
+  private static final ErrorDetail TIMEOUT =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "the read did not finish within timeout_ms; raise it, or narrow the request");
+
   private final QueryResources resources;
   private final Consumer<QueryExecution> plan;
 
@@ -57,6 +62,8 @@ final class QueryExecution {
   private @Nullable WireWriter openClaims;
 
   private long messageCount;
+  private long lastRunNs;
+  private long longestWaitNs;
   private boolean isTruncated;
   private boolean isFinished;
   private boolean isRestarted;
@@ -74,6 +81,7 @@ final class QueryExecution {
     this.plan = plan;
     this.bookmark = options.decodeBookmark(resources.loop.getTopology());
     this.deadlineNs = deadlineNs;
+    this.lastRunNs = deadlineNs - getTimeoutNs(resources, options);
     this.budget = new QueryBudget(resources, options.maxEdgesExamined());
     this.termCollector = termCollector;
     this.round = termCollector == null ? 0 : termCollector.getNextRound();
@@ -87,15 +95,18 @@ final class QueryExecution {
       ReadOptions options,
       RequestContext context,
       Consumer<QueryExecution> plan) {
-    long timeoutNs =
-        options.timeoutMs() == 0
-            ? resources.defaultTimeoutNs
-            : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
+    long timeoutNs = getTimeoutNs(resources, options);
     TermCollector termCollector =
         options.consistency() == Consistency.LEADER ? resources.termCollector : null;
     new QueryExecution(
             resources, options, context, plan, resources.loop.getNowNs() + timeoutNs, termCollector)
         .runPlan();
+  }
+
+  private static long getTimeoutNs(QueryResources resources, ReadOptions options) {
+    return options.timeoutMs() == 0
+        ? resources.defaultTimeoutNs
+        : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
   }
 
   boolean acceptsClaims() {
@@ -205,6 +216,8 @@ final class QueryExecution {
 
   /** Like {@link #run(Runnable)}, without a lambda that captures {@code argument}. */
   <T> void run(Consumer<T> part, T argument) {
+    longestWaitNs = Math.max(longestWaitNs, resources.loop.getNowNs() - lastRunNs);
+    lastRunNs = resources.loop.getNowNs();
     try {
       if (context.isCancelled()) {
         throw new RaftGraphException(ErrorCode.UNAVAILABLE, "the client cancelled the request");
@@ -218,9 +231,7 @@ final class QueryExecution {
 
   static void checkDeadline(EngineLoop loop, long deadlineNs) {
     if (loop.getNowNs() > deadlineNs) {
-      throw new RaftGraphException(
-          ErrorCode.UNAVAILABLE,
-          "the read did not finish within timeout_ms; raise it, or narrow the request");
+      throw new RaftGraphException(TIMEOUT);
     }
   }
 
@@ -340,15 +351,15 @@ final class QueryExecution {
     }
     isFinished = true;
     budget.releaseAll();
-    context.fail(
-        error.getCode() == ErrorCode.UNAVAILABLE && hasTimedOutWorking()
-            ? createTimeLimitError()
-            : error);
+    context.fail(error.equals(TIMEOUT) && hasTimedOutWorking() ? createTimeLimitError() : error);
   }
 
-  /** Returns whether the request's own size explains its timeout, so that a retry is pointless. */
+  /**
+   * Returns whether the request's own size explains its timeout, so that a retry is pointless. One
+   * long wait points to a silent shard instead.
+   */
   private boolean hasTimedOutWorking() {
-    return resources.loop.getNowNs() >= deadlineNs
+    return longestWaitNs < getTimeoutNs(resources, options) / 2
         && budget.getExaminedEdgeCount() > resources.maxEdgeCount / LARGE_REQUEST_DIVISOR;
   }
 

@@ -98,11 +98,10 @@ final class LeaderOverride {
   private static void forceLeadership(Replica replica, Caller caller, WireReader request) {
     EngineLoop loop = replica.getLoop();
     RaftNode raft = replica.getRaft();
-    // Either node may know of an earlier override that the replica has missed. Earlier releases
-    // send no term.
+    // Either node may know of an earlier override that the replica has missed.
     long knownTerm =
         Math.max(
-            request.hasRemaining() ? request.readVarint() : 0,
+            request.readVarint(),
             Math.max(
                 loop.getTopology().getLeaderTerm(replica.getShard()), raft.getHighestSeenTerm()));
     long lastIndex = raft.lastIndex();

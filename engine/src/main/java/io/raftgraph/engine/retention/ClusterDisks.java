@@ -3,6 +3,7 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.ElectionSpaceCheck;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -29,7 +30,8 @@ public final class ClusterDisks {
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private record Report(boolean isDiskFull, long spareBytesPerReplica, long expiryNs) {}
+  private record Report(
+      boolean isDiskFull, boolean isDiskExhausted, long spareBytesPerReplica, long expiryNs) {}
 
   private final EngineLoop loop;
   private final Topology topology;
@@ -46,6 +48,7 @@ public final class ClusterDisks {
     this.loop = loop;
     this.topology = loop.getTopology();
     this.localDisk = localDisk;
+    loop.getServices().add(ElectionSpaceCheck.class, this::lacksSpaceForElection);
     readPlacement();
     topology.addListener(
         new Topology.Listener() {
@@ -108,6 +111,21 @@ public final class ClusterDisks {
         : failure;
   }
 
+  private boolean lacksSpaceForElection(int shard) {
+    if (!hasFullNode()) {
+      return false;
+    }
+    List<Integer> voters = topology.getPlacement(shard).getNodesList();
+    return voters.stream().filter(nodeId -> !isDiskExhausted(nodeId)).count() <= voters.size() / 2;
+  }
+
+  private boolean isDiskExhausted(int nodeId) {
+    Report report = findReport(nodeId);
+    return nodeId == loop.getNodeId()
+        ? localDisk.isExhausted()
+        : report != null && report.isDiskExhausted();
+  }
+
   private boolean isLocalNodeFull() {
     return localDisk.isFull() || isMemoryFull.getAsBoolean();
   }
@@ -140,9 +158,12 @@ public final class ClusterDisks {
 
   private void onReport(int nodeId, WireReader body) {
     Report report =
-        new Report(body.readBoolean(), body.readVarint(), loop.getNowNs() + REPORT_LIFETIME_NS);
-    // Earlier releases do not report their memory.
-    boolean isFull = report.isDiskFull() || (body.hasRemaining() && body.readBoolean());
+        new Report(
+            body.readBoolean(),
+            body.readBoolean(),
+            body.readVarint(),
+            loop.getNowNs() + REPORT_LIFETIME_NS);
+    boolean isFull = report.isDiskFull() || body.readBoolean();
     loop.getNode()
         .broadcast(
             target -> {
@@ -164,6 +185,7 @@ public final class ClusterDisks {
         loop.getMessenger()
             .sendToLoop(node.getId(), 0, DISK_REPORT)
             .writeBoolean(localDisk.isFull())
+            .writeBoolean(localDisk.isExhausted())
             .writeVarint(localDisk.getSpareBytes() / hostReplicaCount)
             .writeBoolean(isMemoryFull.getAsBoolean());
       }

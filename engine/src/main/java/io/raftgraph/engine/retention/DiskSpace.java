@@ -3,6 +3,7 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.file.FileSystem;
 import java.util.concurrent.Executors;
@@ -21,14 +22,17 @@ final class DiskSpace {
   private final FileSystem fileSystem;
   private final NodeStorage storage;
   private final long configuredReserveBytes;
+  private final long walFileBytes;
   private final AtomicLongArray checkpointBytesByLoop;
   private volatile long spareBytes;
   private volatile boolean isFull;
+  private volatile boolean isExhausted;
 
   DiskSpace(Node node) {
     fileSystem = node.getPlatform().getFileSystem();
     storage = node.getServices().get(NodeStorage.class);
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
+    walFileBytes = node.getConfig().settings().get(ShardSettings.WAL_FILE_SIZE);
     checkpointBytesByLoop = new AtomicLongArray(node.getLoops().size());
     node.getPlatform()
         .getMeterRegistry()
@@ -40,6 +44,11 @@ final class DiskSpace {
   /** Returns whether writes that grow data must be refused. The reserve remains for deletes. */
   boolean isFull() {
     return isFull;
+  }
+
+  /** Returns whether the reserve is used up too, so that the WAL has stalled or soon may. */
+  boolean isExhausted() {
+    return isExhausted;
   }
 
   /** Returns the free space above the reserve. */
@@ -69,6 +78,7 @@ final class DiskSpace {
     spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
     isFull = freeBytes < reserveBytes || storage.getWal().isStalled();
+    isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || storage.getWal().isStalled();
     if (isFull != wasFull) {
       LOG.warn(
           "The disk has {} bytes free; puts are {}",

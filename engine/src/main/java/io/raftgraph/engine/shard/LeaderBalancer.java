@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
+  private static final MessageType LEADERSHIP_ORDER = new MessageType(27);
+  private static final long ORDER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long ORDER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int WARM_UP_INTERVALS = 20;
   private static final long BUSY_CHANGES_PER_INTERVAL = 200;
@@ -54,6 +57,30 @@ public final class LeaderBalancer {
                 transferLeadership(replica, requester);
               }
             });
+    loop.getMessenger()
+        .register(
+            LEADERSHIP_ORDER,
+            (_, _, shard, _) -> {
+              Replica replica = balancer.replicas.get(shard);
+              if (replica != null && !balancer.isStopping && balancer.shouldLead(replica)) {
+                balancer.sendRequest(replica);
+              }
+            });
+  }
+
+  /**
+   * Makes the preferred leader {@code nodeId} ask for {@code shard} regardless of its warm-up and
+   * load.
+   */
+  public void expediteTransfer(int shard, int nodeId) {
+    repeatOrder(shard, nodeId, loop.getNowNs() + ORDER_TIMEOUT_NS);
+  }
+
+  private void repeatOrder(int shard, int nodeId, long deadlineNs) {
+    if (loop.getTopology().getLeader(shard) != nodeId && loop.getNowNs() < deadlineNs) {
+      loop.getMessenger().sendToShard(nodeId, shard, LEADERSHIP_ORDER);
+      loop.schedule(ORDER_INTERVAL_NS, () -> repeatOrder(shard, nodeId, deadlineNs));
+    }
   }
 
   /**
@@ -89,10 +116,13 @@ public final class LeaderBalancer {
         && !isWarmingUp(!candidates.isEmpty())
         && !isSaturated
         && !candidates.isEmpty()) {
-      Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
-      loop.getMessenger()
-          .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
+      sendRequest(candidates.get(loop.getRandom().nextInt(candidates.size())));
     }
+  }
+
+  private void sendRequest(Replica replica) {
+    loop.getMessenger()
+        .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
   }
 
   /**

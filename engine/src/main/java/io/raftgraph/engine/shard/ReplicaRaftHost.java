@@ -79,6 +79,13 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   @Override
+  public boolean lacksSpaceForElection() {
+    return loop.getServices()
+        .get(ElectionSpaceCheck.class)
+        .lacksSpaceForElection(replica.getShard());
+  }
+
+  @Override
   public void sendMessage(int nodeId, Envelope envelope) {
     RaftMessageCodec.encode(
         envelope, loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE));

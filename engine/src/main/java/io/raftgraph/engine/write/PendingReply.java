@@ -9,7 +9,9 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.state.DeletionVersions;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -33,6 +35,7 @@ final class PendingReply implements Waiter {
   private final RequestOutcome outcome;
   private final MutationSummary summary;
   private final long deadlineNs;
+  private Slice results;
   private Stage stage = Stage.COMMIT;
 
   PendingReply(
@@ -48,6 +51,7 @@ final class PendingReply implements Waiter {
     this.caller = caller;
     this.identity = identity;
     this.outcome = outcome;
+    this.results = outcome.results();
     this.summary = summary;
     this.deadlineNs = deadlineNs;
   }
@@ -63,6 +67,7 @@ final class PendingReply implements Waiter {
     switch (stage) {
       case COMMIT -> onCommitted();
       case DELETIONS -> {
+        results = DeletionVersions.completeResults(leader.getState(), outcome);
         summary.targetShards().or(sender.findUnsavedDeletes(summary.deletionVertices()));
         awaitMirrors();
       }
@@ -119,6 +124,6 @@ final class PendingReply implements Waiter {
         shard = peerShards.nextSetBit(shard + 1)) {
       reply.writeVarint(shard).writeVarint(sender.getPeerIndex(shard));
     }
-    outcome.results().writeTo(reply);
+    results.writeTo(reply);
   }
 }

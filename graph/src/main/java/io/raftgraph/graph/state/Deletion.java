@@ -8,6 +8,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code delete_edges} or {@code delete_vertex} in progress. It is a system value from its
@@ -22,10 +23,17 @@ public final class Deletion {
   /** By source shard: the last version of that shard's edges that this shard had at the start. */
   private final long[] lastVersions;
 
-  Deletion(DeleteEdges selector, boolean includesVertex, long[] lastVersions) {
+  private final @Nullable RequestKey versionKey;
+
+  private Deletion(
+      DeleteEdges selector,
+      boolean includesVertex,
+      long[] lastVersions,
+      @Nullable RequestKey versionKey) {
     this.selector = selector;
     this.includesVertex = includesVertex;
     this.lastVersions = lastVersions;
+    this.versionKey = versionKey;
   }
 
   /** Returns the prefix of the system value keys of the deletions that {@code request} started. */
@@ -40,7 +48,11 @@ public final class Deletion {
     boolean includesVertex = input.readBoolean();
     long[] lastVersions = new long[input.readVarint32()];
     Arrays.setAll(lastVersions, _ -> input.readVarint());
-    return new Deletion(selector, includesVertex, lastVersions);
+    return new Deletion(
+        selector,
+        includesVertex,
+        lastVersions,
+        input.hasRemaining() ? RequestKey.decode(input) : null);
   }
 
   public DeleteEdges getSelector() {
@@ -67,7 +79,21 @@ public final class Deletion {
     return includesVertex;
   }
 
-  byte[] encode() {
+  /**
+   * Returns the key for {@link DeletionVersions}, or null if an earlier release stored this
+   * deletion.
+   */
+  @Nullable RequestKey getVersionKey() {
+    return versionKey;
+  }
+
+  static byte[] appendVersionKey(byte[] encoded, RequestKey versionKey) {
+    WireWriter output = new WireWriter().writeRaw(encoded);
+    versionKey.encode(output);
+    return output.toByteArray();
+  }
+
+  static byte[] encode(DeleteEdges selector, boolean includesVertex, long[] lastVersions) {
     WireWriter output = new WireWriter().writeMessage(selector).writeBoolean(includesVertex);
     output.writeVarint(lastVersions.length);
     for (long version : lastVersions) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
+import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
@@ -73,7 +74,7 @@ final class DeletionEvaluator {
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
     lastVersions[state.getShard()] = evaluator.getNextSequence() - 1;
-    stagedDeletions.add(new Deletion(selector, includesVertex, lastVersions).encode());
+    stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
     stagedBytes += stagedDeletions.getLast().length;
     if (includesVertex) {
       stagedVertices.add(mutation.vertex.copy());
@@ -93,20 +94,23 @@ final class DeletionEvaluator {
     return runningBytes;
   }
 
-  void startStaged(RequestKey request) {
+  void startStaged(RequestIdentity request) {
     if (stagedDeletions.isEmpty()) {
       return;
     }
-    String prefix = Deletion.getKeyPrefix(request);
+    String prefix = Deletion.getKeyPrefix(request.key());
     int suffix = 0;
-    for (byte[] deletion : stagedDeletions) {
+    for (int index = 0; index < stagedDeletions.size(); index++) {
+      byte[] deletion =
+          Deletion.appendVersionKey(
+              stagedDeletions.get(index), DeletionVersions.getKey(request, index));
+      runningBytes += deletion.length;
       // A deletion can outlast its request's outcome, and the request id may then be used again.
       while (!evaluator.compareAndSetSystemValue(prefix + suffix, 0, deletion)) {
         suffix++;
       }
     }
     verticesBeingDeleted.addAll(stagedVertices);
-    runningBytes += stagedBytes;
     discardStaged();
   }
 
@@ -121,15 +125,23 @@ final class DeletionEvaluator {
     Deletion deletion = Deletion.decode(encoded);
     runningBytes -= encoded.length;
     evaluator.setSystemValue(key, null);
-    if (!deletion.includesVertex()) {
-      return;
+    long version =
+        deletion.includesVertex() ? deleteVertex(deletion) : evaluator.getNextSequence() - 1;
+    RequestKey versionKey = deletion.getVersionKey();
+    if (versionKey != null) {
+      evaluator.logOutcome(DeletionVersions.createOutcome(versionKey, version));
     }
+  }
+
+  /** Returns the sequence of the delete. */
+  private long deleteVertex(Deletion deletion) {
     Slice vertex = deletion.getVertex();
     verticesBeingDeleted.remove(vertex);
     Cause cause = deletion.getSelector().getErase() ? Cause.ERASURE : Cause.WRITE;
-    graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
+    long sequence = graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
     if (graph.hasEdges(deletion.getSelector())) {
       graph.ensureVertex(vertex);
     }
+    return sequence;
   }
 }

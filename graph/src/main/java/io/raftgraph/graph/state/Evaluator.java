@@ -134,7 +134,7 @@ public final class Evaluator {
           throw new RejectedException(Rejection.CHANGES_TOO_LARGE);
         }
       }
-      deletions.startStaged(identity.key());
+      deletions.startStaged(identity);
     } catch (RejectedException e) {
       entry.rollBack(startSize, startSequence);
       changes.rollBack(startSequence);
@@ -145,9 +145,7 @@ public final class Evaluator {
       results.setRejection(e.getRejection(), mutationIndex);
     }
     RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
-    outcome.encode(beginRecord(HiddenRecord.OUTCOME));
-    entry.endRecord();
-    pendingOutcomes.put(identity.key(), outcome);
+    logOutcome(outcome);
     return outcome;
   }
 
@@ -185,10 +183,11 @@ public final class Evaluator {
   }
 
   /**
-   * Appends the in halves of the length-prefixed mirrors in {@code input} that are new. Appends
-   * nothing if the mirror that precedes them was not received.
+   * Appends the in halves of the length-prefixed mirrors in {@code input} that are new.
    *
-   * @return false if the received version belongs to another history epoch than the sender's
+   * @return false, with nothing appended, if the mirror that precedes them has yet to arrive
+   * @throws io.raftgraph.protocol.RaftGraphException if an override has replaced the sender's
+   *     history
    */
   public boolean acceptMirrors(MirrorBatchHeader header, WireReader input) {
     openEntry();
@@ -238,6 +237,12 @@ public final class Evaluator {
     }
     setSystemValue(key, bytes);
     return true;
+  }
+
+  void logOutcome(RequestOutcome outcome) {
+    outcome.encode(beginRecord(HiddenRecord.OUTCOME));
+    entry.endRecord();
+    pendingOutcomes.put(outcome.identity().key(), outcome);
   }
 
   long getNextSequence() {

@@ -7,13 +7,16 @@ import io.raftgraph.protocol.wire.WireWriter;
  * Precedes one or more consecutive mirrors of an outbox.
  *
  * @param sourceEpoch rises when an operator's override may have lost writes of the source shard
+ * @param term the {@link MirrorTerms term} in which the source shard logged all these mirrors
  * @param sourceIndex an index of the source shard's log that covers the mirrors' out halves
  * @param previousVersion the version of the mirror before the batch, or 0
- * @param isPreviousAcknowledged whether the target has reported that mirror as saved
+ * @param isPreviousAcknowledged whether the target has reported that mirror as saved. If not, it
+ *     has the same term
  */
 public record MirrorBatchHeader(
     int sourceShard,
     long sourceEpoch,
+    long term,
     long sourceIndex,
     long previousVersion,
     boolean isPreviousAcknowledged) {
@@ -23,11 +26,16 @@ public record MirrorBatchHeader(
         input.readVarint(),
         input.readVarint(),
         input.readVarint(),
+        input.readVarint(),
         input.readBoolean());
   }
 
   public void encode(WireWriter output) {
-    output.writeVarint(sourceShard).writeVarint(sourceEpoch).writeVarint(sourceIndex);
+    output
+        .writeVarint(sourceShard)
+        .writeVarint(sourceEpoch)
+        .writeVarint(term)
+        .writeVarint(sourceIndex);
     output.writeVarint(previousVersion).writeBoolean(isPreviousAcknowledged);
   }
 }

@@ -3,11 +3,13 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
-import io.raftgraph.graph.state.MirrorLink.Position;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.Arrays;
 
 /** Turns the mirrors that other shards send into changes of in halves, each once and in order. */
 final class MirrorEvaluator {
@@ -15,7 +17,7 @@ final class MirrorEvaluator {
   private final EntryWriter entry;
   private final GraphStore applied;
   private final PendingGraph graph;
-  private final Position[] positions;
+  private final ReceivedMirrors[] receivedBySource;
   private final ChangeView mirror = new ChangeView();
   private final Slice encodedMirror = new Slice();
 
@@ -24,30 +26,28 @@ final class MirrorEvaluator {
     this.entry = entry;
     this.applied = state.getGraph();
     this.graph = graph;
-    positions = new Position[state.getShardCount()];
-    for (int shard = 0; shard < positions.length; shard++) {
-      MirrorLink link = state.findLink(shard);
-      positions[shard] = link == null ? new Position() : link.copyPosition();
-    }
+    receivedBySource = new ReceivedMirrors[state.getShardCount()];
+    Arrays.setAll(receivedBySource, shard -> new ReceivedMirrors(state, evaluator, shard));
   }
 
   long getReceivedVersion(int sourceShard) {
-    return positions[sourceShard].receivedVersion;
+    return receivedBySource[sourceShard].getLastVersion();
   }
 
   /** See {@link Evaluator#acceptMirrors}. */
   boolean acceptBatch(MirrorBatchHeader header, WireReader input) {
-    Position position = positions[header.sourceShard()];
-    if (header.sourceEpoch() < position.peerEpoch) {
+    ReceivedMirrors received = receivedBySource[header.sourceShard()];
+    if (header.sourceEpoch() < received.peerEpoch) {
+      throw new RaftGraphException(
+          ErrorCode.FENCED, "the mirrors belong to a replaced history epoch");
+    }
+    long receivedVersion = received.findReceivedVersion(header);
+    if (!header.isPreviousAcknowledged() && header.previousVersion() > receivedVersion) {
       return false;
     }
-    if (header.sourceEpoch() > position.peerEpoch
-        || header.previousVersion() > position.receivedVersion) {
-      if (!header.isPreviousAcknowledged()) {
-        // The received version of an older epoch must not be reported as an acknowledgement.
-        return header.sourceEpoch() == position.peerEpoch;
-      }
-      resetPosition(header, position);
+    if (header.sourceEpoch() > received.peerEpoch
+        || (header.previousVersion() > received.getLastVersion() && !received.isDiverged)) {
+      logDivergence(header, received);
     }
     boolean hasDelete = false;
     for (int prefetchedEnd = 0; input.hasRemaining(); ) {
@@ -56,10 +56,10 @@ final class MirrorEvaluator {
       }
       long version = input.readVarint();
       encodedMirror.readDelimited(input);
-      if (version > position.receivedVersion) {
-        position.receivedVersion = version;
+      if (version > receivedVersion) {
+        received.addMirror(header, version);
         hasDelete |= !mirror.decode(encodedMirror).isPut();
-        if (position.isDiverged) {
+        if (received.isDiverged) {
           readLocalBeforeImage();
         }
         graph.appendMirror(mirror);
@@ -76,10 +76,9 @@ final class MirrorEvaluator {
    * Continues after either shard lost saved writes. A deposed leader also lacks acknowledged
    * mirrors and gets here, but it cannot commit the entry.
    */
-  private void resetPosition(MirrorBatchHeader header, Position position) {
-    position.receivedVersion = header.previousVersion();
-    position.peerEpoch = header.sourceEpoch();
-    position.isDiverged = true;
+  private void logDivergence(MirrorBatchHeader header, ReceivedMirrors received) {
+    received.peerEpoch = header.sourceEpoch();
+    received.isDiverged = true;
     entry
         .beginRecord(HiddenRecord.MIRROR_RESET)
         .writeVarint(header.sourceShard())

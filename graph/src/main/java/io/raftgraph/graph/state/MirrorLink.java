@@ -20,15 +20,6 @@ public final class MirrorLink {
    */
   public record OutboxPosition(long version, long offset) {}
 
-  /** A leader's copy of the receiving state, which includes its pending entries. */
-  static final class Position {
-    long receivedVersion;
-    long peerEpoch;
-
-    /** Whether an operator's override lost saved writes, so that halves may disagree. */
-    boolean isDiverged;
-  }
-
   /** The untrimmed mirrors: each a varint version and a length-prefixed change. */
   private WireWriter outbox = new WireWriter(0);
 
@@ -79,7 +70,7 @@ public final class MirrorLink {
     return trimmedBytes + outbox.size() - position.offset;
   }
 
-  /** Passes mirrors until {@code lastVersion}, {@code byteCount} bytes or the tail is reached. */
+  /** Passes the mirrors through {@code lastVersion}, until {@code byteCount} bytes are reached. */
   public OutboxPosition advancePosition(OutboxPosition start, long lastVersion, long byteCount) {
     if (lastVersion >= tailVersion && getBytesAfter(start) <= byteCount) {
       return new OutboxPosition(tailVersion, trimmedBytes + outbox.size());
@@ -87,13 +78,17 @@ public final class MirrorLink {
     WireReader input =
         new WireReader(outbox.array(), getBufferOffset(start), (int) getBytesAfter(start));
     long version = start.version;
-    while (input.hasRemaining()
-        && version < lastVersion
-        && input.position() - getBufferOffset(start) < byteCount) {
-      version = input.readVarint();
+    int endOffset = input.position();
+    while (input.hasRemaining() && endOffset - getBufferOffset(start) < byteCount) {
+      long nextVersion = input.readVarint();
+      if (nextVersion > lastVersion) {
+        break;
+      }
       input.skip(input.readVarint32());
+      version = nextVersion;
+      endOffset = input.position();
     }
-    return new OutboxPosition(version, trimmedBytes + input.position());
+    return new OutboxPosition(version, trimmedBytes + endOffset);
   }
 
   /** Writes untrimmed mirrors in the format that {@link Evaluator#acceptMirrors} reads. */
@@ -127,12 +122,12 @@ public final class MirrorLink {
     receivedVersion = version;
   }
 
-  Position copyPosition() {
-    Position position = new Position();
-    position.receivedVersion = receivedVersion;
-    position.peerEpoch = peerEpoch;
-    position.isDiverged = isDiverged;
-    return position;
+  long getPeerEpoch() {
+    return peerEpoch;
+  }
+
+  boolean isDiverged() {
+    return isDiverged;
   }
 
   void resetReceiving(long epoch) {

@@ -130,13 +130,19 @@ final class MirrorLinks {
     }
   }
 
-  private void discardTrimmedEntries() {
+  /** Returns a lower bound of the versions of all untrimmed mirrors. */
+  long getFirstUntrimmedBound() {
     long firstVersion = Long.MAX_VALUE;
     for (MirrorLink link : links) {
       if (link != null) {
         firstVersion = Math.min(firstVersion, link.getFirstUntrimmedBound());
       }
     }
+    return firstVersion;
+  }
+
+  private void discardTrimmedEntries() {
+    long firstVersion = getFirstUntrimmedBound();
     while (!deferredEntries.isEmpty() && deferredEntries.element().lastVersion < firstVersion) {
       removeOldestEntry();
     }

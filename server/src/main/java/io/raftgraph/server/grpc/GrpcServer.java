@@ -16,6 +16,8 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
 import io.raftgraph.protocol.Errors;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 
 /**
  * The gRPC listener. Handlers run on the loop of their connection and exchange encoded messages, so
@@ -48,6 +51,17 @@ public final class GrpcServer {
   private static final long KEEPALIVE_SECONDS = 60;
   private static final Attributes.Key<SendBudget> SEND_BUDGET =
       Attributes.Key.create("send-budget");
+
+  /** A field, because java.util.logging would discard an unreferenced logger with its filter. */
+  private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    // gRPC warns of each unsent response to a client that has cancelled or disconnected.
+    TRANSPORT_LOG.setFilter(
+        record ->
+            !(record.getThrown() instanceof Http2Exception e
+                && e.error() == Http2Error.STREAM_CLOSED));
+  }
 
   private final ApiContext api;
   private final HealthStatusManager health = new HealthStatusManager();

@@ -7,7 +7,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -17,6 +20,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -29,6 +33,9 @@ import io.raftgraph.server.api.SendBudget;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +43,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Receives the requests of one HTTP connection, and answers them one at a time in order.
  *
- * <p>A request is routed and authorized from its headers. The body of a refused request is read and
- * discarded, because many clients read the response only after they have sent everything.
+ * <p>A request is routed and authorized from its headers. A refusal is sent at once. The rest of
+ * the body is still read and discarded, because many clients read the response only after they have
+ * sent everything.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Produces the response for a request body. */
@@ -49,6 +57,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   static final int MAX_BODY_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** A half-close and a close look the same, so either cancels a request only after this delay. */
+  private static final int CANCELLATION_DELAY_SECONDS = 5;
+
+  private static final AttributeKey<Boolean> CANCELLED =
+      AttributeKey.valueOf(HttpConnection.class, "cancelled");
   private static final ErrorDetail BODY_TOO_LARGE =
       Errors.createDetail(
           ErrorCode.LIMIT_EXCEEDED,
@@ -61,7 +75,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<HttpObject> unprocessedInput = new ArrayDeque<>();
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private @Nullable BodyHandler bodyHandler;
-  private @Nullable ErrorDetail refusal;
+  private boolean isRefused;
+  private boolean isInputClosed;
   private boolean isResponding;
 
   HttpConnection(HttpRouter router, ApiContext api, Channel channel) {
@@ -69,6 +84,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.receiveBudget = api.receiveBudget();
     this.sendBudget = api.sendBudget();
     this.channel = channel;
+  }
+
+  /** Returns whether the client of {@code channel} is presumed to wait for no response. */
+  static boolean isCancelled(Channel channel) {
+    return !channel.isActive() || channel.hasAttr(CANCELLED);
   }
 
   @Override
@@ -90,8 +110,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // An abandoned upload would hold its part of the receive budget.
-    if (event instanceof IdleStateEvent && !isResponding && body.size() > 0) {
+    if (event instanceof IdleStateEvent && !isResponding && (isRefused || body.size() > 0)) {
       context.close();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      Future<?> cancellation =
+          context
+              .executor()
+              .schedule(
+                  () -> channel.attr(CANCELLED).set(true),
+                  CANCELLATION_DELAY_SECONDS,
+                  TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> cancellation.cancel(false));
+      processInput();
     }
   }
 
@@ -117,50 +148,64 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       ReferenceCountUtil.release(input);
     }
-    channel.config().setAutoRead(unprocessedInput.isEmpty());
+    if (!isInputClosed) {
+      channel.config().setAutoRead(unprocessedInput.isEmpty());
+    } else if (!isResponding) {
+      channel.close();
+    }
   }
 
   private void beginRequest(HttpRequest request) {
+    boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
+    Consumer<ErrorDetail> refuse = awaitsContinue ? this::closeWithError : this::beginRefusal;
     try {
       bodyHandler = router.routeRequest(channel, request);
-      refusal = HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES ? BODY_TOO_LARGE : null;
     } catch (RaftGraphException e) {
-      refusal = e.getDetail();
-    }
-    if (!HttpUtil.is100ContinueExpected(request)) {
+      refuse.accept(e.getDetail());
       return;
     }
-    if (refusal == null) {
+    if (HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES) {
+      refuse.accept(BODY_TOO_LARGE);
+    } else if (awaitsContinue) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-    } else {
-      closeWithError(refusal);
     }
   }
 
   private void addContent(HttpContent content) {
-    if (refusal == null) {
+    if (!isRefused) {
       int oldSize = body.size();
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
       if (!receiveBudget.reserve(oldSize, body.size()) || body.size() > MAX_BODY_BYTES) {
-        refusal = body.size() > MAX_BODY_BYTES ? BODY_TOO_LARGE : RequestDispatcher.OVERLOADED;
-        discardBody();
+        beginRefusal(body.size() > MAX_BODY_BYTES ? BODY_TOO_LARGE : RequestDispatcher.OVERLOADED);
       }
     }
-    if (content instanceof LastHttpContent) {
-      isResponding = true;
-      CompletableFuture<FullHttpResponse> response =
-          refusal != null
-              ? CompletableFuture.completedFuture(HttpResponses.createError(refusal))
-              : CompletableFuture.completedFuture(body.toByteArray())
-                  .thenCompose(requireNonNull(bodyHandler)::handleBody);
-      response
+    if (!(content instanceof LastHttpContent)) {
+      return;
+    }
+    isResponding = true;
+    if (isRefused) {
+      isRefused = false;
+      channel.eventLoop().execute(() -> finishResponse(LastHttpContent.EMPTY_LAST_CONTENT));
+    } else {
+      CompletableFuture.completedFuture(body.toByteArray())
+          .thenCompose(requireNonNull(bodyHandler)::handleBody)
           .exceptionally(HttpConnection::createFailureResponse)
-          .thenAcceptAsync(this::sendResponse, channel.eventLoop());
+          .thenAcceptAsync(this::finishResponse, channel.eventLoop());
     }
   }
 
-  private void sendResponse(FullHttpResponse response) {
+  /** Sends all bytes of the response, but not its end, at which the connection may close. */
+  private void beginRefusal(ErrorDetail error) {
+    isRefused = true;
+    discardBody();
+    FullHttpResponse response = HttpResponses.createError(error);
+    channel.write(
+        new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+    channel.writeAndFlush(new DefaultHttpContent(response.content()));
+  }
+
+  private void finishResponse(LastHttpContent response) {
     discardBody();
     int reservedBytes = sendBudget.reserve(response.content().readableBytes());
     channel

@@ -41,6 +41,7 @@ public final class HttpServer {
         ServerSettings.HTTP,
         channel -> {
           channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+          channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
           if (tls != null) {
             channel.pipeline().addLast(tls.http().newHandler(channel.alloc()));
           }

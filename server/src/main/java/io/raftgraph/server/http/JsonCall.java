@@ -63,7 +63,7 @@ final class JsonCall extends ApiCall {
 
   @Override
   public boolean isCancelled() {
-    return !channel.isActive();
+    return HttpConnection.isCancelled(channel);
   }
 
   @Override

@@ -86,11 +86,11 @@ final class LinearizabilityChecker {
         placeAcknowledgement(operation, change);
         if (change.hasEdge()) {
           placeAcknowledgement(operation, edges.getMirror(change));
+        } else if (!change.hasAfter()) {
+          checkCascade(requirement, element);
         }
       } else if (result.getOutcome() == MutationResult.Outcome.UNCHANGED) {
         placeRead(requirement, element, Objects::isNull);
-      } else if (result.getOutcome() == MutationResult.Outcome.DELETED) {
-        checkCascade(requirement, element);
       }
     }
   }

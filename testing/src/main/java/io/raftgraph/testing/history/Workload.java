@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  * sees can be traced to one mutation, and a lost or repeated effect changes a later value.
  */
 public final class Workload {
-  static final String WRITER_PROPERTY = "writer";
+  public static final String WRITER_PROPERTY = "writer";
   static final String COUNT_PROPERTY = "count";
 
   private static final String EDGE_LABEL = "transfer";

@@ -30,6 +30,9 @@ final class WriteChecker {
   /** How many deletes of each element may have taken effect without reporting their version. */
   private final Map<ElementId, Integer> unreportedDeleteCounts = new HashMap<>();
 
+  /** The highest version that a delete of each element has reported. */
+  private final Map<ElementId, Long> lastDeleteVersions = new HashMap<>();
+
   WriteChecker(CommittedLog log, List<Operation> operations) {
     this.log = log;
     for (Operation operation : operations) {
@@ -98,14 +101,16 @@ final class WriteChecker {
         if (appliedByShard.computeIfAbsent(log.getShard(element), _ -> applied) != applied) {
           throw new PromiseViolation("atomicity", "a shard applied only a part of", attempts);
         }
-      } else if (result != null && result.getVersion() != 0) {
+      } else if (result != null
+          && (result.getVersion() != 0 || result.getOutcome() == MutationResult.Outcome.DELETED)) {
+        lastDeleteVersions.merge(element, result.getVersion(), Math::max);
         Change change = log.getTimeline(element).get(result.getVersion());
         if (change == null
             || change.hasAfter()
             || firstAttemptsByEffect.put(change, attempts.getFirst()) != null) {
           throw new PromiseViolation("P1", "the log has", change, "for the delete in", attempts);
         }
-      } else if (mayHaveApplied && (result == null || mutation.hasDeleteVertex())) {
+      } else if (mayHaveApplied && result == null) {
         unreportedDeleteCounts.merge(element, 1, Integer::sum);
       }
     }
@@ -174,8 +179,8 @@ final class WriteChecker {
                 && change.getAfter().getPropertiesCount() == 0;
       } else if (change.getCause() == Change.Cause.CASCADE) {
         hasCause =
-            unreportedDeleteCounts.containsKey(ElementId.ofVertex(element.owner()))
-                || unreportedDeleteCounts.containsKey(ElementId.ofVertex(element.neighbor()));
+            precedesDeleteOfOwner(element, change)
+                || precedesDeleteOfOwner(element.getOtherHalf(), change);
       } else {
         hasCause = remainingDeleteCount-- > 0;
       }
@@ -183,6 +188,21 @@ final class WriteChecker {
         throw new PromiseViolation("P9", "no write accounts for", change);
       }
     }
+  }
+
+  /**
+   * Returns whether a delete of the owner of {@code half} may follow that half's part of {@code
+   * cascade}.
+   */
+  private boolean precedesDeleteOfOwner(ElementId half, Change cascade) {
+    ElementId owner = ElementId.ofVertex(half.owner());
+    return unreportedDeleteCounts.containsKey(owner)
+        || log
+            .getTimeline(half)
+            .headMap(lastDeleteVersions.getOrDefault(owner, 0L))
+            .values()
+            .stream()
+            .anyMatch(change -> change.getEdge().equals(cascade.getEdge()));
   }
 
   static long getVersion(@Nullable Change state) {

@@ -72,6 +72,22 @@ final class CommitObserver implements ReplicaListener {
     return group.getLog(group.appliedEpoch);
   }
 
+  /** Returns the committed entries of each history, including the replaced ones. */
+  List<List<Entry>> getHistories(int shard) {
+    return List.copyOf(groups.get(shard).logs.values());
+  }
+
+  static List<Change> decodeChanges(Entry entry) {
+    List<Change> changes = new ArrayList<>();
+    if (entry.type() == Entry.COMMAND) {
+      EntryReader reader = new EntryReader().wrap(entry.payload());
+      while (reader.nextChange()) {
+        changes.add(ClientConnection.parseMessage(Change.parser(), reader.body().toByteArray()));
+      }
+    }
+    return changes;
+  }
+
   long getLastIndex(int shard) {
     return getEntries(shard).size();
   }
@@ -130,7 +146,7 @@ final class CommitObserver implements ReplicaListener {
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
       if (entry.type() == Entry.COMMAND) {
-        addChanges(group, entry.payload());
+        addChanges(group, entry);
       } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {
         coverage.increment("raft.configuration_changes");
       }
@@ -160,10 +176,8 @@ final class CommitObserver implements ReplicaListener {
     }
   }
 
-  private void addChanges(Group group, byte[] payload) {
-    EntryReader reader = new EntryReader().wrap(payload);
-    while (reader.nextChange()) {
-      Change change = ClientConnection.parseMessage(Change.parser(), reader.body().toByteArray());
+  private void addChanges(Group group, Entry entry) {
+    for (Change change : decodeChanges(entry)) {
       group.changes.add(change);
       unmirroredChangeCount +=
           switch (change.getOperation()) {

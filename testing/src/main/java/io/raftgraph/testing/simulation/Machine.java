@@ -18,6 +18,9 @@ final class Machine {
   long wallClockOffsetMs;
   long diskDelayNs;
 
+  boolean stallsWalSyncs;
+  boolean stallsBackgroundTasks;
+
   /** The time before which the node is not restarted. */
   long downUntilNs;
 

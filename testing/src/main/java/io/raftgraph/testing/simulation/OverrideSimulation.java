@@ -13,8 +13,9 @@ import java.util.stream.Stream;
 
 /**
  * A run in which an operator overrides groups under faults, also while their majority lives. Saved
- * writes may be lost, so the history is not checked. The replicas of one epoch must still agree on
- * every entry, and the healed cluster must accept writes, deliver all mirrors and converge.
+ * writes may be lost, so only {@link OverrideChecker} checks the changes. The replicas of one epoch
+ * must still agree on every entry, and the healed cluster must accept writes, deliver all mirrors
+ * and converge.
  */
 final class OverrideSimulation {
   private static final long MEAN_ATTEMPT_INTERVAL_NS = 150 * Scheduler.MILLISECOND_NS;
@@ -69,6 +70,15 @@ final class OverrideSimulation {
         () -> Stream.concat(findUndeliveredOutboxes().stream(), findDifferingMaps()).toList());
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
+    OverrideChecker.checkHistories(cluster);
+  }
+
+  static ForceLeaderRequest createRequest(int nodeId, int shard) {
+    return ForceLeaderRequest.newBuilder()
+        .setNode(nodeId)
+        .setShard(shard)
+        .setAcceptDataLoss(true)
+        .build();
   }
 
   /** The replica need not have seen the previous override. */
@@ -86,11 +96,7 @@ final class OverrideSimulation {
     ClientConnection.sendRequest(
         cluster,
         process,
-        ForceLeaderRequest.newBuilder()
-            .setShard(shard)
-            .setNode(machine.nodeId)
-            .setAcceptDataLoss(true)
-            .build(),
+        createRequest(machine.nodeId, shard),
         result -> {
           if (!(result instanceof ErrorDetail)) {
             cluster.coverage.increment("override.accepted");

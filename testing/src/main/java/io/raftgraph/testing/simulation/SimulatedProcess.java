@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -254,7 +255,8 @@ final class SimulatedProcess implements Platform {
   public void runInBackground(Pool pool, Runnable task) {
     long meanDelayNs =
         machine.diskDelayNs + (pool == Pool.IO ? 0 : 4 * cluster.profile.diskDelayNs());
-    scheduler.scheduleRandomly(meanDelayNs, () -> runOnNode(task));
+    scheduler.scheduleRandomly(
+        meanDelayNs, () -> runAfterStall(() -> machine.stallsBackgroundTasks, task));
   }
 
   @Override
@@ -305,10 +307,20 @@ final class SimulatedProcess implements Platform {
         Math.max(idleNs, isBusy ? BUSY_PAUSE_NS : Scheduler.MICROSECOND_NS));
   }
 
+  private void runAfterStall(BooleanSupplier isStalled, Runnable task) {
+    if (isStalled.getAsBoolean()) {
+      scheduler.schedule(Scheduler.MILLISECOND_NS, () -> runAfterStall(isStalled, task));
+    } else {
+      runOnNode(task);
+    }
+  }
+
   private void writeWalBatch() {
     walWriterBusy = getEngine().getWal().writeBatch();
     if (walWriterBusy) {
-      scheduler.scheduleRandomly(machine.diskDelayNs, () -> runOnNode(this::syncWalBatch));
+      scheduler.scheduleRandomly(
+          machine.diskDelayNs,
+          () -> runAfterStall(() -> machine.stallsWalSyncs, this::syncWalBatch));
     }
   }
 

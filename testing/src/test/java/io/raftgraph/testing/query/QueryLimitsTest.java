@@ -175,6 +175,30 @@ final class QueryLimitsTest {
   }
 
   @Test
+  void largeReadThatTimesOutOnASilentShardIsUnavailable() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("query.max_edges_examined", "10"))) {
+      VertexId start = BlockingCluster.findVertex("account", 0);
+      cluster.write(
+          List.of(
+              Mutations.putEdge(
+                  start, "transfer", BlockingCluster.findVertex("account", 1), "", Map.of())));
+      TraverseRequest request =
+          parseTraversal("'timeout_ms': 200, 'steps': [{}, {}]").toBuilder()
+              .setStart(0, start)
+              .build();
+
+      cluster.isolateNode(cluster.findLeader(1).orElseThrow());
+
+      assertFails(
+          () ->
+              cluster.call(cluster.findLeader(0).orElseThrow(), request, TraverseResponse.parser()),
+          ErrorCode.UNAVAILABLE,
+          "shard 1 did not answer");
+    }
+  }
+
+  @Test
   void timeoutAfterLittleWorkIsUnavailable() {
     // All 64 steps together stay below 2% of query.max_edges_examined.
     TraverseRequest request =

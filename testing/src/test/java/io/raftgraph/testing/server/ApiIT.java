@@ -111,6 +111,14 @@ class ApiIT {
     }
   }
 
+  private static String sendAndHalfClose(String requests) throws IOException {
+    try (Socket socket = connectHttp()) {
+      socket.getOutputStream().write(requests.getBytes(UTF_8));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
   @Test
   void httpWritesReadsAndTraverses() {
     String write =
@@ -152,6 +160,44 @@ class ApiIT {
             sendRawHttp(
                 "POST /v1/write HTTP/1.1\nExpect: 100-continue\nContent-Length: 9999999999\n\n"))
         .startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void clientThatHalfClosesGetsAllResponses() throws IOException {
+    String get =
+        "POST /v1/get HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(GET_MISSING.length(), GET_MISSING);
+
+    assertThat(sendAndHalfClose(get + get))
+        .containsSubsequence("\"found\":false", "\"found\":false");
+    assertThat(
+            sendAndHalfClose("GET /v1/shards/0/changes?from=latest&follow=false HTTP/1.1\r\n\r\n"))
+        .contains("\"type\":\"end\"");
+    assertThat(sendAndHalfClose(get.substring(0, get.length() - 1))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keep-alive", "close"})
+  void oversizedBodyIsRefusedBeforeItIsSentAndMayStillBeSent(String connection) throws IOException {
+    byte[] body = new byte[17 << 20];
+    String statusLine = "HTTP/1.1 413";
+    try (Socket socket = connectHttp()) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /v1/write HTTP/1.1\r\nConnection: %s\r\nContent-Length: %d\r\n\r\n"
+                  .formatted(connection, body.length)
+                  .getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(statusLine.length()))
+          .asString(UTF_8)
+          .isEqualTo(statusLine);
+
+      socket.getOutputStream().write(body);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .containsOnlyOnce("LIMIT_EXCEEDED");
+    }
   }
 
   @Test

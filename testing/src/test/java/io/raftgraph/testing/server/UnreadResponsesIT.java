@@ -20,6 +20,7 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,6 +90,21 @@ class UnreadResponsesIT {
                   grpc.sendRequest(GraphServiceGrpc.getGetMethod(), LARGE_GET.toByteArray())
                       .equals("OK"));
     }
+  }
+
+  @Test
+  void clientThatDisconnectsWithUnreadResponsesCausesNoStackTrace() throws IOException {
+    for (int count = 0; count < 20; count++) {
+      try (RawGrpcClient grpc = connectGrpc()) {
+        assertThat(
+                sendWithoutReading(
+                        grpc.channel.newCall(GraphServiceGrpc.getGetMethod(), CallOptions.DEFAULT))
+                    .isOk())
+            .isTrue();
+      }
+    }
+
+    assertThat(Files.readString(cluster.getLauncher().getLogFile(1))).doesNotContain("io.netty");
   }
 
   @Test

@@ -12,8 +12,8 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
@@ -124,14 +124,14 @@ public final class BlockingCluster implements AutoCloseable {
   /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */
   public void forceLeader(int nodeId, int shard) {
 
-    call(
-        nodeId,
-        ForceLeaderRequest.newBuilder()
-            .setShard(shard)
-            .setNode(nodeId)
-            .setAcceptDataLoss(true)
-            .build(),
-        ForceLeaderResponse.parser());
+    call(nodeId, OverrideSimulation.createRequest(nodeId, shard), ForceLeaderResponse.parser());
+  }
+
+  /** Returns the committed changes of the latest history of {@code shard}. */
+  public List<Change> getChanges(int shard) {
+    return cluster.observer.getEntries(shard).stream()
+        .flatMap(entry -> CommitObserver.decodeChanges(entry).stream())
+        .toList();
   }
 
   public void healNetwork() {

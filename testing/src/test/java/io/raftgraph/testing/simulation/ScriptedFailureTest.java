@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Failures that were reported against similar systems, scripted on one shard of three nodes under
@@ -148,12 +149,26 @@ class ScriptedFailureTest {
         .isEqualTo(ErrorCode.STORAGE_FULL);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 30, 100, 300, 1000, 1100, 3000})
+  void leaderReadsContinueAfterAMajorityOfDisksHasFilled(int delayMs) {
+    fillDisk(leader);
+    scheduler.runFor(delayMs * Scheduler.MILLISECOND_NS);
+    fillDisk(follower);
+    scheduler.runFor(20 * SECOND_NS);
+
+    Message read =
+        simulation.clients.workload.createReadsOfAllElements(Consistency.LEADER).getFirst();
+    for (Machine machine : cluster.getMachines()) {
+      assertThat(callNode(machine, read)).isInstanceOf(GetResponse.class);
+      assertThat(((ErrorDetail) callNode(machine, createWrite())).getCode())
+          .isEqualTo(ErrorCode.STORAGE_FULL);
+    }
+  }
+
   @Test
   void fullDisksThatPreventAnElectionAreReportedAsStorageFull() {
-    for (Machine machine : cluster.getMachines()) {
-      simulation.faults.injectFault(Fault.FULL_DISK, machine, UNTIL_HEALED_NS);
-      machine.disk.setCapacityBytes(0);
-    }
+    cluster.getMachines().forEach(this::fillDisk);
     // Elections use up the rest of the WAL files.
     for (int round = 0; round < 200 && !findLeaders().isEmpty(); round++) {
       cluster.network.resetConnections(findLeaders().getFirst());
@@ -252,6 +267,11 @@ class ScriptedFailureTest {
     restoreLink.run();
 
     assertThat(result).isInstanceOf(WriteResponse.class);
+  }
+
+  private void fillDisk(Machine machine) {
+    simulation.faults.injectFault(Fault.FULL_DISK, machine, UNTIL_HEALED_NS);
+    machine.disk.setCapacityBytes(0);
   }
 
   private long countSuccessfulWrites(long durationNs) {

@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +78,7 @@ final class ScriptedShard {
   /** Waits until the replica has lost its leader, and runs the operator's override on it. */
   static void forceLeader(SimulatedCluster cluster, Machine machine, int shard) {
     cluster.scheduler.runFor(2 * SECOND_NS);
-    callSuccessfully(
-        cluster,
-        machine,
-        ForceLeaderRequest.newBuilder()
-            .setShard(shard)
-            .setNode(machine.nodeId)
-            .setAcceptDataLoss(true)
-            .build());
+    callSuccessfully(cluster, machine, OverrideSimulation.createRequest(machine.nodeId, shard));
   }
 
   static void callSuccessfully(SimulatedCluster cluster, Machine machine, Message request) {

@@ -1,0 +1,120 @@
+package io.raftgraph.testing.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Overrides the shards of edges whose mirrors are delivered but not yet trimmed. */
+class MirrorOverrideTest {
+  private static final int SOURCE_SHARD = 0;
+  private static final int TARGET_SHARD = 1;
+
+  @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, Map.of());
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "true, true"})
+  void repeatedOverridesRepeatNoInHalf(boolean overridesSource, boolean overridesTarget) {
+    for (int round = 0; round < 3; round++) {
+      putUntrimmedEdge("saved" + round);
+      int survivor =
+          cluster.findLeader(SOURCE_SHARD).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+      cluster.isolateNode(survivor);
+      putEdgeWithout(survivor, "lost" + round);
+
+      if (overridesSource) {
+        cluster.forceLeader(survivor, SOURCE_SHARD);
+      }
+      if (overridesTarget) {
+        cluster.forceLeader(survivor, TARGET_SHARD);
+      }
+      healAndPutEdge("later" + round);
+
+      assertThat(readInHalfKeys())
+          .contains("saved" + round, "later" + round)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void edgeThatOnlyTheOverrideCommitsIsDeliveredAlthoughItsVersionWasUsed() {
+    putUntrimmedEdge("saved");
+    int survivor = cluster.findLeader(SOURCE_SHARD).orElseThrow();
+    cluster.isolateNode(survivor);
+    assertThatThrownBy(() -> putEdge(survivor, "uncommitted"))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+    WriteResponse lost = putEdgeWithout(survivor, "lost");
+
+    cluster.forceLeader(survivor, SOURCE_SHARD);
+    WriteResponse retry = healAndPutEdge("uncommitted");
+
+    assertThat(retry.getDuplicate()).isTrue();
+    assertThat(retry.getResultsList()).isEqualTo(lost.getResultsList());
+    assertThat(readInHalfKeys()).containsExactly("before-saved", "saved", "lost", "uncommitted");
+  }
+
+  /** Writes just after a trim, so that the next one is not yet due. */
+  private void putUntrimmedEdge(String key) {
+    putEdge(1, "before-" + key);
+    cluster.runUntil(() -> countReplicasWithMirrors() == 0);
+    putEdge(1, key);
+    cluster.runUntil(() -> countReplicasWithMirrors() == BlockingCluster.NODE_COUNT);
+  }
+
+  private long countReplicasWithMirrors() {
+    return IntStream.rangeClosed(1, BlockingCluster.NODE_COUNT)
+        .mapToObj(
+            nodeId -> cluster.getReplica(nodeId, SOURCE_SHARD).getState().getLink(TARGET_SHARD))
+        .filter(link -> link.getTrimmedVersion() < link.getTailVersion())
+        .count();
+  }
+
+  private WriteResponse putEdgeWithout(int isolatedNode, String key) {
+    cluster.runFor(Duration.ofSeconds(5));
+    return putEdge(isolatedNode % BlockingCluster.NODE_COUNT + 1, key);
+  }
+
+  private WriteResponse healAndPutEdge(String key) {
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(10));
+    return putEdge(1, key);
+  }
+
+  private WriteResponse putEdge(int nodeId, String key) {
+    Mutation put =
+        Mutations.putEdge(
+            BlockingCluster.findVertex("account", SOURCE_SHARD),
+            "paid",
+            BlockingCluster.findVertex("account", TARGET_SHARD),
+            key,
+            Map.of());
+    return cluster.call(
+        nodeId,
+        WriteRequest.newBuilder()
+            .setRequestId(key)
+            .setRequestIdIsUnique(true)
+            .addMutations(put)
+            .build(),
+        WriteResponse.parser());
+  }
+
+  private List<String> readInHalfKeys() {
+    return cluster.getChanges(TARGET_SHARD).stream()
+        .filter(Change::hasEdge)
+        .map(change -> change.getEdge().getKey())
+        .toList();
+  }
+}
