@@ -137,18 +137,19 @@ fault tests and simulator checks through `0272a4db` keep them as strict as befor
 | 8 | `HEAD /health/live` got 404. Unclear errors for an HTTP port in `--address`, too few addresses in `admin init`, and a deleted node directory | |
 | 9 | A restarted node could not bind its peer port, which was in the kernel's ephemeral range | Another node's dial got that port as its source, connected to itself, and took its own hello for the reply. A reply that is not empty now resets the connection |
 | 10 | In a rolling upgrade, an old node stopped at a compressed log entry | The peer protocol had kept its version. Now the builds refuse each other, the upgraded node stays unready, and the old majority goes on serving. Such an upgrade must stop all nodes |
-| 11 | After an override, 146 in halves appeared twice in the stream, although the documents still promised P9 | A source resends its untrimmed mirrors, and the target cannot deduplicate across histories. The behavior remains, and is now documented |
+| 11 | After an override, 146 in halves appeared twice in the stream, although the documents still promised P9 | A source resends its untrimmed mirrors, and the target could not deduplicate across histories. Mirrors now [carry their term](mirrors.md#repeats-after-an-override) |
 | 12 | No simulator seed or process fault test read a list head, and no simulated node was ever busy (found by reading the code) | The workload's traversals had no label or limit, and `isBusy` was constant |
+| 13 | `LinkMonitor` warned that a restarted node "answers only through" another | It warned at the first relayed reply, before the direct connections were up. It now waits 5 s |
+| 14 | Three `admin transfer-leader` commands on a saturated cluster took 27 s | The command only set a preference, which the balancer's warm-up and saturation checks delayed. The simulator reproduces the warm-up. The command now bypasses both |
+| 15 | An HTTP client that half-closed got no response | Netty closed the channel at the end of the input |
+| 16 | An oversized body was refused only after it had been read | The refusal waited so that no reset would destroy it. Its bytes now go first, and only the close waits |
+| 17 | `delete_vertex` of a vertex with edges, and `delete_edges`, returned version 0 | The outcome is logged before the last step, which now logs the version |
+| 18 | A Netty stack trace when a gRPC client dropped its connection | gRPC warns of each response that was still queued. That record is now filtered |
+| 19 | A large read that timed out on a silent shard got the final `LIMIT_EXCEEDED` | Any `UNAVAILABLE` after the deadline counted as the request's own fault |
+| 20 | With a majority of full disks, leader reads got `NO_QUORUM` | The leader [gave up its role](disk-space.md#reads-when-a-majority-of-disks-is-full) |
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.
 
-## Open findings
-
-- `LinkMonitor` can warn that a node "answers only through" another one just after that node has restarted.
-- On a saturated cluster, three `admin transfer-leader` commands to a node that had been paused once took about 27 s
-  together. No request failed, and the cause is unknown.
-- An HTTP client that half-closes its connection gets no response. An oversized body without `Expect: 100-continue` is
-  refused only after it has been read.
-- `delete_vertex` of a vertex with edges, and `delete_edges`, return version 0.
-- With clients that drop their gRPC connections, nodes log a Netty stack trace, "Stream closed before write could take place".
+Findings 19 and 20 came from the project's own review. Each test of fixes 11 and 13 to 20 was seen to fail with its fix removed.
+Without fix 11, `OverrideChecker` fails 7 of the first 30 override seeds.

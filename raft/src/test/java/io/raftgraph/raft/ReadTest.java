@@ -46,6 +46,21 @@ class ReadTest {
   }
 
   @Test
+  void readIndexDoesNotWaitForTheStalledDiskOfTheLeader() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.replicas.get(1).diskStalled = true;
+    Entry entry = cluster.proposeEntries(1, 1);
+
+    cluster.runFor(600);
+
+    // The lag restarts whenever the read index of a confirmed round is applied.
+    assertThat(cluster.getNode(1).lagNs()).isLessThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(200));
+    assertThat(cluster.getNode(1).commitIndex()).isEqualTo(entry.index());
+    assertThat(cluster.replicas.values())
+        .allMatch(replica -> replica.node.appliedIndex() < entry.index());
+  }
+
+  @Test
   void pausedOldLeaderConfirmsReadOnlyThroughNewLeader() {
     TestCluster cluster = TestCluster.startWithLeader(3);
     TestReplica paused = cluster.replicas.remove(1);
