@@ -26,7 +26,7 @@ final class Aggregation {
   private final SliceTable neighbors;
 
   /** The group of a neighbor is its index + 1. */
-  private final Aggregator aggregator;
+  private final Aggregator aggregator = new Aggregator();
 
   Aggregation(
       QueryExecution execution, AggregateRequest request, Hop hop, EdgeDeduplicator deduplicator) {
@@ -35,7 +35,7 @@ final class Aggregation {
     this.hop = hop;
     this.deduplicator = deduplicator;
     this.neighbors = execution.getBudget().acquireResultTable();
-    this.aggregator = createAggregator(request);
+    aggregator.configure(new WireReader(encodeParameters(request)));
   }
 
   static boolean canRunOnShards(TraverseRequest request, Step lastStep) {
@@ -50,16 +50,8 @@ final class Aggregation {
         .toList();
   }
 
-  /** Runs the last step, merges the partial aggregates of {@code vertices}, and responds. */
-  static void aggregateOnShards(
-      QueryExecution execution,
-      AggregateRequest request,
-      Expansion expansion,
-      SliceTable vertices) {
-    expansion.expand(execution, vertices, hop -> mergePartials(execution, request, hop));
-  }
-
-  void addEdge(int vertexIndex, EdgeListReader edge) {
+  
+void addEdge(int vertexIndex, EdgeListReader edge) {
     if (deduplicator.addEdge(hop.vertices().get(vertexIndex), edge)) {
       aggregator.addEdge(TOTAL_GROUP, edge);
     }
@@ -88,19 +80,8 @@ final class Aggregation {
         execution::respond);
   }
 
-  private static void mergePartials(QueryExecution execution, AggregateRequest request, Hop hop) {
-    Aggregator aggregator = createAggregator(request);
-    execution.forEachIndex(
-        hop.vertices().size(),
-        index ->
-            aggregator.mergePartial(EdgeListReader.getPartialAggregate(hop.edgeLists().get(index))),
-        () -> {
-          writeTotal(aggregator, request, 0, execution.getResponse());
-          execution.respond();
-        });
-  }
-
-  private static void writeTotal(
+  
+static void writeTotal(
       Aggregator aggregator, AggregateRequest request, int neighborCount, WireWriter response) {
     int start = response.beginDelimitedField(TraverseResponse.AGGREGATES_FIELD_NUMBER);
     aggregator.writeResult(TOTAL_GROUP, response);
@@ -114,11 +95,9 @@ final class Aggregation {
     return request.getCountVertices() || request.getGroupByNeighbor();
   }
 
-  private static Aggregator createAggregator(AggregateRequest request) {
-    WireWriter parameters = new WireWriter(request.getSerializedSize() + 2 * Long.BYTES);
+  static byte[] encodeParameters(AggregateRequest request) {
+    WireWriter parameters = new WireWriter();
     Aggregator.writeParameters(request, parameters);
-    Aggregator aggregator = new Aggregator();
-    aggregator.configure(new WireReader(parameters.array(), 0, parameters.size()));
-    return aggregator;
+    return parameters.toByteArray();
   }
 }

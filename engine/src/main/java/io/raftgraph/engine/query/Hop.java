@@ -21,7 +21,11 @@ record Hop(SliceTable vertices, Records edgeLists) {
     return false;
   }
 
-  /** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
+  boolean hasEdges() {
+// A record without edges is one status byte.
+return edgeLists.getByteCount() > vertices.size(); }
+
+/** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
   void forEachEdge(QueryExecution execution, EdgeVisitor visitor, Runnable next) {
     execution.runSlices(
         new QueryExecution.SlicedWork() {

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -18,7 +20,7 @@ import java.util.ArrayDeque;
  * Answers the calls of {@link NodeScatter} on the loop that received them, from the {@link
  * LeaderView} of each item's shard. Calls run in batches, so that their cache misses overlap.
  *
- * <p>A request is the reply's size limit, the operator's parameters, and each item after its shard.
+ * <p>A call has the requests of one or more parts. A request is the reply's size limit, the operator's parameters, and each item after its hash.
  * A reply has a status per item, and may end early. Nothing is sliced: an item that is too large,
  * or that fails, is declined.
  */
@@ -40,36 +42,37 @@ final class NodeReadHandler {
 
   private final EngineLoop loop;
   private final LeaderViews views;
-  private final int sliceCost;
+  private final int sliceCost; private final int shardCount;
   private final LocalRead read = new LocalRead();
   private final ListHeadReader heads;
   private final NodeReadPrefetcher prefetcher;
   private final Runnable batchTask = this::runBatch;
 
-  /** A {@link Caller} or a local {@link NodeScatter.Part} for each of {@link #requests}. */
+  /** A {@link Caller} or a local {@link NodeScatter.Part} for each of {@link #calls}. */
   private final ArrayDeque<Object> callers = new ArrayDeque<>();
 
-  /** The queued requests from {@link #nextRequestOffset} on, each after its 32-bit length. */
-  private final WireWriter requests = new WireWriter();
+  /** The queued calls from {@link #nextCallOffset} on, each after its 32-bit length. */
+  private final WireWriter calls = new WireWriter();
 
-  private int nextRequestOffset;
-  private final WireWriter localReply = new WireWriter();
-  private final WireReader request = new WireReader();
-  private final Slice item = new Slice();
+private int nextCallOffset;
+  private WireWriter localReply = new WireWriter();
+  private final WireReader call = new WireReader();
+private final WireReader request = new WireReader();
+  private final Slice item = new Slice(); private long itemHash; private boolean isBatchScheduled;
 
   NodeReadHandler(EngineLoop loop, int sliceCost) {
     this.loop = loop;
     this.views = loop.getNode().getServices().get(LeaderViews.class);
-    this.sliceCost = sliceCost;
+    this.sliceCost = sliceCost; this.shardCount = loop.getTopology().getShardCount();
     this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
-    this.prefetcher = new NodeReadPrefetcher(views);
+    this.prefetcher = new NodeReadPrefetcher(views, shardCount);
     loop.getCalls()
         .register(
             READ,
             (caller, body) -> {
               addCaller(caller);
-              requests
-                  .writeInt(body.remaining())
+              calls
+.writeInt(body.remaining())
                   .writeRaw(body.array(), body.position(), body.remaining());
             });
   }
@@ -77,13 +80,13 @@ final class NodeReadHandler {
   /** Answers {@code part} later in this cycle or in the next. */
   void addLocalCall(NodeScatter.Part part) {
     addCaller(part);
-    int lengthOffset = requests.reserve(Integer.BYTES);
-    part.writeRequest(requests);
-    requests.setInt(lengthOffset, requests.size() - lengthOffset - Integer.BYTES);
+    int lengthOffset = calls.reserve(Integer.BYTES);
+    part.writeRequest(calls);
+    calls.setInt(lengthOffset, calls.size() - lengthOffset - Integer.BYTES);
   }
 
-  private void addCaller(Object caller) {
-    if (callers.isEmpty()) {
+private void addCaller(Object caller) {
+    if (!isBatchScheduled) { isBatchScheduled = true;
       loop.runAfterOutput(batchTask);
     }
     callers.add(caller);
@@ -91,61 +94,78 @@ final class NodeReadHandler {
 
   private void runBatch() {
     for (int count = prefetchBatch(); count > 0; count--) {
-      nextRequestOffset = openRequest(nextRequestOffset);
+      nextCallOffset = openCall(nextCallOffset);
       Object caller = callers.remove();
       if (caller instanceof NodeScatter.Part part) {
-        writeReply(localReply.clear());
-        part.onReply(request.wrap(localReply.array(), 0, localReply.size()));
+        answerLocalCall(part);
       } else {
-        writeReply(((Caller) caller).reply());
+        answerRemoteCall(((Caller) caller).reply());
       }
     }
-    int remainingBytes = requests.size() - nextRequestOffset;
-    if (remainingBytes <= nextRequestOffset / 4) {
-      System.arraycopy(requests.array(), nextRequestOffset, requests.array(), 0, remainingBytes);
-      requests.truncate(remainingBytes);
-      nextRequestOffset = 0;
+    int remainingBytes = calls.size() - nextCallOffset;
+    if (remainingBytes <= nextCallOffset / 4) {
+      System.arraycopy(calls.array(), nextCallOffset, calls.array(), 0, remainingBytes);
+      calls.truncate(remainingBytes);
+      nextCallOffset = 0;
     }
-    if (!callers.isEmpty()) {
+    isBatchScheduled = !callers.isEmpty();
+    if (isBatchScheduled) {
       loop.continueAfterOutput(batchTask);
     }
   }
 
-  /**
-   * Loads the lists of the next requests into the cache, and returns the number of those requests.
-   */
+  /** Loads the lists of the next calls into the cache, and returns the number of those calls. */
   private int prefetchBatch() {
-    int requestCount = 0;
+    int callCount = 0;
     int itemCount = 0;
-    for (int offset = nextRequestOffset;
-        offset < requests.size() && itemCount < BATCH_ITEM_COUNT;
-        requestCount++) {
-      offset = openRequest(offset);
-      request.readVarint32();
-      itemCount += prefetcher.addRequest(request);
+    for (int offset = nextCallOffset; offset < calls.size() && itemCount < BATCH_ITEM_COUNT; callCount++) {
+      offset = openCall(offset);
+      while (call.hasRemaining()) {
+        openNextRequest();
+        itemCount += prefetcher.addRequest(request);
+      }
     }
-    prefetcher.loadBatch(requests.array());
-    return requestCount;
+    prefetcher.loadBatch(calls.array());
+    return callCount;
   }
 
-  /**
-   * Points {@link #request} at the request at {@code offset}, and returns the offset of the next.
-   */
-  private int openRequest(int offset) {
-    int length = request.wrap(requests.array(), offset, Integer.BYTES).readInt();
-    return request.wrap(requests.array(), request.position(), length).position() + length;
+  /** Points {@link #call} at the call at {@code offset}, and returns the offset of the next. */
+  private int openCall(int offset) {
+    int length = ShortRanges.getInt(calls.array(), offset);
+    return call.wrap(calls.array(), offset + Integer.BYTES, length).position() + length;
+  }
+
+  /** Points {@link #request} at the next request of {@link #call}, and returns its size limit. */
+  private int openNextRequest() {
+    int length = call.readInt();
+    return request.wrap(call.array(), call.skip(length), length).readInt();
+  }
+
+  private void answerLocalCall(NodeScatter.Part part) {
+    writeReply(localReply.clear());
+    if (!part.onLocalReply(localReply)) {
+      localReply = new WireWriter();
+    }
+  }
+
+  private void answerRemoteCall(WireWriter reply) {
+    while (call.hasRemaining()) {
+      int lengthOffset = reply.reserve(Integer.BYTES);
+      writeReply(reply);
+      reply.setInt(lengthOffset, reply.size() - lengthOffset - Integer.BYTES);
+    }
   }
 
   private void writeReply(WireWriter reply) {
-    int maxReplySize = reply.size() + request.readVarint32();
-    try {
+    int maxReplySize = reply.size() + openNextRequest();
+try {
       read.configureOperator(request);
     } catch (RaftGraphException _) {
       return;
     }
     int remainingCost = MAX_SLICE_COUNT * sliceCost;
     while (request.hasRemaining() && remainingCost > 0) {
-      int shard = request.readVarint32();
+      itemHash = request.readLong(); int shard = ShardRouting.getShard(itemHash, shardCount);
       item.readDelimited(request);
       long argument = LocalRead.readArgument(request);
       LeaderView view = views.get(shard);
@@ -177,7 +197,7 @@ final class NodeReadHandler {
   /** Answers without the lock. Returns the cost, or -1. */
   private int readCache(LeaderView view, long argument, WireWriter reply) {
     long appliedIndex = writeAnswerHeader(view, reply);
-    int cost = heads.readCachedItem(view.getListHeads(), item, argument, reply);
+    int cost = heads.readCachedItem(view.getListHeads(), item, itemHash, argument, reply);
     return view.getAppliedIndex() == appliedIndex ? cost : -1;
   }
 
@@ -186,7 +206,7 @@ final class NodeReadHandler {
     try {
       writeAnswerHeader(view, reply);
       return read.readsListHeads()
-          ? heads.loadItem(view.getListHeads(), item, argument, reply)
+          ? heads.loadItem(view.getListHeads(), item, itemHash, argument, reply)
           : read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
     } catch (RaftGraphException | CorruptFileException _) {
       // The call to the shard meets the same failure, and handles it on the owning loop.

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
 import io.raftgraph.graph.store.CacheLineLoader;
@@ -17,7 +18,7 @@ import org.agrona.collections.IntArrayList;
  * first the cached list heads, and then the other lists from their stores.
  */
 final class NodeReadPrefetcher {
-  private final LeaderViews views;
+  private final LeaderViews views; private final int shardCount;
   private final ReadPrefetcher lists = new ReadPrefetcher();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final WireReader input = new WireReader();
@@ -36,7 +37,7 @@ final class NodeReadPrefetcher {
   /** The shards whose lock was not available in this batch. */
   private final BitSet busyShards = new BitSet();
 
-  NodeReadPrefetcher(LeaderViews views) {
+  NodeReadPrefetcher(LeaderViews views, int shardCount) { this.shardCount = shardCount;
     this.views = views;
   }
 
@@ -49,13 +50,11 @@ final class NodeReadPrefetcher {
     int itemCount = 0;
     for (; request.hasRemaining(); itemCount++) {
       int itemOffset = request.position();
-      request.readVarint32();
-      item.readDelimited(request);
-      LocalRead.readArgument(request);
+      long vertexHash = request.readLong(); request.skip(request.readVarint32()); LocalRead.readArgument(request);
       if (namesLists && !lists.selectsListHeads()) {
         addStoreItem(parameterOffset, itemOffset);
-      } else if (namesLists && headCount < headHashes.length) {
-        headHashes[headCount] = lists.hashListHead(item);
+      } else if (namesLists) { if (headCount == headHashes.length) { loadHeads(); }
+        headHashes[headCount] = lists.hashListHead(vertexHash);
         parameterOffsets[headCount] = parameterOffset;
         itemOffsets[headCount++] = itemOffset;
       }
@@ -66,13 +65,7 @@ final class NodeReadPrefetcher {
   /** Loads what was added from {@code requests}, and starts a new batch. */
   void loadBatch(byte[] requests) {
     busyShards.clear();
-    long hits = views.getListCache().prefetchEntries(headHashes, headCount, loader);
-    for (int index = 0; index < headCount; index++) {
-      if ((hits & (1L << index)) == 0) {
-        addStoreItem(parameterOffsets[index], itemOffsets[index]);
-      }
-    }
-    headCount = 0;
+    loadHeads();
     for (int index = 0; index < storeItems.size(); index += 2) {
       lists.selectLists(seek(requests, storeItems.getInt(index)));
       addLists(seek(requests, storeItems.getInt(index + 1)));
@@ -93,7 +86,11 @@ final class NodeReadPrefetcher {
     return false;
   }
 
-  private void addStoreItem(int parameterOffset, int itemOffset) {
+  private void loadHeads() {
+long hits = views.getListCache().prefetchEntries(headHashes, headCount, loader); for (int index = 0; index < headCount; index++) { if ((hits & (1L << index)) == 0) { addStoreItem(parameterOffsets[index], itemOffsets[index]); } } headCount = 0;
+}
+
+private void addStoreItem(int parameterOffset, int itemOffset) {
     storeItems.addInt(parameterOffset);
     storeItems.addInt(itemOffset);
   }
@@ -103,7 +100,7 @@ final class NodeReadPrefetcher {
   }
 
   private void addLists(WireReader request) {
-    int shard = request.readVarint32();
+    int shard = ShardRouting.getShard(request.readLong(), shardCount);
     LeaderView view = views.get(shard);
     if (view == null || !tryBeginRead(shard, view)) {
       return;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
@@ -22,7 +23,8 @@ final class NodeScatter implements Runnable {
   /** Replies up to this total size are not charged to the budget while others are pending. */
   private static final int MAX_REPLY_BYTES = 64 << 10;
 
-  private static final long CALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** About half a second. */
+private static final long CALL_TIMEOUT_NS = 1L << 29;
 
   /**
    * Longer than the failover after a crash, which therefore does not run the cold code of the calls
@@ -34,45 +36,68 @@ final class NodeScatter implements Runnable {
   private static final int NO_ITEM = -1;
 
   /** The items of one node: a list that is linked through {@link #nextItems}. */
-  final class Part extends ShardCall {
-    private final int node;
+  final class Part {
+    final int node;
+    int itemCount;
     private final @Nullable Part next;
     private int firstItem = NO_ITEM;
-    private int itemCount;
     private byte @Nullable [] reply;
+    private int replyOffset;
+    private int replyLength;
 
     Part(int node, @Nullable Part next) {
       this.node = node;
       this.next = next;
     }
 
-    @Override
-    protected void writeRequest(WireWriter output) {
+    /** Appends the request after its 32-bit length. */
+    void writeRequest(WireWriter output) {
+      int lengthOffset = output.reserve(Integer.BYTES);
       int maxBytes = Math.min(MAX_REPLY_BYTES, scatter.getParallelBytes());
-      output.writeVarint(maxBytes * itemCount / items.size()).writeBytes(scatter.getParameters());
+      output.writeInt(maxBytes * itemCount / items.size()).writeBytes(scatter.getParameters());
       for (int item = firstItem; item != NO_ITEM; item = nextItems[item]) {
-        scatter.writeItem(item, output.writeVarint(getShard(item)));
+        scatter.writeItem(item, output.writeLong(vertexHashes[item]));
       }
+      output.setInt(lengthOffset, output.size() - lengthOffset - Integer.BYTES);
     }
 
-    @Override
-    protected void onReply(WireReader input) {
-      reply = input.readRaw(input.remaining());
+    /** Stores the reply, whose bytes must stay unchanged. */
+    void onReply(byte[] array, int offset, int length) {
+      setReply(array, offset, length);
       onCallEnded();
     }
 
-    @Override
-    protected void onFailure(ErrorDetail error) {
+    /**
+     * Continues the request at once, without copying {@code buffer}, if no other part is pending.
+     * Returns whether the caller may reuse {@code buffer}.
+     */
+    boolean onLocalReply(WireWriter buffer) {
+      if (pendingCallCount > 1) {
+        onReply(buffer.toByteArray(), 0, buffer.size());
+        return true;
+      }
+      setReply(buffer.array(), 0, buffer.size());
+      run();
+      return execution.hasResponse() || scatter.getRecords().isReleased();
+    }
+
+    void onFailure() {
       lacksLeader = true;
       onCallEnded();
     }
+
+    private void setReply(byte[] array, int offset, int length) {
+      reply = array;
+      replyOffset = offset;
+      replyLength = length;
+    }
   }
 
-  private final Scatter scatter;
+private final Scatter scatter;
   private final QueryExecution execution;
   private final QueryResources resources;
   private final SliceTable items;
-  private final byte[] nextItems;
+  private final byte[] nextItems; private final long[] vertexHashes;
   private final long startNs;
   private @Nullable Part parts;
   private int pendingCallCount;
@@ -85,15 +110,16 @@ final class NodeScatter implements Runnable {
     this.resources = execution.getResources();
     this.items = items;
     this.nextItems = new byte[items.size()];
-    this.startNs = resources.loop.getNowNs();
+    this.vertexHashes = new long[items.size()];
+for (int item = 0; item < vertexHashes.length; item++) { vertexHashes[item] = items.get(item).hash64(); }
+this.startNs = resources.loop.getNowNs();
   }
 
   /** Calls the leaders of the items that have no record yet. */
   void sendCalls() {
     EngineLoop loop = resources.loop;
     partitionItems(loop.getTopology(), loop.getNodeId());
-    long deadlineNs =
-        loop.getNowNs() + Math.min(CALL_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 2);
+    long timeoutNs = Math.clamp((execution.getDeadlineNs() - startNs) / 2, 1, CALL_TIMEOUT_NS);
     pendingCallCount = 1;
     for (Part part = parts; part != null; part = part.next) {
       pendingCallCount++;
@@ -101,7 +127,7 @@ final class NodeScatter implements Runnable {
       if (part.node == loop.getNodeId()) {
         resources.nodeReads.addLocalCall(part);
       } else {
-        loop.getCalls().callAnyLoop(part.node, NodeReadHandler.READ, deadlineNs, part);
+        resources.nodeReadBatcher.addPart(part, timeoutNs);
       }
     }
     onCallEnded();
@@ -163,7 +189,7 @@ final class NodeScatter implements Runnable {
   private void readReplies() {
     for (Part part = parts; part != null; part = part.next) {
       if (part.reply != null) {
-        readReply(part, resources.replyReader.wrap(part.reply, 0, part.reply.length));
+        readReply(part, resources.replyReader.wrap(part.reply, part.replyOffset, part.replyLength));
       }
     }
     execution.getBudget().checkMemory();
@@ -183,7 +209,7 @@ final class NodeScatter implements Runnable {
       int status = reply.readByte();
       if (status == NodeReadHandler.ANSWERED) {
         execution.addShardRead(getShard(item), reply.readLong(), 0, 0);
-        execution.readClaim(reply);
+        execution.readClaim(getShard(item), reply);
         budget.addExaminedEdges(reply.readInt());
         int length = reply.readInt();
         records.set(item, reply.array(), reply.skip(length), length, budget);
@@ -195,6 +221,6 @@ final class NodeScatter implements Runnable {
   }
 
   private int getShard(int item) {
-    return items.getShard(item, resources.partitionsByShard.length);
+    return ShardRouting.getShard(vertexHashes[item], resources.partitionsByShard.length);
   }
 }

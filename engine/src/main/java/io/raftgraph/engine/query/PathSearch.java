@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * enumerated, within the request's budget. Either way a vertex is expanded at most once per hop.
  */
 final class PathSearch {
-  private final QueryExecution execution;
+  private static final int INITIAL_PATH_COUNT = 16;
+
+private final QueryExecution execution;
   private final PathPlan plan;
   private final FindPathsRequest request;
   private final PathPlan.Expansions expansions;
@@ -91,10 +93,7 @@ final class PathSearch {
    */
   private void collectEnds(Consumer<SliceTable> next) {
     SliceTable ends = execution.getBudget().createTable(paths.size());
-    List<PathTree.Node> candidates = takePaths();
-    execution.forEachIndex(
-        candidates.size(),
-        pathIndex -> {
+    List<PathTree.Node> candidates = takePaths(); execution.forEachIndex( candidates.size(), pathIndex -> {
           PathTree.Node path = candidates.get(pathIndex);
           if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getArrival(path)) {
             return;
@@ -111,6 +110,7 @@ final class PathSearch {
   private void extendPaths(Hop hop) {
     hopCount++;
     Iterator<PathTree.Node> parents = takePaths().iterator();
+if (!hop.hasEdges()) { finishHop(hop); return; }
     execution.repeat(
         new BooleanSupplier() {
           private final EdgeListReader edge = new EdgeListReader();
@@ -215,8 +215,7 @@ final class PathSearch {
 
   private List<PathTree.Node> takePaths() {
     List<PathTree.Node> taken = paths;
-    paths = new ArrayList<>();
-    return taken;
+    paths = new ArrayList<>(Math.max(taken.size(), INITIAL_PATH_COUNT)); return taken;
   }
 
   private boolean hasFoundEnough() {

@@ -16,6 +16,9 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
+import java.util.List;
+import java.util.ArrayList;
+import io.raftgraph.graph.store.Slice;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -58,14 +61,13 @@ final class QueryExecution {
 
   private final long round;
 
-  /** The delimited claims that could not be confirmed when they arrived. */
-  private @Nullable WireWriter openClaims;
+  /** The claims that could not be confirmed when they arrived. */ private @Nullable List<TermCollector.Claim> openClaims;
 
   private long messageCount;
   private long lastRunNs;
   private long longestWaitNs;
   private boolean isTruncated;
-  private boolean isFinished;
+  private boolean hasResponse; private boolean isFinished;
   private boolean isRestarted;
 
   private QueryExecution(
@@ -149,7 +151,10 @@ final class QueryExecution {
     return isFinished;
   }
 
-  boolean isTruncated() {
+  /** Returns whether the response is complete, although it may wait for confirmation. */
+boolean hasResponse() { return hasResponse; }
+
+boolean isTruncated() {
     return isTruncated;
   }
 
@@ -180,7 +185,7 @@ final class QueryExecution {
   /** Reads the position, the lag and the leadership claim with which a shard's reply begins. */
   void readReplyHeader(int shard, WireReader reply) {
     addShardRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
-    readClaim(reply);
+    readClaim(shard, reply);
   }
 
   void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
@@ -191,16 +196,10 @@ final class QueryExecution {
    * Reads a delimited leadership claim, which is empty if the leader has confirmed its leadership
    * itself.
    */
-  void readClaim(WireReader reply) {
-    int length = reply.readVarint32();
-    int offset = reply.skip(length);
-    if (length > 0
-        && !requireNonNull(termCollector).isConfirmed(reply.array(), offset, length, round)) {
-      if (openClaims == null) {
-        openClaims = new WireWriter(Long.BYTES * 2);
-      }
-      openClaims.writeVarint(length).writeRaw(reply.array(), offset, length);
-    }
+  void readClaim(int shard, WireReader reply) {
+Slice encoded = resources.claimView.readDelimited(reply);
+TermCollector.Claim claim = encoded.isEmpty() ? null : requireNonNull(termCollector).findOpenClaim(shard, encoded, round);
+if (claim != null) { if (openClaims == null) { openClaims = new ArrayList<>(1); } openClaims.add(claim); }
   }
 
   void beginStep(int vertexCount) {
@@ -290,7 +289,7 @@ final class QueryExecution {
   }
 
   /** Adds the fields that all read responses share, and answers the request. */
-  void respond() {
+  void respond() { hasResponse = true;
     WireWriter response = getResponse();
     if (isTruncated) {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);

@@ -4,7 +4,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
 
-/** The operators of a validated request that begins at start vertices. Immutable. */
+/** The operators of a validated request that begins at start vertices. Owned by one loop. */
 interface QueryPlan {
   ReadOptions getOptions();
 

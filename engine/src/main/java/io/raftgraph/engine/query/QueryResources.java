@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.protocol.wire.WireReader;
@@ -26,7 +27,10 @@ final class QueryResources {
   /** Scratch space of {@link NodeScatter}. */
   final WireReader replyReader = new WireReader();
 
-  final NodeReadHandler nodeReads;
+  /** Scratch space of {@link QueryExecution}. */
+final Slice claimView = new Slice();
+
+final NodeReadHandler nodeReads; final NodeReadBatcher nodeReadBatcher;
 
   /** Null if leaders confirm their leadership by themselves. */
   final @Nullable TermCollector termCollector;
@@ -46,7 +50,7 @@ final class QueryResources {
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
     this.nodeReads = new NodeReadHandler(loop, sliceEdgeCount);
-    this.scheduler = new SliceScheduler(loop);
+    this.nodeReadBatcher = new NodeReadBatcher(loop); this.scheduler = new SliceScheduler(loop);
     this.termCollector =
         settings.get(Queries.LEADER_CONFIRMATION) == Queries.LeaderConfirmation.COORDINATOR
             ? new TermCollector(loop)

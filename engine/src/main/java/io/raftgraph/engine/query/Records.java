@@ -11,7 +11,7 @@ final class Records {
 
   private final Slice view = new Slice();
   private long byteCount;
-  private int recordCount;
+  private int recordCount; private boolean isReleased;
 
   Records(int itemCount) {
     this.arrays = new byte[itemCount][];
@@ -45,7 +45,9 @@ final class Records {
     return byteCount;
   }
 
-  void release(QueryBudget budget) {
-    budget.addMemory(-byteCount);
+  boolean isReleased() { return isReleased; }
+
+/** Ends the use of the records, whose bytes may change afterwards. */
+void release(QueryBudget budget) { budget.addMemory(-byteCount); isReleased = true;
   }
 }

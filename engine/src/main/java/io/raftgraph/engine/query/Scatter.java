@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.ShardRouting;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.MessageType;
@@ -227,7 +228,7 @@ final class Scatter {
         continue;
       }
       int shard =
-          fixedShard == SHARD_OF_ITEM ? items.getShard(item, partitionsByShard.length) : fixedShard;
+          fixedShard == SHARD_OF_ITEM ? ShardRouting.getShard(items.get(item).hash64(), partitionsByShard.length) : fixedShard;
       nextItems[item] = NO_ITEM;
       Partition partition = partitionsByShard[shard];
       if (partition == null) {

@@ -1,10 +1,11 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table and one writer that a loop's requests use in turn for their final results, so that they
+ * A table, a writer and an aggregator that a loop's requests use in turn for their final results, so that they
  * stay in the processor's cache. State that waits for a message is allocated instead: pooled
  * buffers are cold by the time they are reused (journal/query-read-path.md).
  */
@@ -15,7 +16,14 @@ final class ScratchBuffers {
   private @Nullable WireWriter idleWriter;
   private @Nullable SliceTable idleTable;
 
-  WireWriter acquireWriter() {
+  private @Nullable Aggregator idleAggregator;
+
+Aggregator acquireAggregator() { Aggregator aggregator = idleAggregator == null ? new Aggregator() : idleAggregator; idleAggregator = null; return aggregator; }
+
+/** {@code aggregator} must have only one group. */
+void releaseAggregator(Aggregator aggregator) { idleAggregator = aggregator; }
+
+WireWriter acquireWriter() {
     WireWriter writer = idleWriter == null ? new WireWriter() : idleWriter.clear();
     idleWriter = null;
     return writer;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
@@ -23,10 +24,15 @@ final class SliceTable {
   static final int TYPICAL_KEY_BYTES = 28;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
-  /** The room after a key for its tag, its length, and the excess of a copy by words. */
+  /** {@link ShortRanges#hashRange} needs one multiplication for this many bytes. */
+private static final int HASH_BLOCK_BYTES = 16;
+
+private static final byte VERTEX_TAG = Varints.getDelimitedTag(TraverseResponse.VERTICES_FIELD_NUMBER);
+
+/** The room after a key for its tag, its length, and the excess of a copy by words. */
   private static final int SPARE_BYTES = 24;
 
-  /** Each entry as a length-delimited protobuf field whose tag is not set. */
+  /** Each entry as a {@code vertices} field of a response. */
   private byte[] bytes;
 
   private int byteCount;
@@ -41,7 +47,7 @@ final class SliceTable {
 
   private int slotCount;
 
-  /** Two per entry: the upper half of its hash combined with its end offset, and its value. */
+  /** Two per entry: its hash combined with its end offset, and its value. */
   private long[] entries;
 
   private int size;
@@ -75,10 +81,7 @@ final class SliceTable {
     return Varints.wrapDelimited(bytes, getStartOffset(index) + 1, view);
   }
 
-  /** Returns the shard of the vertex whose id is the entry at {@code index}. */
-  int getShard(int index, int shardCount) {
-    return ShardRouting.getShard(entries[2 * index], shardCount);
-  }
+  
 
   long getValue(int index) {
     return entries[2 * index + 1];
@@ -129,20 +132,11 @@ final class SliceTable {
     return offset;
   }
 
-  /**
-   * Appends the entries from {@code fromIndex} to before {@code toIndex} as repeated field {@code
-   * fieldNumber} (1-15).
-   */
-  void writeFields(int fromIndex, int toIndex, int fieldNumber, WireWriter output) {
-    int start = getStartOffset(fromIndex);
-    int shift = output.size() - start;
-    byte[] target = output.writeRaw(bytes, start, getStartOffset(toIndex) - start).array();
-    for (int index = fromIndex; index < toIndex; index++) {
-      target[getStartOffset(index) + shift] = Varints.getDelimitedTag(fieldNumber);
-    }
-  }
+  /** Appends the entries from {@code fromIndex} to before {@code toIndex} to a response. */
+void writeVertexFields(int fromIndex, int toIndex, WireWriter response) {
+int start = getStartOffset(fromIndex); response.writeRaw(bytes, start, getStartOffset(toIndex) - start); }
 
-  /** Adds {@code key}, and returns whether it was absent. */
+/** Adds {@code key}, and returns whether it was absent. */
   boolean add(Slice key) {
     int oldSize = size;
     return intern(key) == oldSize;
@@ -162,11 +156,9 @@ final class SliceTable {
 
   private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
     int index = size;
-    if (2 * index == entries.length || bytes.length - byteCount < length + SPARE_BYTES) {
-      growArrays(length);
-    }
-    byte[] target = bytes;
-    byteCount =
+    if (2 * index == entries.length) { growEntries(); }
+if (bytes.length - byteCount < length + SPARE_BYTES) { growBytes(length); }
+    byte[] target = bytes; target[byteCount] = VERTEX_TAG; byteCount =
         ShortRanges.appendRange(
             key, offset, length, target, WireWriter.setVarint(target, byteCount + 1, length));
     entries[2 * index] = ((long) hash << Integer.SIZE) | byteCount;
@@ -178,17 +170,14 @@ final class SliceTable {
     }
   }
 
-  private void growArrays(int keyBytes) {
-    if (2 * size == entries.length) {
-      entries = Arrays.copyOf(entries, 2 * entries.length);
-    }
-    if (bytes.length - byteCount < keyBytes + SPARE_BYTES) {
-      bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES);
-    }
-  }
+  private void growEntries() { entries = Arrays.copyOf(entries, 2 * entries.length); }
+
+private void growBytes(int keyBytes) { bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES); }
 
   private static int hashKey(byte[] key, int offset, int length) {
-    return (int) (ShardRouting.hashVertex(key, offset, length) >>> Integer.SIZE);
+    return length > HASH_BLOCK_BYTES && length <= 2 * HASH_BLOCK_BYTES
+  ? 31 * ShortRanges.hashRange(key, offset, HASH_BLOCK_BYTES) + ShortRanges.hashRange(key, offset + length - HASH_BLOCK_BYTES, HASH_BLOCK_BYTES)
+  : ShortRanges.hashRange(key, offset, length);
   }
 
   private int getHash(int index) {

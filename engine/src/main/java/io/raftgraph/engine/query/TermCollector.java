@@ -1,5 +1,8 @@
 package io.raftgraph.engine.query;
 
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
@@ -42,38 +45,39 @@ final class TermCollector {
     }
   }
 
-  /** A finished request, with the claims that are not confirmed yet. */
-  private static final class Confirmation {
-    final QueryExecution execution;
-    final long round;
-    final long startNs;
-    final WireWriter claims;
-    final ResponsePool.Buffer buffer;
-    final int responseOffset;
-    final int responseLength;
+  /** A decoded claim, shared by all requests of the loop that receive it. */
+  static final class Claim {
+    private final Slice encoded;
+    private final int shard;
+    private final long term;
+    private final int requiredCount;
+    private final Peer[] voters;
 
-    /** The claims before this offset are confirmed. */
-    int claimOffset;
-
-    Confirmation(
-        QueryExecution execution,
-        long round,
-        long startNs,
-        WireWriter claims,
-        ResponsePool.Buffer buffer,
-        WireWriter response) {
-      this.execution = execution;
-      this.round = round;
-      this.startNs = startNs;
-      this.claims = claims;
-      this.buffer = buffer;
-      this.responseOffset = buffer.bytes.size();
-      this.responseLength = response.size();
-      buffer.bytes.writeRaw(response.array(), 0, responseLength);
+    private Claim(Slice encoded, IntFunction<Peer> getPeer) {
+      this.encoded = encoded.copy();
+      WireReader input = new WireReader(this.encoded.array());
+      this.shard = input.readVarint32();
+      this.term = input.readVarint();
+      this.requiredCount = input.readVarint32();
+      List<Peer> otherVoters = new ArrayList<>();
+      while (input.hasRemaining()) {
+        otherVoters.add(getPeer.apply(input.readVarint32()));
+      }
+      this.voters = otherVoters.toArray(NO_PEERS);
     }
   }
 
-  private enum ClaimStatus {
+  /** A finished request, with the claims that are not confirmed yet. */
+  private record Confirmation(
+      QueryExecution execution,
+      long round,
+      long startNs,
+      List<Claim> claims,
+      ResponsePool.Buffer buffer,
+      int responseOffset,
+      int responseLength) {}
+
+private enum ClaimStatus {
     CONFIRMED,
     PENDING,
     DEPOSED
@@ -96,16 +100,20 @@ final class TermCollector {
   /** The latest round of the reports since confirmations were last checked, or 0. */
   private long uncheckedRound;
 
-  private final WireReader claimReader = new WireReader();
+  /** By shard: the latest claim that was received. */
+private final @Nullable Claim[] claimsByShard;
 
   /** By shard: the nodes of its placement, or none until they are needed. */
   private final Peer[][] votersByShard;
 
-  private long nextRound = 1;
+  /** The highest round that is required of a peer, and the number of those peers. */
+private long maxRequiredRound;
+private int maxRequiredPeerCount;
+private long nextRound = 1;
   private boolean isCheckScheduled;
 
   TermCollector(EngineLoop loop) {
-    this.loop = loop;
+    this.loop = loop; this.claimsByShard = new Claim[loop.getTopology().getShardCount()];
     this.votersByShard = new Peer[loop.getTopology().getShardCount()][];
     loop.getTopology()
         .addListener(
@@ -130,6 +138,7 @@ final class TermCollector {
    * Probes the presumed followers of {@code shard}, unless that happened in or after {@code round}.
    */
   void probeFollowers(int shard, long round) {
+if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) { return; }
     if (votersByShard[shard].length == 0) {
       votersByShard[shard] =
           loop.getTopology().getPlacement(shard).getNodesList().stream()
@@ -145,13 +154,14 @@ final class TermCollector {
   }
 
   /**
-   * Sends the response of {@code execution} once its delimited {@code claims} are confirmed, or
+   * Sends the response of {@code execution} once its {@code claims} are confirmed, or
    * restarts it with ReadIndex if one cannot be.
    */
-  void confirmClaims(QueryExecution execution, long round, WireWriter claims, WireWriter response) {
+  void confirmClaims(QueryExecution execution, long round, List<Claim> claims, WireWriter response) {
+    ResponsePool.Buffer buffer = responses.acquireBuffer();
     Confirmation confirmation =
-        new Confirmation(
-            execution, round, loop.getNowNs(), claims, responses.acquireBuffer(), response);
+        new Confirmation(execution, round, loop.getNowNs(), claims, buffer, buffer.bytes.size(), response.size());
+    buffer.bytes.writeRaw(response.array(), 0, response.size());
     if (!tryComplete(confirmation)) {
       confirmations.add(confirmation);
       scheduleCheck();
@@ -159,27 +169,31 @@ final class TermCollector {
   }
 
   /**
-   * Returns whether reports of {@code round} or later confirm a claim, and probes the voters
-   * without one.
+   * Returns null if reports of {@code round} or later confirm the {@code encoded} claim on {@code shard}. Otherwise
+   * returns that claim, and probes the voters without such a report.
    */
-  boolean isConfirmed(byte[] array, int offset, int length, long round) {
-    return checkClaim(claimReader.wrap(array, offset, length), round) == ClaimStatus.CONFIRMED;
+  @Nullable Claim findOpenClaim(int shard, Slice encoded, long round) {
+    Claim claim = claimsByShard[shard];
+    if (claim == null || !claim.encoded.equals(encoded)) {
+      claim = new Claim(encoded, this::getPeer);
+      claimsByShard[shard] = claim;
+    }
+    return checkClaim(claim, round) == ClaimStatus.CONFIRMED ? null : claim;
   }
 
-  private ClaimStatus checkClaim(WireReader claim, long round) {
-    int shard = claim.readVarint32();
-    long term = claim.readVarint();
-    int missingCount = claim.readVarint32();
+  private ClaimStatus checkClaim(Claim claim, long round) {
+    int missingCount = claim.requiredCount;
     ClaimStatus status = ClaimStatus.PENDING;
-    while (missingCount > 0 && claim.hasRemaining()) {
-      Peer voter = getPeer(claim.readVarint32());
-      if (voter.terms[shard] > term) {
+    for (int index = 0; missingCount > 0 && index < claim.voters.length; index++) {
+      Peer voter = claim.voters[index];
+      long reportedTerm = voter.terms[claim.shard];
+      if (reportedTerm > claim.term) {
         status = ClaimStatus.DEPOSED;
       } else if (voter.reportedRound < round) {
         requestProbe(voter, round);
-      } else if (voter.terms[shard] == term) {
+      } else if (reportedTerm == claim.term) {
         missingCount--;
-      } else if (voter.terms[shard] != 0) {
+      } else if (reportedTerm != 0) {
         // The report precedes the election of the claiming leader.
         requestProbe(voter, nextRound);
       }
@@ -190,20 +204,13 @@ final class TermCollector {
   /** Responds or restarts the request, unless a claim is still pending. */
   private boolean tryComplete(Confirmation confirmation) {
     ClaimStatus status = ClaimStatus.CONFIRMED;
-    byte[] claims = confirmation.claims.array();
-    while (status == ClaimStatus.CONFIRMED
-        && confirmation.claimOffset < confirmation.claims.size()) {
-      int length =
-          claimReader
-              .wrap(claims, confirmation.claimOffset, claims.length - confirmation.claimOffset)
-              .readVarint32();
-      int offset = claimReader.position();
-      status = checkClaim(claimReader.wrap(claims, offset, length), confirmation.round);
+    while (status == ClaimStatus.CONFIRMED && !confirmation.claims.isEmpty()) {
+      status = checkClaim(confirmation.claims.getLast(), confirmation.round);
       if (status == ClaimStatus.CONFIRMED) {
-        confirmation.claimOffset = offset + length;
+        confirmation.claims.removeLast();
       }
     }
-    if (status == ClaimStatus.CONFIRMED) {
+if (status == ClaimStatus.CONFIRMED) {
       confirmation.execution.sendResponse(
           confirmation.buffer.bytes.array(),
           confirmation.responseOffset,
@@ -244,7 +251,10 @@ final class TermCollector {
   }
 
   private void requestProbe(Peer peer, long round) {
-    peer.requiredRound = Math.max(peer.requiredRound, round);
+    if (round > peer.requiredRound) {
+peer.requiredRound = round;
+if (round >= maxRequiredRound) { maxRequiredPeerCount = round == maxRequiredRound ? maxRequiredPeerCount + 1 : 1; maxRequiredRound = round; }
+}
     if (peer.requiredRound > peer.reportedRound && !peer.isAwaitingReport && !peer.isQueued) {
       if (queuedPeers.isEmpty()) {
         loop.runAtCycleEnd(probeTask);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
- * Immutable.
+ * Owned by one loop.
  */
 final class TraversalPlan implements QueryPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
@@ -20,10 +20,10 @@ final class TraversalPlan implements QueryPlan {
   final TraverseRequest request;
   private final ReadOptions options;
 
-  /** The last step with partial aggregates as its output, if the shards can compute them. */
-  final @Nullable Expansion aggregatingExpansion;
+  /** The last step, if the shards can compute its aggregates. */ final @Nullable ShardAggregation shardAggregation;
 
-  private final Expansion[] expansions;
+  /** Created on first use. */
+private final @Nullable Expansion[] expansions;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
   TraversalPlan(TraverseRequest request) {
@@ -31,15 +31,11 @@ final class TraversalPlan implements QueryPlan {
     QueryValidator.validate(request);
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
-    for (int index = 0; index < expansions.length; index++) {
-      expansions[index] =
-          Expansion.of(request.getSteps(index), selectOutput(request, index), false);
-    }
+    
     Step lastStep = request.getSteps(expansions.length - 1);
-    this.aggregatingExpansion =
+    this.shardAggregation =
         request.getResult() == Result.AGGREGATES && Aggregation.canRunOnShards(request, lastStep)
-            ? Expansion.of(
-                lastStep, new ExpandOutput.PartialAggregates(request.getAggregates()), false)
+            ? new ShardAggregation(lastStep, request.getAggregates())
             : null;
   }
 
@@ -79,6 +75,8 @@ final class TraversalPlan implements QueryPlan {
   }
 
   Expansion getExpansion(int stepIndex) {
-    return expansions[stepIndex];
+    Expansion expansion = expansions[stepIndex];
+if (expansion == null) { expansion = Expansion.of(request.getSteps(stepIndex), selectOutput(request, stepIndex), false); expansions[stepIndex] = expansion; }
+return expansion;
   }
 }

@@ -60,8 +60,7 @@ final class VertexLookup {
           @Override
           public boolean runSlice(int maxCount) {
             int endIndex = Math.min(vertices.size(), index + maxCount);
-            vertices.writeFields(
-                index, endIndex, TraverseResponse.VERTICES_FIELD_NUMBER, execution.getResponse());
+            vertices.writeVertexFields(index, endIndex, execution.getResponse());
             index = endIndex;
             return index < vertices.size();
           }

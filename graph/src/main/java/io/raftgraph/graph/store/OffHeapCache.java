@@ -18,7 +18,8 @@ import org.agrona.UnsafeApi;
  * the ring has not reached it again. A race on a slot can lose an entry, but never restores one.
  */
 public final class OffHeapCache implements AutoCloseable {
-  private static final int UNIT_BYTES = 32;
+  /** Entries are padded to a multiple of this size. */
+public static final int UNIT_BYTES = 32;
 
   // A slot is 0, or these fields from its lowest bit on. Sizes and positions are in units.
   private static final int SIZE_BITS = 7;
@@ -132,16 +133,16 @@ public final class OffHeapCache implements AutoCloseable {
   }
 
   /**
-   * Replaces the content of {@code target} by an entry that may have {@code hash}, followed by
-   * padding. Returns false if there is none.
+   * Appends to {@code target} an entry that may have {@code hash}, followed by
+   * padding. Returns false if there is none; appended bytes are then invalid.
    */
-  public boolean readEntry(long hash, WireWriter target) {
+  public boolean appendEntry(long hash, WireWriter target) {
     long slot = findSlot(hash);
     if (slot == 0) {
       return false;
     }
-    target.clear().reserve(getSizeBytes(slot));
-    OffHeapArena.copyToHeap(getAddress(slot), target.array(), target.size());
+    int offset = target.reserve(getSizeBytes(slot));
+UnsafeApi.copyMemory(null, getAddress(slot), target.array(), ShortRanges.ARRAY_BASE + offset, getSizeBytes(slot));
     VarHandle.acquireFence();
     return getAgeBytes(slot) <= ringBytes;
   }

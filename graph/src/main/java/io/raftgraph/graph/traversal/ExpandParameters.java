@@ -120,9 +120,7 @@ public final class ExpandParameters {
     return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
   }
 
-  /** Returns the hash of the first list of {@code vertex} that is selected. */
-  long hashList(Slice vertex) {
-    return ListHeads.hashList(vertex, getFirstDirection(), labels.get(0));
+  /** Returns the hash of the first selected list of the vertex with {@code vertexHash}. */ long hashList(long vertexHash) { return ListHeads.hashList(vertexHash, getFirstDirection(), labels.get(0));
   }
 
   /**

@@ -13,23 +13,26 @@ import io.raftgraph.protocol.wire.WireWriter;
  * Answers expansions from list heads: the neighbors and timestamps of a list's newest edges. A head
  * does not depend on the step's window, and serves every smaller limit. Not thread-safe.
  *
- * <pre>
- * head = id of the ListHeads:i64, degree:i64, size:i32, direction:i8, delimited label,
- *        delimited vertex, edge*
- * edge = as in {@link EdgeListReader}, with only the timestamp as its details
+  * <pre>
+ * head = edge*, key, (timestamp:i64, end offset of the edge:u24)*, padding, offset of the key:i32
+ * edge = as in {@link EdgeListReader}, without details
+ * key  = id of the ListHeads:i64, direction:i8, delimited label, delimited vertex, degree:i64, edge count:i8
  * </pre>
+ *
+ * <p>Most results are therefore a prefix of a head, which is copied to the output and truncated.
  */
 public final class ListHeadReader {
   /** The largest limit of a step that reads heads. */
   static final int MAX_LIMIT = 64;
 
-  private static final int DETAILS_BYTES = 1 + Long.BYTES;
+  private static final int POSITION_BYTES = Long.BYTES + 3;
 
-  private final OffHeapCache cache;
+private final OffHeapCache cache;
   private final OffHeapCache.Writer cacheWriter;
   private final ExpandParameters parameters;
   private final WireWriter head = new WireWriter(1 << 13);
-  private final WireReader input = new WireReader();
+  private final byte[] positions = new byte[(MAX_LIMIT + 1) * POSITION_BYTES];
+private final WireReader input = new WireReader();
   private final Slice field = new Slice();
   private final EdgeCursor cursor = new EdgeCursor();
   private final EdgeRun run = new EdgeRun();
@@ -45,110 +48,132 @@ public final class ListHeadReader {
    * Appends what {@link LocalRead#readItem} does, without using the store. Returns the number of
    * examined edges, or -1 if no sufficient head is cached; the appended bytes are then incomplete.
    */
-  public int readCachedItem(ListHeads heads, Slice vertex, long argument, WireWriter output) {
-    return cache.readEntry(parameters.hashList(vertex), head)
-        ? selectEdges(heads, vertex, argument, output)
+  public int readCachedItem(ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
+    int start = beginRecord(output);
+    return cache.appendEntry(parameters.hashList(vertexHash), output)
+        ? selectEdges(heads, vertex, argument, start, output)
         : -1;
   }
 
   /** Like {@link #readCachedItem}, but loads and caches the head. Requires a shared read. */
-  public int loadItem(ListHeads heads, Slice vertex, long argument, WireWriter output) {
+  public int loadItem(ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
     Slice label = parameters.labels.get(0);
     cursor.setExpectedEdgeCount(parameters.limit);
     cursor.open(heads.store, vertex, parameters.getFirstDirection(), label);
-    int sizeOffset =
-        head.clear().writeLong(heads.id).writeLong(cursor.degree()).reserve(Integer.BYTES);
-    label.writeDelimited(head.writeBoolean(parameters.followsOut));
-    vertex.writeDelimited(head);
+    long degree = cursor.degree();
     // The edge after the limit tells whether the limit drops a match.
-    loadEdges((int) Math.min(cursor.degree(), parameters.limit + 1));
-    head.setInt(sizeOffset, head.size());
+    int edgeCount = loadEdges((int) Math.min(degree, parameters.limit + 1));
+    int keyOffset = head.size();
+    label.writeDelimited(head.writeLong(heads.id).writeBoolean(parameters.followsOut));
+    vertex.writeDelimited(head);
+    head.writeLong(degree).writeByte(edgeCount).writeRaw(positions, 0, edgeCount * POSITION_BYTES);
+    head.reserve(Math.floorMod(-(head.size() + Integer.BYTES), OffHeapCache.UNIT_BYTES));
+    head.writeInt(keyOffset);
     heads.markUsed();
-    cacheWriter.putEntry(parameters.hashList(vertex), head);
-    return selectEdges(heads, vertex, argument, output);
+    cacheWriter.putEntry(parameters.hashList(vertexHash), head);
+    int start = beginRecord(output);
+    return selectEdges(heads, vertex, argument, start, output.writeRaw(head.array(), 0, head.size()));
   }
 
-  private void loadEdges(int edgeCount) {
-    int remainingCount = edgeCount;
-    while (remainingCount > 0 && cursor.next()) {
+  /** Returns the offset of the record's first edge. */
+  private static int beginRecord(WireWriter output) {
+    LocalRead.beginItem(output);
+    return output.writeByte(EdgeListReader.COMPLETE).size();
+  }
+
+  /** Fills {@link #head} and {@link #positions} from the cursor, and returns the number of edges. */
+  private int loadEdges(int maxCount) {
+    head.clear();
+    int count = 0;
+    while (count < maxCount && cursor.next()) {
       cursor.neighbor().writeDelimited(head);
-      head.writeByte(Long.BYTES).writeLong(cursor.timestampMs());
-      if (--remainingCount > 0) {
-        remainingCount -= loadRun(remainingCount);
+      ShortRanges.setLong(positions, count * POSITION_BYTES, cursor.timestampMs());
+      endEdge(count++);
+      if (count < maxCount) {
+        cursor.beginRun(run);
+        while (count < maxCount && run.next()) {
+          int offset = head.reserve(2 * EdgeRun.MAX_FIELD_BYTES);
+          head.truncate(run.writeNeighbor(head.array(), offset));
+          run.writeTimestamp(positions, count * POSITION_BYTES);
+          endEdge(count++);
+        }
+        cursor.endRun(run);
       }
     }
-  }
-
-  private int loadRun(int maxCount) {
-    cursor.beginRun(run);
-    int offset = head.reserve((maxCount + 1) * EdgeRun.MAX_FIELD_BYTES);
-    byte[] target = head.array();
-    int count = 0;
-    for (; count < maxCount && run.next(); count++) {
-      offset = run.writeNeighbor(target, offset);
-      target[offset] = Long.BYTES;
-      offset = run.writeTimestamp(target, offset + 1);
-    }
-    head.truncate(offset);
-    cursor.endRun(run);
     return count;
   }
 
-  private int selectEdges(ListHeads heads, Slice vertex, long argument, WireWriter output) {
-    long id = input.wrap(head.array(), 0, head.size()).readLong();
-    long degree = input.readLong();
-    int end = input.readInt();
-    if (id != heads.id
+  private void endEdge(int index) {
+    int endOffset = head.writeByte(0).size();
+    positions[index * POSITION_BYTES + Long.BYTES] = (byte) endOffset;
+    positions[index * POSITION_BYTES + Long.BYTES + 1] = (byte) (endOffset >>> Byte.SIZE);
+    positions[index * POSITION_BYTES + Long.BYTES + 2] = (byte) (endOffset >>> Short.SIZE);
+  }
+
+  /**
+   * Reduces the head from {@code start} to the end of {@code output} to the selected edges. Returns their
+   * number, or -1 if the head belongs to another list or is too short.
+   */
+  private int selectEdges(ListHeads heads, Slice vertex, long argument, int start, WireWriter output) {
+    byte[] bytes = output.array();
+    int keyOffset = start + ShortRanges.getInt(bytes, output.size() - Integer.BYTES);
+    if (input.wrap(bytes, keyOffset, output.size() - keyOffset).readLong() != heads.id
         || input.readBoolean() != parameters.followsOut
         || !field.readDelimited(input).equals(parameters.labels.get(0))
         || !field.readDelimited(input).equals(vertex)) {
       return -1;
     }
-    int statusOffset = LocalRead.beginItem(output);
-    int edgeCount = 0;
+    long degree = input.readLong();
+    int edgeCount = input.readByte();
+    int positionsOffset = input.position();
+    int count = countMatches(bytes, positionsOffset, edgeCount, Math.max(parameters.fromMs, argument));
     if (degree > parameters.maxDegree) {
-      output.writeByte(EdgeListReader.SKIPPED);
-    } else {
-      edgeCount = copyEdges(input.position(), end, degree, argument, output);
+      bytes[start - 1] = EdgeListReader.SKIPPED;
+      count = 0;
+    } else if (count > parameters.limit) {
+      bytes[start - 1] = EdgeListReader.LIMITED;
+      count = (int) parameters.limit;
+    } else if (count == edgeCount && edgeCount < degree) {
+      return -1;
     }
-    LocalRead.endItem(statusOffset, edgeCount, output);
-    return edgeCount;
+    if (count == 0) {
+      output.truncate(start);
+    } else if (parameters.returnsEdges || !parameters.onlyNeighbor.isEmpty()) {
+      rewriteEdges(start, positionsOffset, count, output);
+    } else {
+      int endOffset = ShortRanges.getInt(bytes, positionsOffset + count * POSITION_BYTES - Integer.BYTES) >>> Byte.SIZE;
+      output.truncate(start + endOffset);
+    }
+    LocalRead.endItem(start - 1, count, output);
+    return count;
   }
 
-  /** Appends the record. Returns the number of selected edges, or -1 if the head is too short. */
-  private int copyEdges(int start, int end, long degree, long argument, WireWriter output) {
-    long fromMs = Math.max(parameters.fromMs, argument);
-    int limit = (int) parameters.limit;
+  private static int countMatches(byte[] bytes, int positionsOffset, int edgeCount, long fromMs) {
+    int count = edgeCount;
+    while (count > 0 && ShortRanges.getLong(bytes, positionsOffset + (count - 1) * POSITION_BYTES) < fromMs) {
+      count--;
+    }
+    return count;
+  }
+
+  /** Adds the timestamps to the first {@code count} edges, and drops those to other neighbors, as requested. */
+  private void rewriteEdges(int start, int positionsOffset, int count, WireWriter output) {
     int detailsBytes = parameters.returnsEdges ? Long.BYTES : 0;
     boolean selectsAll = parameters.onlyNeighbor.isEmpty();
-    int statusOffset = output.reserve(end);
-    byte[] source = head.array();
-    byte[] target = output.array();
-    int targetOffset = statusOffset + 1;
-    int offset = start;
-    int count = 0;
-    byte status = EdgeListReader.COMPLETE;
-    for (; offset < end; count++) {
+    int targetOffset = head.clear().reserve(output.size() - start);
+    byte[] source = output.array();
+    byte[] target = head.array();
+    for (int index = 0, offset = start; index < count; index++) {
       int neighborEnd = Varints.skipDelimited(source, offset);
-      if (ShortRanges.getLong(source, neighborEnd + 1) < fromMs) {
-        break;
-      }
-      if (count == limit) {
-        status = EdgeListReader.LIMITED;
-        break;
-      }
-      if (selectsAll
-          || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
-        targetOffset =
-            ShortRanges.appendRange(source, offset, neighborEnd - offset, target, targetOffset);
+      if (selectsAll || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
+        targetOffset = ShortRanges.appendRange(source, offset, neighborEnd - offset, target, targetOffset);
         target[targetOffset] = (byte) detailsBytes;
-        ShortRanges.setLong(target, targetOffset + 1, ShortRanges.getLong(source, neighborEnd + 1));
+        ShortRanges.setLong(target, targetOffset + 1, ShortRanges.getLong(source, positionsOffset + index * POSITION_BYTES));
         targetOffset += 1 + detailsBytes;
       }
-      offset = neighborEnd + DETAILS_BYTES;
+      offset = neighborEnd + 1;
     }
-    target[statusOffset] = status;
-    output.truncate(targetOffset);
-    return offset < end || count == degree ? count : -1;
+    output.truncate(start);
+    output.writeRaw(target, 0, targetOffset);
   }
 }

@@ -33,9 +33,10 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
     store.addEdgeListener(this);
   }
 
-  static long hashList(Slice vertex, EdgeDirection direction, Slice label) {
+  /** {@code vertexHash} is the {@link Slice#hash64} of the vertex id. */
+static long hashList(long vertexHash, EdgeDirection direction, Slice label) {
     long labelHash = ShortRanges.hashRange(label.array(), label.offset(), label.length());
-    return (vertex.hash64() + 2 * labelHash + direction.ordinal()) * MULTIPLIER;
+    return (vertexHash + 2 * labelHash + direction.ordinal()) * MULTIPLIER;
   }
 
   /** Must precede the caching of a head, within the shared read that loaded it. */
@@ -49,7 +50,7 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
   public void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (hasEntries) {
-      cache.removeEntries(hashList(vertex, direction, label));
+      cache.removeEntries(hashList(vertex.hash64(), direction, label));
     }
   }
 

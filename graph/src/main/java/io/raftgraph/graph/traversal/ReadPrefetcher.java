@@ -52,9 +52,8 @@ public final class ReadPrefetcher {
     return selection.readsListHead;
   }
 
-  /** Returns the cache's hash of the head of {@code vertex}. Requires {@link #selectsListHeads}. */
-  public long hashListHead(Slice vertex) {
-    return selection.hashList(vertex);
+  /** Returns the cache's hash of a vertex's head. Requires {@link #selectsListHeads}. */
+  public long hashListHead(long vertexHash) { return selection.hashList(vertexHash);
   }
 
   /** Returns whether the lists of a further request might not fit the batch. */

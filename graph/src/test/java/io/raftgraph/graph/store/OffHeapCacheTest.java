@@ -26,8 +26,8 @@ final class OffHeapCacheTest {
       cache.createWriter(1).putEntry(hashKey(1), createEntry(1));
       cache.createWriter(2).putEntry(hashKey(2), createEntry(2));
       cache.removeEntries(hashKey(1));
-      assertThat(cache.readEntry(hashKey(1), entry)).isFalse();
-      assertThat(cache.readEntry(hashKey(2), entry)).isTrue();
+      assertThat(cache.appendEntry(hashKey(1), entry.clear())).isFalse();
+      assertThat(cache.appendEntry(hashKey(2), entry.clear())).isTrue();
       assertThat(readKey(entry)).isEqualTo(2);
       assertThat(
               cache.prefetchEntries(new long[] {hashKey(1), hashKey(2)}, 2, new CacheLineLoader()))
@@ -40,7 +40,7 @@ final class OffHeapCacheTest {
     try (OffHeapCache cache = new OffHeapCache(8 << 20, 1)) {
       OffHeapCache.Writer writer = cache.createWriter(0);
       LongStream.range(0, 100_000).forEach(key -> writer.putEntry(hashKey(key), createEntry(key)));
-      LongPredicate isCached = key -> cache.readEntry(hashKey(key), entry) && readKey(entry) == key;
+      LongPredicate isCached = key -> cache.appendEntry(hashKey(key), entry.clear()) && readKey(entry) == key;
       assertThat(LongStream.range(0, 50_000).filter(isCached).count()).isZero();
       assertThat(LongStream.range(90_000, 100_000).filter(isCached).count()).isGreaterThan(9900);
     }
@@ -68,7 +68,7 @@ final class OffHeapCacheTest {
     for (int round = 0; round < 300_000; round++) {
       long key = random.nextInt(100);
       writer.putEntry(hashKey(key), createEntry(key));
-      if (cache.readEntry(hashKey(random.nextInt(100)), copy)) {
+      if (cache.appendEntry(hashKey(random.nextInt(100)), copy.clear())) {
         byte[] expected = createEntry(readKey(copy)).toByteArray();
         assertThat(Arrays.copyOf(copy.array(), expected.length)).isEqualTo(expected);
         hitCount++;

@@ -151,10 +151,10 @@ final class LocalReadTest {
         WireWriter expected = new WireWriter();
         read.readItem(store, HUB, lowerBoundMs, Integer.MAX_VALUE, Integer.MAX_VALUE, expected);
         WireWriter actual = new WireWriter(0);
-        if (reader.readCachedItem(heads, HUB, lowerBoundMs, actual) >= 0) {
+        if (reader.readCachedItem(heads, HUB, HUB.hash64(), lowerBoundMs, actual) >= 0) {
           hitCount++;
         } else {
-          assertThat(reader.loadItem(heads, HUB, lowerBoundMs, actual.clear())).isNotNegative();
+          assertThat(reader.loadItem(heads, HUB, HUB.hash64(), lowerBoundMs, actual.clear())).isNotNegative();
         }
         assertThat(decodeItem(actual, round % 2 == 0))
             .isEqualTo(decodeItem(expected, round % 2 == 0));
@@ -171,9 +171,9 @@ final class LocalReadTest {
       ListHeadReader reader = new ListHeadReader(read, cache, 0);
       for (int term = 0; term < 2; term++) {
         try (ListHeads heads = new ListHeads(store, cache)) {
-          assertThat(reader.readCachedItem(heads, HUB, 0, new WireWriter())).isNegative();
-          reader.loadItem(heads, HUB, 0, new WireWriter());
-          assertThat(reader.readCachedItem(heads, HUB, 0, new WireWriter())).isZero();
+          assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter())).isNegative();
+          reader.loadItem(heads, HUB, HUB.hash64(), 0, new WireWriter());
+          assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter())).isZero();
         }
       }
     }

@@ -16,7 +16,7 @@ final class LoopBalancer {
   private static final int SLOT_STRIDE = 13;
 
   /** Spare times that differ by less than this fraction of the elapsed time count as equal. */
-  private static final int TOLERANCE_DIVISOR = 10;
+  private static final int TOLERANCE_DIVISOR = 40;
 
   private final IntToLongFunction spareTimeNs;
   private final int homeLoop;
