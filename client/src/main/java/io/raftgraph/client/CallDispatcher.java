@@ -66,7 +66,7 @@ final class CallDispatcher {
         new CallRouter(
             node ->
                 new NodeConnection(
-                    node, channels.getChannel(node.getGrpcAddress()), this, tracker, clock));
+                    node, loop, channels.getChannel(node.getGrpcAddress()), this, tracker, clock));
   }
 
   void submitCall(PendingCall call) {

@@ -1,6 +1,7 @@
 package io.raftgraph.client;
 
 import io.grpc.ManagedChannel;
+import io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -8,6 +9,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,13 @@ final class NodeConnection implements BatchStream.Listener {
   private static final long RECONNECT_INTERVAL_MS = 100;
   private static final long RECONNECT_TIMEOUT_MS = 5000;
 
+  private static final int MIN_BATCHING_CALL_COUNT = 48;
+  private static final int MESSAGES_IN_FLIGHT = 4;
+  private static final long MAX_FLUSH_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(2500);
+
   final int nodeId;
   final String address;
+  private final EventLoop loop;
   private final ManagedChannel channel;
   private final CallDispatcher dispatcher;
   private final TopologyTracker tracker;
@@ -50,18 +57,22 @@ final class NodeConnection implements BatchStream.Listener {
   private final BiConsumer<Void, Throwable> onTopologyFetched =
       (unused, failure) -> fetchingTopology = false;
 
+  private boolean flushScheduled;
+  private long lastFlushNs = System.nanoTime();
   private long openTimeMs;
   private long receiveTimeMs;
   private long routingVersion;
 
   NodeConnection(
       NodeInfo node,
+      EventLoop loop,
       ManagedChannel channel,
       CallDispatcher dispatcher,
       TopologyTracker tracker,
       ClusterClock clock) {
     nodeId = node.getId();
     address = node.getGrpcAddress();
+    this.loop = loop;
     this.channel = channel;
     this.dispatcher = dispatcher;
     this.tracker = tracker;
@@ -94,9 +105,10 @@ final class NodeConnection implements BatchStream.Listener {
   }
 
   void flush() {
-    if (unsentCalls.isEmpty()) {
+    if (unsentCalls.isEmpty() || postponeFlush()) {
       return;
     }
+    lastFlushNs = System.nanoTime();
     long nowMs = ClusterClock.getMonotonicMs();
     BatchStream current = stream == null ? openStream(nowMs) : stream;
     while (established && !unsentCalls.isEmpty() && current.isWritable()) {
@@ -154,8 +166,11 @@ final class NodeConnection implements BatchStream.Listener {
     clock.observeTime(clusterTimeMs);
     if (reportedVersion != routingVersion && !fetchingTopology) {
       routingVersion = reportedVersion;
-      fetchingTopology = true;
-      tracker.fetchTopology(address, PROBE_TIMEOUT_MS).whenComplete(onTopologyFetched);
+      // After a failover, every node reports the same new version.
+      if (reportedVersion != tracker.getTopology().routing().getRoutingVersion()) {
+        fetchingTopology = true;
+        tracker.fetchTopology(address, PROBE_TIMEOUT_MS).whenComplete(onTopologyFetched);
+      }
     }
     if (!established) {
       established = true;
@@ -175,6 +190,29 @@ final class NodeConnection implements BatchStream.Listener {
     failConnection(error);
     // A node that refuses the token is healthy, and later calls must get the same refusal.
     failed = Errors.isTransient(error.getCode());
+  }
+
+  /**
+   * A message costs the node as much as several calls, so a few calls behind many unanswered ones
+   * wait for more.
+   */
+  private boolean postponeFlush() {
+    long delayNs = lastFlushNs + MAX_FLUSH_INTERVAL_NS - System.nanoTime();
+    if (delayNs <= 0
+        || sentCalls.size()
+            < Math.max(MIN_BATCHING_CALL_COUNT, MESSAGES_IN_FLIGHT * unsentCalls.size())) {
+      return false;
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.schedule(this::onFlushTimer, delayNs, TimeUnit.NANOSECONDS);
+    }
+    return true;
+  }
+
+  private void onFlushTimer() {
+    flushScheduled = false;
+    flush();
   }
 
   /** Returns whether {@code calls} had a stalled attempt. */

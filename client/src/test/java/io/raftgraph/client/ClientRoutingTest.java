@@ -8,6 +8,8 @@ import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -67,6 +69,22 @@ class ClientRoutingTest {
           .isEqualTo("k" + index);
     }
     nodes.forEachNode(node -> assertThat(node.batches).hasSizeLessThan(3));
+  }
+
+  @Test
+  void sendsSingleCallsWhileManyOthersAreUnanswered() {
+    FakeNode leader = nodes.getNode(1);
+    leader.responder = call -> call.hasWrite() ? null : leader.createSuccess(call);
+    WriteRequest write =
+        WriteRequest.newBuilder()
+            .addMutations(Mutations.deleteEdge(VERTEX, "paid", VERTEX, ""))
+            .build();
+    List<CompletableFuture<WriteResponse>> writes =
+        Stream.generate(() -> client.writeAsync(write)).limit(200).toList();
+    await().until(() -> leader.getCalls().size() == writes.size());
+
+    assertThat(Stream.generate(() -> client.get(VERTEX).getVersion()).limit(50)).containsOnly(1L);
+    assertThat(writes).noneMatch(CompletableFuture::isDone);
   }
 
   @Test

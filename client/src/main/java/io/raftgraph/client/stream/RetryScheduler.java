@@ -17,9 +17,9 @@ final class RetryScheduler {
    * After a crash, the other nodes first need their CPUs for elections and the requests that
    * waited.
    */
-  private static final long MIN_DELAY_MS = 50;
+  private static final long MIN_DELAY_MS = 100;
 
-  private static final long FIRST_BACKOFF_MS = 300;
+  private static final long FIRST_BACKOFF_MS = 800;
   private static final long MAX_BACKOFF_MS = 1000;
 
   private final ScheduledExecutorService ioExecutor;

@@ -33,7 +33,7 @@ class RetrySchedulerTest {
 
   /** 1,000 uniform delays miss a quarter of the range with a probability below 1e-45. */
   @ParameterizedTest
-  @CsvSource({"0, 300", "1, 600", "2, 1000", "64, 1000"})
+  @CsvSource({"0, 800", "1, 1000", "64, 1000"})
   void delaysCoverTheWholeBackoffRange(int failureCount, long expectedBoundMs) {
     for (int index = 0; index < 1000; index++) {
       scheduler.scheduleRetry(failureCount, () -> {});

@@ -50,8 +50,7 @@ final class Aggregation {
         .toList();
   }
 
-  
-void addEdge(int vertexIndex, EdgeListReader edge) {
+  void addEdge(int vertexIndex, EdgeListReader edge) {
     if (deduplicator.addEdge(hop.vertices().get(vertexIndex), edge)) {
       aggregator.addEdge(TOTAL_GROUP, edge);
     }
@@ -80,8 +79,7 @@ void addEdge(int vertexIndex, EdgeListReader edge) {
         execution::respond);
   }
 
-  
-static void writeTotal(
+  static void writeTotal(
       Aggregator aggregator, AggregateRequest request, int neighborCount, WireWriter response) {
     int start = response.beginDelimitedField(TraverseResponse.AGGREGATES_FIELD_NUMBER);
     aggregator.writeResult(TOTAL_GROUP, response);

@@ -2,8 +2,6 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
-import io.raftgraph.graph.traversal.ExpandOutput;
-import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -43,17 +41,15 @@ final class BidirectionalSearch {
   private int remainingHopCount;
   private boolean hasFoundPath;
 
-  BidirectionalSearch(QueryExecution execution, FindPathsRequest request) {
-    ExpandOutput output =
-        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+  BidirectionalSearch(QueryExecution execution, PathPlan plan) {
+    FindPathsRequest request = plan.request;
     this.execution = execution;
-    this.forward =
-        new Side(execution, request.getStart(), Expansion.of(request.getStep(), output, false));
+    this.forward = new Side(execution, request.getStart(), plan.edgeExpansions.firstHop());
     this.backward =
         new Side(
             execution,
             request.getTarget(),
-            Expansion.of(reverseStep(request.getStep()), output, false));
+            Expansion.of(reverseStep(request.getStep()), plan.edgeOutput, false));
     this.remainingHopCount = request.getMaxHops();
   }
 

@@ -22,10 +22,11 @@ record Hop(SliceTable vertices, Records edgeLists) {
   }
 
   boolean hasEdges() {
-// A record without edges is one status byte.
-return edgeLists.getByteCount() > vertices.size(); }
+    // A record without edges is one status byte.
+    return edgeLists.getByteCount() > vertices.size();
+  }
 
-/** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
+  /** Visits all edges by vertex and in edge order, in slices, and then runs {@code next}. */
   void forEachEdge(QueryExecution execution, EdgeVisitor visitor, Runnable next) {
     execution.runSlices(
         new QueryExecution.SlicedWork() {

@@ -1,13 +1,13 @@
 package io.raftgraph.engine.query;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.List;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -115,7 +115,10 @@ final class NodeReadBatcher {
     }
     loop.getCalls()
         .callAnyLoop(
-            batch.node, NodeReadHandler.READ, loop.getNowNs() + batch.timeoutNs, new NodeCall(batch));
+            batch.node,
+            NodeReadHandler.READ,
+            loop.getNowNs() + batch.timeoutNs,
+            new NodeCall(batch));
     batch.parts.clear();
     batch.itemCount = 0;
     batch.request =

@@ -1,16 +1,16 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.ShardRouting;
-import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.ListHeadReader;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
@@ -20,9 +20,9 @@ import java.util.ArrayDeque;
  * Answers the calls of {@link NodeScatter} on the loop that received them, from the {@link
  * LeaderView} of each item's shard. Calls run in batches, so that their cache misses overlap.
  *
- * <p>A call has the requests of one or more parts. A request is the reply's size limit, the operator's parameters, and each item after its hash.
- * A reply has a status per item, and may end early. Nothing is sliced: an item that is too large,
- * or that fails, is declined.
+ * <p>A call has the requests of one or more parts. A request is the reply's size limit, the
+ * operator's parameters, and each item after its hash. A reply has a status per item, and may end
+ * early. Nothing is sliced: an item that is too large, or that fails, is declined.
  */
 final class NodeReadHandler {
   static final MessageType READ = new MessageType(84);
@@ -42,7 +42,8 @@ final class NodeReadHandler {
 
   private final EngineLoop loop;
   private final LeaderViews views;
-  private final int sliceCost; private final int shardCount;
+  private final int sliceCost;
+  private final int shardCount;
   private final LocalRead read = new LocalRead();
   private final ListHeadReader heads;
   private final NodeReadPrefetcher prefetcher;
@@ -54,16 +55,19 @@ final class NodeReadHandler {
   /** The queued calls from {@link #nextCallOffset} on, each after its 32-bit length. */
   private final WireWriter calls = new WireWriter();
 
-private int nextCallOffset;
+  private int nextCallOffset;
   private WireWriter localReply = new WireWriter();
   private final WireReader call = new WireReader();
-private final WireReader request = new WireReader();
-  private final Slice item = new Slice(); private long itemHash; private boolean isBatchScheduled;
+  private final WireReader request = new WireReader();
+  private final Slice item = new Slice();
+  private long itemHash;
+  private boolean isBatchScheduled;
 
   NodeReadHandler(EngineLoop loop, int sliceCost) {
     this.loop = loop;
     this.views = loop.getNode().getServices().get(LeaderViews.class);
-    this.sliceCost = sliceCost; this.shardCount = loop.getTopology().getShardCount();
+    this.sliceCost = sliceCost;
+    this.shardCount = loop.getTopology().getShardCount();
     this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
     this.prefetcher = new NodeReadPrefetcher(views, shardCount);
     loop.getCalls()
@@ -72,7 +76,7 @@ private final WireReader request = new WireReader();
             (caller, body) -> {
               addCaller(caller);
               calls
-.writeInt(body.remaining())
+                  .writeInt(body.remaining())
                   .writeRaw(body.array(), body.position(), body.remaining());
             });
   }
@@ -85,8 +89,9 @@ private final WireReader request = new WireReader();
     calls.setInt(lengthOffset, calls.size() - lengthOffset - Integer.BYTES);
   }
 
-private void addCaller(Object caller) {
-    if (!isBatchScheduled) { isBatchScheduled = true;
+  private void addCaller(Object caller) {
+    if (!isBatchScheduled) {
+      isBatchScheduled = true;
       loop.runAfterOutput(batchTask);
     }
     callers.add(caller);
@@ -118,7 +123,9 @@ private void addCaller(Object caller) {
   private int prefetchBatch() {
     int callCount = 0;
     int itemCount = 0;
-    for (int offset = nextCallOffset; offset < calls.size() && itemCount < BATCH_ITEM_COUNT; callCount++) {
+    for (int offset = nextCallOffset;
+        offset < calls.size() && itemCount < BATCH_ITEM_COUNT;
+        callCount++) {
       offset = openCall(offset);
       while (call.hasRemaining()) {
         openNextRequest();
@@ -158,14 +165,15 @@ private void addCaller(Object caller) {
 
   private void writeReply(WireWriter reply) {
     int maxReplySize = reply.size() + openNextRequest();
-try {
+    try {
       read.configureOperator(request);
     } catch (RaftGraphException _) {
       return;
     }
     int remainingCost = MAX_SLICE_COUNT * sliceCost;
     while (request.hasRemaining() && remainingCost > 0) {
-      itemHash = request.readLong(); int shard = ShardRouting.getShard(itemHash, shardCount);
+      itemHash = request.readLong();
+      int shard = ShardRouting.getShard(itemHash, shardCount);
       item.readDelimited(request);
       long argument = LocalRead.readArgument(request);
       LeaderView view = views.get(shard);

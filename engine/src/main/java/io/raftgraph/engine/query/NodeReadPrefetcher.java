@@ -1,12 +1,12 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
 import io.raftgraph.graph.store.CacheLineLoader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.graph.traversal.ReadPrefetcher;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +18,8 @@ import org.agrona.collections.IntArrayList;
  * first the cached list heads, and then the other lists from their stores.
  */
 final class NodeReadPrefetcher {
-  private final LeaderViews views; private final int shardCount;
+  private final LeaderViews views;
+  private final int shardCount;
   private final ReadPrefetcher lists = new ReadPrefetcher();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final WireReader input = new WireReader();
@@ -37,7 +38,8 @@ final class NodeReadPrefetcher {
   /** The shards whose lock was not available in this batch. */
   private final BitSet busyShards = new BitSet();
 
-  NodeReadPrefetcher(LeaderViews views, int shardCount) { this.shardCount = shardCount;
+  NodeReadPrefetcher(LeaderViews views, int shardCount) {
+    this.shardCount = shardCount;
     this.views = views;
   }
 
@@ -50,10 +52,15 @@ final class NodeReadPrefetcher {
     int itemCount = 0;
     for (; request.hasRemaining(); itemCount++) {
       int itemOffset = request.position();
-      long vertexHash = request.readLong(); request.skip(request.readVarint32()); LocalRead.readArgument(request);
+      long vertexHash = request.readLong();
+      request.skip(request.readVarint32());
+      LocalRead.readArgument(request);
       if (namesLists && !lists.selectsListHeads()) {
         addStoreItem(parameterOffset, itemOffset);
-      } else if (namesLists) { if (headCount == headHashes.length) { loadHeads(); }
+      } else if (namesLists) {
+        if (headCount == headHashes.length) {
+          loadHeads();
+        }
         headHashes[headCount] = lists.hashListHead(vertexHash);
         parameterOffsets[headCount] = parameterOffset;
         itemOffsets[headCount++] = itemOffset;
@@ -87,10 +94,16 @@ final class NodeReadPrefetcher {
   }
 
   private void loadHeads() {
-long hits = views.getListCache().prefetchEntries(headHashes, headCount, loader); for (int index = 0; index < headCount; index++) { if ((hits & (1L << index)) == 0) { addStoreItem(parameterOffsets[index], itemOffsets[index]); } } headCount = 0;
-}
+    long hits = views.getListCache().prefetchEntries(headHashes, headCount, loader);
+    for (int index = 0; index < headCount; index++) {
+      if ((hits & (1L << index)) == 0) {
+        addStoreItem(parameterOffsets[index], itemOffsets[index]);
+      }
+    }
+    headCount = 0;
+  }
 
-private void addStoreItem(int parameterOffset, int itemOffset) {
+  private void addStoreItem(int parameterOffset, int itemOffset) {
     storeItems.addInt(parameterOffset);
     storeItems.addInt(itemOffset);
   }

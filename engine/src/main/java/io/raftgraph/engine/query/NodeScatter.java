@@ -1,10 +1,8 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
-import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +22,7 @@ final class NodeScatter implements Runnable {
   private static final int MAX_REPLY_BYTES = 64 << 10;
 
   /** About half a second. */
-private static final long CALL_TIMEOUT_NS = 1L << 29;
+  private static final long CALL_TIMEOUT_NS = 1L << 29;
 
   /**
    * Longer than the failover after a crash, which therefore does not run the cold code of the calls
@@ -93,11 +91,12 @@ private static final long CALL_TIMEOUT_NS = 1L << 29;
     }
   }
 
-private final Scatter scatter;
+  private final Scatter scatter;
   private final QueryExecution execution;
   private final QueryResources resources;
   private final SliceTable items;
-  private final byte[] nextItems; private final long[] vertexHashes;
+  private final byte[] nextItems;
+  private final long[] vertexHashes;
   private final long startNs;
   private @Nullable Part parts;
   private int pendingCallCount;
@@ -111,8 +110,10 @@ private final Scatter scatter;
     this.items = items;
     this.nextItems = new byte[items.size()];
     this.vertexHashes = new long[items.size()];
-for (int item = 0; item < vertexHashes.length; item++) { vertexHashes[item] = items.get(item).hash64(); }
-this.startNs = resources.loop.getNowNs();
+    for (int item = 0; item < vertexHashes.length; item++) {
+      vertexHashes[item] = items.get(item).hash64();
+    }
+    this.startNs = resources.loop.getNowNs();
   }
 
   /** Calls the leaders of the items that have no record yet. */

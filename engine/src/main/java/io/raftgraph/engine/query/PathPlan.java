@@ -23,6 +23,7 @@ final class PathPlan implements QueryPlan {
 
   final FindPathsRequest request;
   final boolean isCycle;
+  final ExpandOutput edgeOutput;
   final Expansions edgeExpansions;
   private final ReadOptions options;
 
@@ -38,10 +39,9 @@ final class PathPlan implements QueryPlan {
     QueryValidator.validate(request);
     this.request = request;
     this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
-    this.edgeExpansions =
-        Expansions.of(
-            request,
-            new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList())));
+    this.edgeOutput =
+        new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+    this.edgeExpansions = Expansions.of(request, edgeOutput);
     ExpandOutput timestamps = new ExpandOutput.Timestamps();
     this.initialExpansions =
         isCycle
@@ -71,7 +71,7 @@ final class PathPlan implements QueryPlan {
   @Override
   public void start(QueryExecution execution, List<Slice> startIds) {
     if (BidirectionalSearch.canAnswer(request)) {
-      new BidirectionalSearch(execution, request).startHop();
+      new BidirectionalSearch(execution, this).startHop();
     } else {
       new PathSearch(execution, this, initialExpansions, startIds.getFirst()).startHop();
     }

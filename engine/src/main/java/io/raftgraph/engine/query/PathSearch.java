@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PathSearch {
   private static final int INITIAL_PATH_COUNT = 16;
 
-private final QueryExecution execution;
+  private final QueryExecution execution;
   private final PathPlan plan;
   private final FindPathsRequest request;
   private final PathPlan.Expansions expansions;
@@ -93,7 +93,10 @@ private final QueryExecution execution;
    */
   private void collectEnds(Consumer<SliceTable> next) {
     SliceTable ends = execution.getBudget().createTable(paths.size());
-    List<PathTree.Node> candidates = takePaths(); execution.forEachIndex( candidates.size(), pathIndex -> {
+    List<PathTree.Node> candidates = takePaths();
+    execution.forEachIndex(
+        candidates.size(),
+        pathIndex -> {
           PathTree.Node path = candidates.get(pathIndex);
           if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getArrival(path)) {
             return;
@@ -110,7 +113,10 @@ private final QueryExecution execution;
   private void extendPaths(Hop hop) {
     hopCount++;
     Iterator<PathTree.Node> parents = takePaths().iterator();
-if (!hop.hasEdges()) { finishHop(hop); return; }
+    if (!hop.hasEdges()) {
+      finishHop(hop);
+      return;
+    }
     execution.repeat(
         new BooleanSupplier() {
           private final EdgeListReader edge = new EdgeListReader();
@@ -215,7 +221,8 @@ if (!hop.hasEdges()) { finishHop(hop); return; }
 
   private List<PathTree.Node> takePaths() {
     List<PathTree.Node> taken = paths;
-    paths = new ArrayList<>(Math.max(taken.size(), INITIAL_PATH_COUNT)); return taken;
+    paths = new ArrayList<>(Math.max(taken.size(), INITIAL_PATH_COUNT));
+    return taken;
   }
 
   private boolean hasFoundEnough() {

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -15,10 +16,9 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
 import java.util.ArrayList;
-import io.raftgraph.graph.store.Slice;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -61,13 +61,15 @@ final class QueryExecution {
 
   private final long round;
 
-  /** The claims that could not be confirmed when they arrived. */ private @Nullable List<TermCollector.Claim> openClaims;
+  /** The claims that could not be confirmed when they arrived. */
+  private @Nullable List<TermCollector.Claim> openClaims;
 
   private long messageCount;
   private long lastRunNs;
   private long longestWaitNs;
   private boolean isTruncated;
-  private boolean hasResponse; private boolean isFinished;
+  private boolean hasResponse;
+  private boolean isFinished;
   private boolean isRestarted;
 
   private QueryExecution(
@@ -152,9 +154,11 @@ final class QueryExecution {
   }
 
   /** Returns whether the response is complete, although it may wait for confirmation. */
-boolean hasResponse() { return hasResponse; }
+  boolean hasResponse() {
+    return hasResponse;
+  }
 
-boolean isTruncated() {
+  boolean isTruncated() {
     return isTruncated;
   }
 
@@ -197,9 +201,17 @@ boolean isTruncated() {
    * itself.
    */
   void readClaim(int shard, WireReader reply) {
-Slice encoded = resources.claimView.readDelimited(reply);
-TermCollector.Claim claim = encoded.isEmpty() ? null : requireNonNull(termCollector).findOpenClaim(shard, encoded, round);
-if (claim != null) { if (openClaims == null) { openClaims = new ArrayList<>(1); } openClaims.add(claim); }
+    Slice encoded = resources.claimView.readDelimited(reply);
+    TermCollector.Claim claim =
+        encoded.isEmpty()
+            ? null
+            : requireNonNull(termCollector).findOpenClaim(shard, encoded, round);
+    if (claim != null) {
+      if (openClaims == null) {
+        openClaims = new ArrayList<>(1);
+      }
+      openClaims.add(claim);
+    }
   }
 
   void beginStep(int vertexCount) {
@@ -289,7 +301,8 @@ if (claim != null) { if (openClaims == null) { openClaims = new ArrayList<>(1); 
   }
 
   /** Adds the fields that all read responses share, and answers the request. */
-  void respond() { hasResponse = true;
+  void respond() {
+    hasResponse = true;
     WireWriter response = getResponse();
     if (isTruncated) {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);

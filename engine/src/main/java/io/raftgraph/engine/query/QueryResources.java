@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,10 @@ final class QueryResources {
   final WireReader replyReader = new WireReader();
 
   /** Scratch space of {@link QueryExecution}. */
-final Slice claimView = new Slice();
+  final Slice claimView = new Slice();
 
-final NodeReadHandler nodeReads; final NodeReadBatcher nodeReadBatcher;
+  final NodeReadHandler nodeReads;
+  final NodeReadBatcher nodeReadBatcher;
 
   /** Null if leaders confirm their leadership by themselves. */
   final @Nullable TermCollector termCollector;
@@ -50,7 +51,8 @@ final NodeReadHandler nodeReads; final NodeReadBatcher nodeReadBatcher;
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
     this.nodeReads = new NodeReadHandler(loop, sliceEdgeCount);
-    this.nodeReadBatcher = new NodeReadBatcher(loop); this.scheduler = new SliceScheduler(loop);
+    this.nodeReadBatcher = new NodeReadBatcher(loop);
+    this.scheduler = new SliceScheduler(loop);
     this.termCollector =
         settings.get(Queries.LEADER_CONFIRMATION) == Queries.LeaderConfirmation.COORDINATOR
             ? new TermCollector(loop)

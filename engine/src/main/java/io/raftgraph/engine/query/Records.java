@@ -11,7 +11,8 @@ final class Records {
 
   private final Slice view = new Slice();
   private long byteCount;
-  private int recordCount; private boolean isReleased;
+  private int recordCount;
+  private boolean isReleased;
 
   Records(int itemCount) {
     this.arrays = new byte[itemCount][];
@@ -45,9 +46,13 @@ final class Records {
     return byteCount;
   }
 
-  boolean isReleased() { return isReleased; }
+  boolean isReleased() {
+    return isReleased;
+  }
 
-/** Ends the use of the records, whose bytes may change afterwards. */
-void release(QueryBudget budget) { budget.addMemory(-byteCount); isReleased = true;
+  /** Ends the use of the records, whose bytes may change afterwards. */
+  void release(QueryBudget budget) {
+    budget.addMemory(-byteCount);
+    isReleased = true;
   }
 }

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.ShardRouting;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -228,7 +228,9 @@ final class Scatter {
         continue;
       }
       int shard =
-          fixedShard == SHARD_OF_ITEM ? ShardRouting.getShard(items.get(item).hash64(), partitionsByShard.length) : fixedShard;
+          fixedShard == SHARD_OF_ITEM
+              ? ShardRouting.getShard(items.get(item).hash64(), partitionsByShard.length)
+              : fixedShard;
       nextItems[item] = NO_ITEM;
       Partition partition = partitionsByShard[shard];
       if (partition == null) {

@@ -5,9 +5,9 @@ import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table, a writer and an aggregator that a loop's requests use in turn for their final results, so that they
- * stay in the processor's cache. State that waits for a message is allocated instead: pooled
- * buffers are cold by the time they are reused (journal/query-read-path.md).
+ * A table, a writer and an aggregator that a loop's requests use in turn for their final results,
+ * so that they stay in the processor's cache. State that waits for a message is allocated instead:
+ * pooled buffers are cold by the time they are reused (journal/query-read-path.md).
  */
 final class ScratchBuffers {
   /** A buffer that grew beyond this size is not reused. */
@@ -18,12 +18,18 @@ final class ScratchBuffers {
 
   private @Nullable Aggregator idleAggregator;
 
-Aggregator acquireAggregator() { Aggregator aggregator = idleAggregator == null ? new Aggregator() : idleAggregator; idleAggregator = null; return aggregator; }
+  Aggregator acquireAggregator() {
+    Aggregator aggregator = idleAggregator == null ? new Aggregator() : idleAggregator;
+    idleAggregator = null;
+    return aggregator;
+  }
 
-/** {@code aggregator} must have only one group. */
-void releaseAggregator(Aggregator aggregator) { idleAggregator = aggregator; }
+  /** {@code aggregator} must have only one group. */
+  void releaseAggregator(Aggregator aggregator) {
+    idleAggregator = aggregator;
+  }
 
-WireWriter acquireWriter() {
+  WireWriter acquireWriter() {
     WireWriter writer = idleWriter == null ? new WireWriter() : idleWriter.clear();
     idleWriter = null;
     return writer;

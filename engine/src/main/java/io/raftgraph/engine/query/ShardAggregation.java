@@ -1,11 +1,12 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireReader;
+
 /** A last step whose shards return partial aggregates, which the coordinator merges. Immutable. */
 final class ShardAggregation {
   private final AggregateRequest request;
@@ -28,7 +29,8 @@ final class ShardAggregation {
     aggregator.configure(new WireReader(parameters));
     execution.forEachIndex(
         hop.vertices().size(),
-        index -> aggregator.mergePartial(EdgeListReader.getPartialAggregate(hop.edgeLists().get(index))),
+        index ->
+            aggregator.mergePartial(EdgeListReader.getPartialAggregate(hop.edgeLists().get(index))),
         () -> {
           Aggregation.writeTotal(aggregator, request, 0, execution.getResponse());
           scratch.releaseAggregator(aggregator);

@@ -1,10 +1,9 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
-import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,12 @@ final class SliceTable {
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   /** {@link ShortRanges#hashRange} needs one multiplication for this many bytes. */
-private static final int HASH_BLOCK_BYTES = 16;
+  private static final int HASH_BLOCK_BYTES = 16;
 
-private static final byte VERTEX_TAG = Varints.getDelimitedTag(TraverseResponse.VERTICES_FIELD_NUMBER);
+  private static final byte VERTEX_TAG =
+      Varints.getDelimitedTag(TraverseResponse.VERTICES_FIELD_NUMBER);
 
-/** The room after a key for its tag, its length, and the excess of a copy by words. */
+  /** The room after a key for its tag, its length, and the excess of a copy by words. */
   private static final int SPARE_BYTES = 24;
 
   /** Each entry as a {@code vertices} field of a response. */
@@ -81,8 +81,6 @@ private static final byte VERTEX_TAG = Varints.getDelimitedTag(TraverseResponse.
     return Varints.wrapDelimited(bytes, getStartOffset(index) + 1, view);
   }
 
-  
-
   long getValue(int index) {
     return entries[2 * index + 1];
   }
@@ -133,10 +131,12 @@ private static final byte VERTEX_TAG = Varints.getDelimitedTag(TraverseResponse.
   }
 
   /** Appends the entries from {@code fromIndex} to before {@code toIndex} to a response. */
-void writeVertexFields(int fromIndex, int toIndex, WireWriter response) {
-int start = getStartOffset(fromIndex); response.writeRaw(bytes, start, getStartOffset(toIndex) - start); }
+  void writeVertexFields(int fromIndex, int toIndex, WireWriter response) {
+    int start = getStartOffset(fromIndex);
+    response.writeRaw(bytes, start, getStartOffset(toIndex) - start);
+  }
 
-/** Adds {@code key}, and returns whether it was absent. */
+  /** Adds {@code key}, and returns whether it was absent. */
   boolean add(Slice key) {
     int oldSize = size;
     return intern(key) == oldSize;
@@ -156,9 +156,15 @@ int start = getStartOffset(fromIndex); response.writeRaw(bytes, start, getStartO
 
   private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
     int index = size;
-    if (2 * index == entries.length) { growEntries(); }
-if (bytes.length - byteCount < length + SPARE_BYTES) { growBytes(length); }
-    byte[] target = bytes; target[byteCount] = VERTEX_TAG; byteCount =
+    if (2 * index == entries.length) {
+      growEntries();
+    }
+    if (bytes.length - byteCount < length + SPARE_BYTES) {
+      growBytes(length);
+    }
+    byte[] target = bytes;
+    target[byteCount] = VERTEX_TAG;
+    byteCount =
         ShortRanges.appendRange(
             key, offset, length, target, WireWriter.setVarint(target, byteCount + 1, length));
     entries[2 * index] = ((long) hash << Integer.SIZE) | byteCount;
@@ -170,14 +176,19 @@ if (bytes.length - byteCount < length + SPARE_BYTES) { growBytes(length); }
     }
   }
 
-  private void growEntries() { entries = Arrays.copyOf(entries, 2 * entries.length); }
+  private void growEntries() {
+    entries = Arrays.copyOf(entries, 2 * entries.length);
+  }
 
-private void growBytes(int keyBytes) { bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES); }
+  private void growBytes(int keyBytes) {
+    bytes = Arrays.copyOf(bytes, 2 * byteCount + keyBytes + SPARE_BYTES);
+  }
 
   private static int hashKey(byte[] key, int offset, int length) {
     return length > HASH_BLOCK_BYTES && length <= 2 * HASH_BLOCK_BYTES
-  ? 31 * ShortRanges.hashRange(key, offset, HASH_BLOCK_BYTES) + ShortRanges.hashRange(key, offset + length - HASH_BLOCK_BYTES, HASH_BLOCK_BYTES)
-  : ShortRanges.hashRange(key, offset, length);
+        ? 31 * ShortRanges.hashRange(key, offset, HASH_BLOCK_BYTES)
+            + ShortRanges.hashRange(key, offset + length - HASH_BLOCK_BYTES, HASH_BLOCK_BYTES)
+        : ShortRanges.hashRange(key, offset, length);
   }
 
   private int getHash(int index) {

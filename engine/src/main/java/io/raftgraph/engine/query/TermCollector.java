@@ -1,10 +1,8 @@
 package io.raftgraph.engine.query;
 
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
-import io.raftgraph.graph.store.Slice;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -12,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms leadership on the coordinator. A leader answers a read at once, with a claim: its term
@@ -77,7 +77,7 @@ final class TermCollector {
       int responseOffset,
       int responseLength) {}
 
-private enum ClaimStatus {
+  private enum ClaimStatus {
     CONFIRMED,
     PENDING,
     DEPOSED
@@ -101,19 +101,21 @@ private enum ClaimStatus {
   private long uncheckedRound;
 
   /** By shard: the latest claim that was received. */
-private final @Nullable Claim[] claimsByShard;
+  private final @Nullable Claim[] claimsByShard;
 
   /** By shard: the nodes of its placement, or none until they are needed. */
   private final Peer[][] votersByShard;
 
   /** The highest round that is required of a peer, and the number of those peers. */
-private long maxRequiredRound;
-private int maxRequiredPeerCount;
-private long nextRound = 1;
+  private long maxRequiredRound;
+
+  private int maxRequiredPeerCount;
+  private long nextRound = 1;
   private boolean isCheckScheduled;
 
   TermCollector(EngineLoop loop) {
-    this.loop = loop; this.claimsByShard = new Claim[loop.getTopology().getShardCount()];
+    this.loop = loop;
+    this.claimsByShard = new Claim[loop.getTopology().getShardCount()];
     this.votersByShard = new Peer[loop.getTopology().getShardCount()][];
     loop.getTopology()
         .addListener(
@@ -138,7 +140,9 @@ private long nextRound = 1;
    * Probes the presumed followers of {@code shard}, unless that happened in or after {@code round}.
    */
   void probeFollowers(int shard, long round) {
-if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) { return; }
+    if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) {
+      return;
+    }
     if (votersByShard[shard].length == 0) {
       votersByShard[shard] =
           loop.getTopology().getPlacement(shard).getNodesList().stream()
@@ -154,13 +158,21 @@ if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) { return;
   }
 
   /**
-   * Sends the response of {@code execution} once its {@code claims} are confirmed, or
-   * restarts it with ReadIndex if one cannot be.
+   * Sends the response of {@code execution} once its {@code claims} are confirmed, or restarts it
+   * with ReadIndex if one cannot be.
    */
-  void confirmClaims(QueryExecution execution, long round, List<Claim> claims, WireWriter response) {
+  void confirmClaims(
+      QueryExecution execution, long round, List<Claim> claims, WireWriter response) {
     ResponsePool.Buffer buffer = responses.acquireBuffer();
     Confirmation confirmation =
-        new Confirmation(execution, round, loop.getNowNs(), claims, buffer, buffer.bytes.size(), response.size());
+        new Confirmation(
+            execution,
+            round,
+            loop.getNowNs(),
+            claims,
+            buffer,
+            buffer.bytes.size(),
+            response.size());
     buffer.bytes.writeRaw(response.array(), 0, response.size());
     if (!tryComplete(confirmation)) {
       confirmations.add(confirmation);
@@ -169,8 +181,8 @@ if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) { return;
   }
 
   /**
-   * Returns null if reports of {@code round} or later confirm the {@code encoded} claim on {@code shard}. Otherwise
-   * returns that claim, and probes the voters without such a report.
+   * Returns null if reports of {@code round} or later confirm the {@code encoded} claim on {@code
+   * shard}. Otherwise returns that claim, and probes the voters without such a report.
    */
   @Nullable Claim findOpenClaim(int shard, Slice encoded, long round) {
     Claim claim = claimsByShard[shard];
@@ -210,7 +222,7 @@ if (round <= maxRequiredRound && maxRequiredPeerCount == peers.size()) { return;
         confirmation.claims.removeLast();
       }
     }
-if (status == ClaimStatus.CONFIRMED) {
+    if (status == ClaimStatus.CONFIRMED) {
       confirmation.execution.sendResponse(
           confirmation.buffer.bytes.array(),
           confirmation.responseOffset,
@@ -252,9 +264,12 @@ if (status == ClaimStatus.CONFIRMED) {
 
   private void requestProbe(Peer peer, long round) {
     if (round > peer.requiredRound) {
-peer.requiredRound = round;
-if (round >= maxRequiredRound) { maxRequiredPeerCount = round == maxRequiredRound ? maxRequiredPeerCount + 1 : 1; maxRequiredRound = round; }
-}
+      peer.requiredRound = round;
+      if (round >= maxRequiredRound) {
+        maxRequiredPeerCount = round == maxRequiredRound ? maxRequiredPeerCount + 1 : 1;
+        maxRequiredRound = round;
+      }
+    }
     if (peer.requiredRound > peer.reportedRound && !peer.isAwaitingReport && !peer.isQueued) {
       if (queuedPeers.isEmpty()) {
         loop.runAtCycleEnd(probeTask);

@@ -54,7 +54,8 @@ final class Traversal implements Consumer<Hop> {
   }
 
   private void expandStep(SliceTable vertices) {
-    if (isLastStep() && plan.shardAggregation != null && !mayRepeatEdges(vertices)) { plan.shardAggregation.respondWithAggregates(execution, vertices);
+    if (isLastStep() && plan.shardAggregation != null && !mayRepeatEdges(vertices)) {
+      plan.shardAggregation.respondWithAggregates(execution, vertices);
     } else {
       plan.getExpansion(stepIndex).expand(execution, vertices, this);
     }
@@ -99,9 +100,12 @@ final class Traversal implements Consumer<Hop> {
 
   private void onNeighborsCollected(Hop hop, SliceTable neighbors) {
     if (!isLastStep()) {
-      if (hops.isEmpty() && stepIndex > 0) { hop.releaseBuffers(execution.getBudget()); } else if (hops.isEmpty()) {
-// The start vertices stay in use.
-hop.edgeLists().release(execution.getBudget()); }
+      if (hops.isEmpty() && stepIndex > 0) {
+        hop.releaseBuffers(execution.getBudget());
+      } else if (hops.isEmpty()) {
+        // The start vertices stay in use.
+        hop.edgeLists().release(execution.getBudget());
+      }
       stepIndex++;
       expandStep(neighbors);
     } else if (request.getResult() == Result.VERTICES) {

@@ -20,10 +20,11 @@ final class TraversalPlan implements QueryPlan {
   final TraverseRequest request;
   private final ReadOptions options;
 
-  /** The last step, if the shards can compute its aggregates. */ final @Nullable ShardAggregation shardAggregation;
+  /** The last step, if the shards can compute its aggregates. */
+  final @Nullable ShardAggregation shardAggregation;
 
   /** Created on first use. */
-private final @Nullable Expansion[] expansions;
+  private final @Nullable Expansion[] expansions;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
   TraversalPlan(TraverseRequest request) {
@@ -31,7 +32,7 @@ private final @Nullable Expansion[] expansions;
     QueryValidator.validate(request);
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
-    
+
     Step lastStep = request.getSteps(expansions.length - 1);
     this.shardAggregation =
         request.getResult() == Result.AGGREGATES && Aggregation.canRunOnShards(request, lastStep)
@@ -76,7 +77,11 @@ private final @Nullable Expansion[] expansions;
 
   Expansion getExpansion(int stepIndex) {
     Expansion expansion = expansions[stepIndex];
-if (expansion == null) { expansion = Expansion.of(request.getSteps(stepIndex), selectOutput(request, stepIndex), false); expansions[stepIndex] = expansion; }
-return expansion;
+    if (expansion == null) {
+      expansion =
+          Expansion.of(request.getSteps(stepIndex), selectOutput(request, stepIndex), false);
+      expansions[stepIndex] = expansion;
+    }
+    return expansion;
   }
 }

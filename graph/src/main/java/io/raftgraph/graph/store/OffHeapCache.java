@@ -19,7 +19,7 @@ import org.agrona.UnsafeApi;
  */
 public final class OffHeapCache implements AutoCloseable {
   /** Entries are padded to a multiple of this size. */
-public static final int UNIT_BYTES = 32;
+  public static final int UNIT_BYTES = 32;
 
   // A slot is 0, or these fields from its lowest bit on. Sizes and positions are in units.
   private static final int SIZE_BITS = 7;
@@ -133,8 +133,8 @@ public static final int UNIT_BYTES = 32;
   }
 
   /**
-   * Appends to {@code target} an entry that may have {@code hash}, followed by
-   * padding. Returns false if there is none; appended bytes are then invalid.
+   * Appends to {@code target} an entry that may have {@code hash}, followed by padding. Returns
+   * false if there is none; appended bytes are then invalid.
    */
   public boolean appendEntry(long hash, WireWriter target) {
     long slot = findSlot(hash);
@@ -142,7 +142,12 @@ public static final int UNIT_BYTES = 32;
       return false;
     }
     int offset = target.reserve(getSizeBytes(slot));
-UnsafeApi.copyMemory(null, getAddress(slot), target.array(), ShortRanges.ARRAY_BASE + offset, getSizeBytes(slot));
+    UnsafeApi.copyMemory(
+        null,
+        getAddress(slot),
+        target.array(),
+        ShortRanges.ARRAY_BASE + offset,
+        getSizeBytes(slot));
     VarHandle.acquireFence();
     return getAgeBytes(slot) <= ringBytes;
   }

@@ -120,7 +120,9 @@ public final class ExpandParameters {
     return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
   }
 
-  /** Returns the hash of the first selected list of the vertex with {@code vertexHash}. */ long hashList(long vertexHash) { return ListHeads.hashList(vertexHash, getFirstDirection(), labels.get(0));
+  /** Returns the hash of the first selected list of the vertex with {@code vertexHash}. */
+  long hashList(long vertexHash) {
+    return ListHeads.hashList(vertexHash, getFirstDirection(), labels.get(0));
   }
 
   /**

@@ -13,7 +13,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  * Answers expansions from list heads: the neighbors and timestamps of a list's newest edges. A head
  * does not depend on the step's window, and serves every smaller limit. Not thread-safe.
  *
-  * <pre>
+ * <pre>
  * head = edge*, key, (timestamp:i64, end offset of the edge:u24)*, padding, offset of the key:i32
  * edge = as in {@link EdgeListReader}, without details
  * key  = id of the ListHeads:i64, direction:i8, delimited label, delimited vertex, degree:i64, edge count:i8
@@ -27,12 +27,12 @@ public final class ListHeadReader {
 
   private static final int POSITION_BYTES = Long.BYTES + 3;
 
-private final OffHeapCache cache;
+  private final OffHeapCache cache;
   private final OffHeapCache.Writer cacheWriter;
   private final ExpandParameters parameters;
   private final WireWriter head = new WireWriter(1 << 13);
   private final byte[] positions = new byte[(MAX_LIMIT + 1) * POSITION_BYTES];
-private final WireReader input = new WireReader();
+  private final WireReader input = new WireReader();
   private final Slice field = new Slice();
   private final EdgeCursor cursor = new EdgeCursor();
   private final EdgeRun run = new EdgeRun();
@@ -48,7 +48,8 @@ private final WireReader input = new WireReader();
    * Appends what {@link LocalRead#readItem} does, without using the store. Returns the number of
    * examined edges, or -1 if no sufficient head is cached; the appended bytes are then incomplete.
    */
-  public int readCachedItem(ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
+  public int readCachedItem(
+      ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
     int start = beginRecord(output);
     return cache.appendEntry(parameters.hashList(vertexHash), output)
         ? selectEdges(heads, vertex, argument, start, output)
@@ -56,7 +57,8 @@ private final WireReader input = new WireReader();
   }
 
   /** Like {@link #readCachedItem}, but loads and caches the head. Requires a shared read. */
-  public int loadItem(ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
+  public int loadItem(
+      ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
     Slice label = parameters.labels.get(0);
     cursor.setExpectedEdgeCount(parameters.limit);
     cursor.open(heads.store, vertex, parameters.getFirstDirection(), label);
@@ -72,7 +74,8 @@ private final WireReader input = new WireReader();
     heads.markUsed();
     cacheWriter.putEntry(parameters.hashList(vertexHash), head);
     int start = beginRecord(output);
-    return selectEdges(heads, vertex, argument, start, output.writeRaw(head.array(), 0, head.size()));
+    return selectEdges(
+        heads, vertex, argument, start, output.writeRaw(head.array(), 0, head.size()));
   }
 
   /** Returns the offset of the record's first edge. */
@@ -81,7 +84,9 @@ private final WireReader input = new WireReader();
     return output.writeByte(EdgeListReader.COMPLETE).size();
   }
 
-  /** Fills {@link #head} and {@link #positions} from the cursor, and returns the number of edges. */
+  /**
+   * Fills {@link #head} and {@link #positions} from the cursor, and returns the number of edges.
+   */
   private int loadEdges(int maxCount) {
     head.clear();
     int count = 0;
@@ -111,10 +116,11 @@ private final WireReader input = new WireReader();
   }
 
   /**
-   * Reduces the head from {@code start} to the end of {@code output} to the selected edges. Returns their
-   * number, or -1 if the head belongs to another list or is too short.
+   * Reduces the head from {@code start} to the end of {@code output} to the selected edges. Returns
+   * their number, or -1 if the head belongs to another list or is too short.
    */
-  private int selectEdges(ListHeads heads, Slice vertex, long argument, int start, WireWriter output) {
+  private int selectEdges(
+      ListHeads heads, Slice vertex, long argument, int start, WireWriter output) {
     byte[] bytes = output.array();
     int keyOffset = start + ShortRanges.getInt(bytes, output.size() - Integer.BYTES);
     if (input.wrap(bytes, keyOffset, output.size() - keyOffset).readLong() != heads.id
@@ -126,7 +132,8 @@ private final WireReader input = new WireReader();
     long degree = input.readLong();
     int edgeCount = input.readByte();
     int positionsOffset = input.position();
-    int count = countMatches(bytes, positionsOffset, edgeCount, Math.max(parameters.fromMs, argument));
+    int count =
+        countMatches(bytes, positionsOffset, edgeCount, Math.max(parameters.fromMs, argument));
     if (degree > parameters.maxDegree) {
       bytes[start - 1] = EdgeListReader.SKIPPED;
       count = 0;
@@ -141,7 +148,9 @@ private final WireReader input = new WireReader();
     } else if (parameters.returnsEdges || !parameters.onlyNeighbor.isEmpty()) {
       rewriteEdges(start, positionsOffset, count, output);
     } else {
-      int endOffset = ShortRanges.getInt(bytes, positionsOffset + count * POSITION_BYTES - Integer.BYTES) >>> Byte.SIZE;
+      int endOffset =
+          ShortRanges.getInt(bytes, positionsOffset + count * POSITION_BYTES - Integer.BYTES)
+              >>> Byte.SIZE;
       output.truncate(start + endOffset);
     }
     LocalRead.endItem(start - 1, count, output);
@@ -150,13 +159,17 @@ private final WireReader input = new WireReader();
 
   private static int countMatches(byte[] bytes, int positionsOffset, int edgeCount, long fromMs) {
     int count = edgeCount;
-    while (count > 0 && ShortRanges.getLong(bytes, positionsOffset + (count - 1) * POSITION_BYTES) < fromMs) {
+    while (count > 0
+        && ShortRanges.getLong(bytes, positionsOffset + (count - 1) * POSITION_BYTES) < fromMs) {
       count--;
     }
     return count;
   }
 
-  /** Adds the timestamps to the first {@code count} edges, and drops those to other neighbors, as requested. */
+  /**
+   * Adds the timestamps to the first {@code count} edges, and drops those to other neighbors, as
+   * requested.
+   */
   private void rewriteEdges(int start, int positionsOffset, int count, WireWriter output) {
     int detailsBytes = parameters.returnsEdges ? Long.BYTES : 0;
     boolean selectsAll = parameters.onlyNeighbor.isEmpty();
@@ -165,10 +178,15 @@ private final WireReader input = new WireReader();
     byte[] target = head.array();
     for (int index = 0, offset = start; index < count; index++) {
       int neighborEnd = Varints.skipDelimited(source, offset);
-      if (selectsAll || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
-        targetOffset = ShortRanges.appendRange(source, offset, neighborEnd - offset, target, targetOffset);
+      if (selectsAll
+          || Varints.wrapDelimited(source, offset, field).equals(parameters.onlyNeighbor)) {
+        targetOffset =
+            ShortRanges.appendRange(source, offset, neighborEnd - offset, target, targetOffset);
         target[targetOffset] = (byte) detailsBytes;
-        ShortRanges.setLong(target, targetOffset + 1, ShortRanges.getLong(source, positionsOffset + index * POSITION_BYTES));
+        ShortRanges.setLong(
+            target,
+            targetOffset + 1,
+            ShortRanges.getLong(source, positionsOffset + index * POSITION_BYTES));
         targetOffset += 1 + detailsBytes;
       }
       offset = neighborEnd + 1;

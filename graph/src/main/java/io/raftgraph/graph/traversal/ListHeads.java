@@ -34,7 +34,7 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
   }
 
   /** {@code vertexHash} is the {@link Slice#hash64} of the vertex id. */
-static long hashList(long vertexHash, EdgeDirection direction, Slice label) {
+  static long hashList(long vertexHash, EdgeDirection direction, Slice label) {
     long labelHash = ShortRanges.hashRange(label.array(), label.offset(), label.length());
     return (vertexHash + 2 * labelHash + direction.ordinal()) * MULTIPLIER;
   }

@@ -53,7 +53,8 @@ public final class ReadPrefetcher {
   }
 
   /** Returns the cache's hash of a vertex's head. Requires {@link #selectsListHeads}. */
-  public long hashListHead(long vertexHash) { return selection.hashList(vertexHash);
+  public long hashListHead(long vertexHash) {
+    return selection.hashList(vertexHash);
   }
 
   /** Returns whether the lists of a further request might not fit the batch. */

@@ -40,7 +40,8 @@ final class OffHeapCacheTest {
     try (OffHeapCache cache = new OffHeapCache(8 << 20, 1)) {
       OffHeapCache.Writer writer = cache.createWriter(0);
       LongStream.range(0, 100_000).forEach(key -> writer.putEntry(hashKey(key), createEntry(key)));
-      LongPredicate isCached = key -> cache.appendEntry(hashKey(key), entry.clear()) && readKey(entry) == key;
+      LongPredicate isCached =
+          key -> cache.appendEntry(hashKey(key), entry.clear()) && readKey(entry) == key;
       assertThat(LongStream.range(0, 50_000).filter(isCached).count()).isZero();
       assertThat(LongStream.range(90_000, 100_000).filter(isCached).count()).isGreaterThan(9900);
     }

@@ -154,7 +154,8 @@ final class LocalReadTest {
         if (reader.readCachedItem(heads, HUB, HUB.hash64(), lowerBoundMs, actual) >= 0) {
           hitCount++;
         } else {
-          assertThat(reader.loadItem(heads, HUB, HUB.hash64(), lowerBoundMs, actual.clear())).isNotNegative();
+          assertThat(reader.loadItem(heads, HUB, HUB.hash64(), lowerBoundMs, actual.clear()))
+              .isNotNegative();
         }
         assertThat(decodeItem(actual, round % 2 == 0))
             .isEqualTo(decodeItem(expected, round % 2 == 0));
@@ -171,7 +172,8 @@ final class LocalReadTest {
       ListHeadReader reader = new ListHeadReader(read, cache, 0);
       for (int term = 0; term < 2; term++) {
         try (ListHeads heads = new ListHeads(store, cache)) {
-          assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter())).isNegative();
+          assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter()))
+              .isNegative();
           reader.loadItem(heads, HUB, HUB.hash64(), 0, new WireWriter());
           assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter())).isZero();
         }

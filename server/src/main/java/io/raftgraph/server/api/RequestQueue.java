@@ -7,13 +7,13 @@ import java.util.concurrent.TimeUnit;
  * The admitted requests of one loop that wait to become active, still encoded. Confined to that
  * loop.
  *
- * <p>Once the oldest request has waited too long, all of them are deferred until the loop has spare
- * capacity. They are probably late either way, and serving them first would make every request
- * behind them late too. Deferring them together also keeps the losses among few of the
- * applications' operations, each of which sends several requests at once.
+ * <p>Once the oldest request has waited too long, all that have waited half as long are deferred
+ * until the loop has spare capacity. They are probably late either way, and serving them first
+ * would make every request behind them late too. Deferring them together also keeps the losses
+ * among few of the applications' operations, each of which sends several requests at once.
  */
 final class RequestQueue<T> {
-  static final long MAX_IN_ORDER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
+  static final long MAX_IN_ORDER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(24);
   static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private record Element<T>(long arrivalNs, T request) {}
@@ -36,7 +36,7 @@ final class RequestQueue<T> {
 
   void deferBacklog(long nowNs) {
     if (hasWaited(recentElements, nowNs, MAX_IN_ORDER_DELAY_NS)) {
-      while (hasRecentRequest()) {
+      while (hasWaited(recentElements, nowNs, MAX_IN_ORDER_DELAY_NS / 2)) {
         deferredElements.add(recentElements.remove());
       }
     }

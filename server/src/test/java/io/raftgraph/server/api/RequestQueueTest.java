@@ -8,6 +8,19 @@ import org.junit.jupiter.api.Test;
 
 class RequestQueueTest {
   @Test
+  void requestsThatArrivedLateInABacklogAreNotDeferred() {
+    RequestQueue<String> queue = new RequestQueue<>();
+    long delayNs = RequestQueue.MAX_IN_ORDER_DELAY_NS;
+    queue.add(0, "first");
+    queue.add(delayNs / 4, "second");
+    queue.add(3 * delayNs / 4, "third");
+    queue.add(delayNs, "fourth");
+    queue.deferBacklog(delayNs + 1);
+    assertThat(Stream.generate(queue::removeNext).limit(4))
+        .containsExactly("third", "fourth", "second", "first");
+  }
+
+  @Test
   void shortQueueIsServedInOrderAndBacklogAfterLaterRequests() {
     RequestQueue<String> queue = new RequestQueue<>();
     List.of("first", "second", "third").forEach(request -> queue.add(0, request));

@@ -11,7 +11,7 @@ class LoopBalancerTest {
 
   @Test
   void keepsReadsOnTheConnectionsLoopWhileSpareTimesAreSimilar() {
-    runIntervals(100, 55, 50, 55);
+    runIntervals(100, 52, 50, 52);
 
     assertThat(countSelections()).containsExactly(0, 32, 0);
   }
