@@ -163,6 +163,10 @@ final class TermCollector {
    */
   void confirmClaims(
       QueryExecution execution, long round, List<Claim> claims, WireWriter response) {
+    if (removeConfirmedClaims(claims, round) == ClaimStatus.CONFIRMED) {
+      execution.sendResponse(response.array(), 0, response.size());
+      return;
+    }
     ResponsePool.Buffer buffer = responses.acquireBuffer();
     Confirmation confirmation =
         new Confirmation(
@@ -213,15 +217,21 @@ final class TermCollector {
     return missingCount == 0 ? ClaimStatus.CONFIRMED : status;
   }
 
+  /** Returns the status of the last claim that remains, or CONFIRMED if none does. */
+  private ClaimStatus removeConfirmedClaims(List<Claim> claims, long round) {
+    while (!claims.isEmpty()) {
+      ClaimStatus status = checkClaim(claims.getLast(), round);
+      if (status != ClaimStatus.CONFIRMED) {
+        return status;
+      }
+      claims.removeLast();
+    }
+    return ClaimStatus.CONFIRMED;
+  }
+
   /** Responds or restarts the request, unless a claim is still pending. */
   private boolean tryComplete(Confirmation confirmation) {
-    ClaimStatus status = ClaimStatus.CONFIRMED;
-    while (status == ClaimStatus.CONFIRMED && !confirmation.claims.isEmpty()) {
-      status = checkClaim(confirmation.claims.getLast(), confirmation.round);
-      if (status == ClaimStatus.CONFIRMED) {
-        confirmation.claims.removeLast();
-      }
-    }
+    ClaimStatus status = removeConfirmedClaims(confirmation.claims, confirmation.round);
     if (status == ClaimStatus.CONFIRMED) {
       confirmation.execution.sendResponse(
           confirmation.buffer.bytes.array(),

@@ -47,6 +47,8 @@ public final class ExpandParameters {
   @Nullable EdgePosition after;
   @Nullable PropertyFilter edgeFilter;
 
+  private long selectionHash;
+
   ExpandParameters() {}
 
   /**
@@ -120,9 +122,9 @@ public final class ExpandParameters {
     return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
   }
 
-  /** Returns the hash of the first selected list of the vertex with {@code vertexHash}. */
+  /** Returns the hash of a vertex's list head. Requires {@link #readsListHead}. */
   long hashList(long vertexHash) {
-    return ListHeads.hashList(vertexHash, getFirstDirection(), labels.get(0));
+    return ListHeads.hashList(vertexHash, selectionHash);
   }
 
   /**
@@ -135,6 +137,7 @@ public final class ExpandParameters {
     followsIn = (flags & FOLLOWS_IN) != 0;
     readsListHead = (flags & READS_LIST_HEAD) != 0;
     labels.read(input);
+    selectionHash = readsListHead ? ListHeads.hashSelection(getFirstDirection(), labels.get(0)) : 0;
     limit = input.readVarint();
     fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     return flags;

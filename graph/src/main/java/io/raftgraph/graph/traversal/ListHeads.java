@@ -34,9 +34,13 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
   }
 
   /** {@code vertexHash} is the {@link Slice#hash64} of the vertex id. */
-  static long hashList(long vertexHash, EdgeDirection direction, Slice label) {
-    long labelHash = ShortRanges.hashRange(label.array(), label.offset(), label.length());
-    return (vertexHash + 2 * labelHash + direction.ordinal()) * MULTIPLIER;
+  static long hashList(long vertexHash, long selectionHash) {
+    return (vertexHash + selectionHash) * MULTIPLIER;
+  }
+
+  static long hashSelection(EdgeDirection direction, Slice label) {
+    return 2L * ShortRanges.hashRange(label.array(), label.offset(), label.length())
+        + direction.ordinal();
   }
 
   /** Must precede the caching of a head, within the shared read that loaded it. */
@@ -50,7 +54,7 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
   public void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
     if (hasEntries) {
-      cache.removeEntries(hashList(vertex.hash64(), direction, label));
+      cache.removeEntries(hashList(vertex.hash64(), hashSelection(direction, label)));
     }
   }
 
