@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +74,9 @@ public final class NodeStorage implements AutoCloseable {
     fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
         .filter(name -> name.matches("\\d{1,9}"))
         .forEach(name -> walStates.put(Integer.valueOf(name), new ShardWalState()));
+    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runBulkTask);
+    Set<Integer> storedShards = new TreeSet<>(walStates.keySet());
+    storedShards.forEach(shard -> recoveries.submit(() -> verifySegments(fileSystem, shard)));
     diskState =
         walRecovery.replay(
             record ->
@@ -79,10 +84,7 @@ public final class NodeStorage implements AutoCloseable {
     LOG.info("The data directory is {}", diskState);
     walStates
         .entrySet()
-        .removeIf(
-            state ->
-                state.getValue().isEmpty()
-                    && !fileSystem.exists(ShardLog.getDirectory(state.getKey())));
+        .removeIf(state -> state.getValue().isEmpty() && !storedShards.contains(state.getKey()));
     if (diskState == DiskState.CORRUPT) {
       reportDataLoss(options, "wal");
     }
@@ -92,13 +94,14 @@ public final class NodeStorage implements AutoCloseable {
             fileSystem, options.segmentSize(), host::runInBackground, this::fail);
     Map<Integer, SegmentLog> segmentLogs = new TreeMap<>();
     List<WalRecord> records = new ArrayList<>();
-    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runBulkTask);
-    walStates.keySet().forEach(shard -> recoveries.submit(() -> verifySegments(fileSystem, shard)));
     walStates.forEach(
         (shard, walState) -> {
+          SegmentRecovery recovery =
+              storedShards.contains(shard)
+                  ? recoveries.takeResult()
+                  : verifySegments(fileSystem, shard);
           segmentLogs.put(
-              shard,
-              recoverShard(shard, walState, recoveries.takeResult(), segmentEnvironment, options));
+              shard, recoverShard(shard, walState, recovery, segmentEnvironment, options));
           records.addAll(walState.toRecords(shard));
         });
     var walEnvironment =

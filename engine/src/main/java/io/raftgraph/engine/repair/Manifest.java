@@ -9,6 +9,8 @@ import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param requested the position after the requested index, if the source holds the log from there
  * @param segmentStart the start of the source's segment that holds the requested index, if any
  * @param writeRate the log bytes per second on the source's node
- * @param nextSequence the sequence of the source's next change, or 0 if its release sends none
+ * @param nextSequence the sequence of the source's next change
  * @param hasQuarantinedEntry whether the source's backfill will restore the requested index from a
  *     quarantined segment
+ * @param termBoundaries for each term after the requested index, its last segment boundary
  */
 record Manifest(
     int nodeId,
@@ -31,7 +34,8 @@ record Manifest(
     @Nullable LogPosition segmentStart,
     @Nullable SnapshotOffer snapshot,
     long nextSequence,
-    boolean hasQuarantinedEntry) {
+    boolean hasQuarantinedEntry,
+    List<LogPosition> termBoundaries) {
   private static final String SOURCE = "manifest";
 
   /** A snapshot of the state at {@code position}, whose source also holds the log from there. */
@@ -41,14 +45,10 @@ record Manifest(
     }
   }
 
-  /** {@code requestedIndex} is the index that the manifest was requested for. */
-  boolean offersLogAfter(long requestedIndex) {
-    return requested != null && end.index() > requestedIndex;
-  }
-
   /** An entry is committed if the same or a later entry of its term is. */
   boolean provesCommitted(LogEntry entry) {
     return precedesInTerm(entry, end)
+        || termBoundaries.stream().anyMatch(boundary -> precedesInTerm(entry, boundary))
         || (snapshot != null && precedesInTerm(entry, snapshot.position()));
   }
 
@@ -66,6 +66,7 @@ record Manifest(
       output.writeBytes(snapshot.table().getEncoded());
     }
     output.writeVarint(nextSequence).writeBoolean(hasQuarantinedEntry);
+    termBoundaries.forEach(boundary -> writePosition(boundary, output));
   }
 
   static Manifest read(WireReader input) {
@@ -77,8 +78,17 @@ record Manifest(
         readPosition(input),
         readPosition(input),
         readSnapshot(input),
-        input.hasRemaining() ? input.readVarint() : 0,
-        input.hasRemaining() && input.readBoolean());
+        input.readVarint(),
+        input.readBoolean(),
+        readRemainingPositions(input));
+  }
+
+  private static List<LogPosition> readRemainingPositions(WireReader input) {
+    List<LogPosition> positions = new ArrayList<>();
+    while (input.hasRemaining()) {
+      positions.add(requireNonNull(readPosition(input)));
+    }
+    return positions;
   }
 
   private static @Nullable SnapshotOffer readSnapshot(WireReader input) {

@@ -60,9 +60,9 @@ final class PartialSnapshot {
     }
   }
 
-  void writeChunk(SnapshotChunk chunk, byte[] content) {
+  void writeChunk(SnapshotChunk chunk, ByteBuffer content) {
     try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
-      file.write(chunk.offset(), ByteBuffer.wrap(content));
+      file.write(chunk.offset(), content);
       if ((chunk.offset() + chunk.length()) % ChecksummedFileWriter.SYNC_INTERVAL_BYTES == 0) {
         syncOrDelete(file);
       }

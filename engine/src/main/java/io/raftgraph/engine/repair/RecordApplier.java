@@ -2,10 +2,11 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.PreparedRange;
+import io.raftgraph.engine.shard.RangeArrayPool;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.EntryPreparer;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.segment.EncodedRecords;
+import io.raftgraph.storage.segment.SegmentLog;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 
@@ -17,12 +18,14 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   /** A slow or full disk pauses the transfer at this much buffered log. */
   private static final long MAX_UNWRITTEN_BYTES = 16 << 20;
 
-  /** {@code range} keeps its mutations in {@code buffer}. */
-  record Prepared(PreparedRange range, WireWriter buffer) {}
+  /** {@code range} keeps its mutations in {@code output}. */
+  record Prepared(PreparedRange range, EntryPreparer.Output output) {}
 
   private final Replica replica;
   private final EngineLoop loop;
-  private final ArrayDeque<WireWriter> freeBuffers = new ArrayDeque<>();
+  private final ArrayDeque<EntryPreparer.Output> freeOutputs = new ArrayDeque<>();
+
+  private final RangeArrayPool arrays = new RangeArrayPool();
 
   RecordApplier(Replica replica) {
     this.replica = replica;
@@ -30,10 +33,16 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   }
 
   @Override
+  public byte[] allocateArray(int minLength) {
+    return arrays.takeArray(minLength);
+  }
+
+  @Override
   public Function<EncodedRecords, Prepared> createDecoder() {
-    WireWriter buffer = freeBuffers.isEmpty() ? new WireWriter() : freeBuffers.pop();
-    EntryPreparer preparer = new EntryPreparer(replica.getState(), buffer);
-    return records -> new Prepared(PreparedRange.prepare(preparer, records), buffer);
+    EntryPreparer.Output output =
+        freeOutputs.isEmpty() ? new EntryPreparer.Output() : freeOutputs.pop();
+    EntryPreparer preparer = new EntryPreparer(replica.getState(), output);
+    return records -> new Prepared(PreparedRange.prepare(preparer, records), output);
   }
 
   @Override
@@ -41,7 +50,7 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
     Runnable apply =
         () -> {
           replica.applyCopiedRange(prepared.range());
-          freeBuffers.push(prepared.buffer());
+          retireMemory(prepared);
 
           (replica.isClosed() ? onFailure : onConsumed).run();
         };
@@ -50,5 +59,14 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
     } else {
       loop.runNextCycle(apply);
     }
+  }
+
+  private void retireMemory(Prepared applied) {
+    freeOutputs.push(applied.output());
+    byte[] array = applied.range().records().getBytes();
+    SegmentLog log = replica.getLog();
+    long lastIndex = log.getLastIndex();
+    arrays.retireArray(
+        array, () -> log.getWrittenIndex() < lastIndex || replica.getState().retainsArray(array));
   }
 }

@@ -21,6 +21,11 @@ final class RecordTransfer<T> {
 
   /** Consumes the records in order. */
   interface Sink<T> {
+    /** Returns the array for the records of one reply. */
+    default byte[] allocateArray(int minLength) {
+      return new byte[minLength];
+    }
+
     /** Returns the function that a background thread applies to the records of one request. */
     Function<EncodedRecords, T> createDecoder();
 
@@ -140,8 +145,9 @@ final class RecordTransfer<T> {
                     .writeVarint(fromIndex)
                     .writeVarint(toIndex)
                     .writeVarint(2L * chunkSize),
-            bytes -> {
-              EncodedRecords records = EncodedRecords.verify("of a peer", bytes, fromIndex);
+            sink::allocateArray,
+            content -> {
+              EncodedRecords records = EncodedRecords.verify("of a peer", content, fromIndex);
               return new Reply<>(records, decoder.apply(records));
             },
             reply -> onReply(toIndex, reply),
@@ -153,7 +159,7 @@ final class RecordTransfer<T> {
 
   private void onReply(long toIndex, Reply<T> reply) {
     EncodedRecords records = reply.records();
-    int replySize = records.getBytes().length;
+    int replySize = records.getSizeBytes();
     replySizeEstimate = (replySizeEstimate + replySize) / 2;
     recordSizeEstimate = (recordSizeEstimate + replySize / records.getCount()) / 2;
     long followingIndex = records.getFirstIndex() + records.getCount();

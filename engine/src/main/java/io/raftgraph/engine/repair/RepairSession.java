@@ -81,17 +81,15 @@ final class RepairSession {
   }
 
   private void executePlan(List<Manifest> manifests) {
-    if (!replica.isClosed() && applyCommittedTail(manifests)) {
-      syncAndFinish();
-      return;
-    }
+
     RepairPlan plan =
         RepairPlan.choose(
             manifests,
             replica.getAppliedIndex(),
             replica.getState().getNextSequence(),
             hasInstalledSnapshot);
-    if (plan == null || replica.isClosed()) {
+    boolean copiesOnlyLog = plan != null && plan.snapshot() == null;
+    if (replica.isClosed() || (!copiesOnlyLog && applyCommittedTail(manifests)) || plan == null) {
       syncAndFinish();
       return;
     }
@@ -128,14 +126,12 @@ final class RepairSession {
   }
 
   /**
-   * Applies the entries of the replica's own WAL that the manifests prove to be committed, if no
-   * peer can send them. They may be the only intact copy, which a snapshot would discard.
+   * Applies the entries of the replica's own WAL that the manifests prove to be committed. They may
+   * be the only intact copy, which a snapshot would discard.
    */
   private boolean applyCommittedTail(List<Manifest> manifests) {
     long appliedIndex = replica.getAppliedIndex();
-    if (manifests.stream().anyMatch(manifest -> manifest.offersLogAfter(appliedIndex))) {
-      return false;
-    }
+
     List<LogEntry> tail = replica.getShardLog().getUncommittedEntries();
     long committedIndex =
         tail.stream()

@@ -20,10 +20,12 @@ import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +137,8 @@ public final class RepairSource implements ReplicaListener {
                   segmentStart,
                   snapshot,
                   nextSequence,
-                  log.hasQuarantinedEntry(index));
+                  log.hasQuarantinedEntry(index),
+                  listTermBoundaries(log, index));
             },
             manifest -> {
               if (getEpoch(replica) == epoch) {
@@ -148,6 +151,17 @@ public final class RepairSource implements ReplicaListener {
               loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
               caller.redirect();
             });
+  }
+
+  /**
+   * A boundary is known even if the entries before it are damaged, or were skipped by a snapshot.
+   */
+  private static List<LogPosition> listTermBoundaries(SegmentLog log, long afterIndex) {
+    Map<Long, LogPosition> boundariesByTerm = new TreeMap<>();
+    Stream.concat(Stream.of(log.getStart()), log.getSegmentRanges().stream().map(SegmentRange::end))
+        .filter(boundary -> boundary.index() > afterIndex)
+        .forEach(boundary -> boundariesByTerm.put(boundary.term(), boundary));
+    return List.copyOf(boundariesByTerm.values());
   }
 
   private static Manifest.@Nullable SnapshotOffer offerSnapshot(
@@ -219,7 +233,7 @@ public final class RepairSource implements ReplicaListener {
       WireReader request,
       int expectedBytes,
       Callable<byte[]> read) {
-    boolean mayCompress = request.hasRemaining() && request.readBoolean();
+    boolean mayCompress = request.readBoolean();
     int epoch = getEpoch(replica);
     sendQueue.add(
         expectedBytes,
@@ -233,17 +247,16 @@ public final class RepairSource implements ReplicaListener {
                         caller.redirect();
                         return;
                       }
-                      byte[] content = reply.bytes();
-                      budgets.addSentBytes(content.length);
-                      budgets.sending.reserve(
-                          (long) content.length - expectedBytes, loop.getNowNs());
+                      int sentBytes = reply.getSentBytes();
+                      budgets.addSentBytes(sentBytes);
+                      budgets.sending.reserve((long) sentBytes - expectedBytes, loop.getNowNs());
                       loop.getMeterRegistry()
                           .counter("raftgraph.repair.sent.bytes")
-                          .increment(content.length);
+                          .increment(sentBytes);
                       if (replica.getRaft().isLeader()) {
                         loop.getMeterRegistry()
                             .counter("raftgraph.repair.leader.sent.bytes")
-                            .increment(content.length);
+                            .increment(sentBytes);
                       }
                       reply.write(caller.reply());
                     },

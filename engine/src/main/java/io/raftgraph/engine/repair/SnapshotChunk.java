@@ -36,9 +36,8 @@ record SnapshotChunk(SnapshotId id, long offset, int length, int checksum) {
         .writeInt(checksum);
   }
 
-  boolean matches(byte[] content) {
-    return content.length == length
-        && Buffers.computeChecksum(ByteBuffer.wrap(content), 0, length) == checksum;
+  boolean matches(ByteBuffer content) {
+    return content.limit() == length && Buffers.computeChecksum(content, 0, length) == checksum;
   }
 
   /** Returns the content, or no bytes if {@code file} does not hold it intact. Blocks. */
@@ -48,6 +47,6 @@ record SnapshotChunk(SnapshotId id, long offset, int length, int checksum) {
     }
     byte[] content = new byte[length];
     file.read(offset, ByteBuffer.wrap(content));
-    return matches(content) ? content : new byte[0];
+    return matches(ByteBuffer.wrap(content)) ? content : new byte[0];
   }
 }

@@ -4,6 +4,7 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -95,10 +96,11 @@ final class SnapshotTransfer {
 
   private void copyChunk(SnapshotChunk chunk) {
     sources.fetch(
-        new SourceSet.Request<byte[]>(
+        new SourceSet.Request<ByteBuffer>(
             RepairSource.READ_SNAPSHOT_CHUNK,
             chunk.length(),
             chunk::write,
+            byte[]::new,
             content -> {
               if (!chunk.matches(content)) {
                 throw new CorruptFileException(
@@ -126,6 +128,8 @@ final class SnapshotTransfer {
     ShardLog log = receiver.log();
     AppliedState state;
     try {
+      // Buffered entries may be the only intact copy, and the reset keeps only files.
+      log.getSegments().sync();
       file.commit();
       state =
           AppliedState.openSnapshot(platform, log, snapshot.getId(), receiver.shard(), shardCount);

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -35,6 +37,7 @@ final class SourceSet {
   /**
    * One piece of a file.
    *
+   * @param allocator returns an array of at least the given length for the content
    * @param verifier runs in the background; returns the decoded content, or throws {@link
    *     CorruptFileException}
    */
@@ -42,7 +45,8 @@ final class SourceSet {
       MessageType type,
       int expectedBytes,
       Consumer<WireWriter> body,
-      Function<byte[], T> verifier,
+      IntFunction<byte[]> allocator,
+      Function<ByteBuffer, T> verifier,
       Consumer<T> onContent,
       Runnable onUnavailable) {}
 
@@ -121,7 +125,8 @@ final class SourceSet {
                 },
                 reply -> {
                   source.inFlightCount--;
-                  acceptReply(request, source, ChunkReply.read(reply), tryOtherSource);
+                  acceptReply(
+                      request, source, ChunkReply.read(reply, request.allocator()), tryOtherSource);
                 },
                 error -> {
                   source.inFlightCount--;
@@ -136,21 +141,22 @@ final class SourceSet {
 
   private <T> void acceptReply(
       Request<T> request, Source source, ChunkReply reply, LongConsumer tryOtherSource) {
-    if (reply.plainLength() == 0) {
+    int plainLength = reply.content().limit();
+    if (plainLength == 0) {
       // The source may get the data soon, from its own checkpoint or repair.
       tryOtherSource.accept(RETRY_DELAY_NS);
       return;
     }
-    budget.reserve((long) reply.bytes().length - request.expectedBytes(), loop.getNowNs());
+    budget.reserve((long) reply.getSentBytes() - request.expectedBytes(), loop.getNowNs());
     loop.getMeterRegistry()
         .counter("raftgraph.repair.received.bytes")
-        .increment(reply.bytes().length);
+        .increment(reply.getSentBytes());
     receiver
         .tasks()
         .run(
             () -> request.verifier().apply(reply.decodeContent()),
             content -> {
-              source.receivedBytes += reply.plainLength();
+              source.receivedBytes += plainLength;
               request.onContent().accept(content);
             },
             failure -> {

@@ -23,12 +23,12 @@ public final class RetentionService implements ReplicaListener {
   private final DiskSpace diskSpace;
   private final RetentionPolicies policies;
   private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
-  private final ClusterDisks disks;
+  private final ClusterCapacity capacity;
 
   private RetentionService(EngineLoop loop, DiskSpace diskSpace) {
     this.loop = loop;
     this.diskSpace = diskSpace;
-    this.disks = new ClusterDisks(loop, diskSpace);
+    this.capacity = new ClusterCapacity(loop, diskSpace);
     this.policies = new RetentionPolicies(loop);
   }
 
@@ -38,7 +38,7 @@ public final class RetentionService implements ReplicaListener {
     node.getServices().add(DiskSpace.class, diskSpace);
     for (EngineLoop loop : node.getLoops()) {
       RetentionService service = new RetentionService(loop, diskSpace);
-      loop.getServices().add(ClusterDisks.class, service.disks);
+      loop.getServices().add(ClusterCapacity.class, service.capacity);
       loop.getServices().add(HistoryLosses.class, new HistoryLosses(loop));
       loop.getServices().add(RetentionPolicies.class, service.policies);
       loop.getServices().get(Replicas.class).addListener(service);
@@ -76,7 +76,7 @@ public final class RetentionService implements ReplicaListener {
     for (ReplicaRetention retention : retentionByShard.values()) {
       Replica replica = retention.replica();
       long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
-      long spareBytes = disks.getSpareBytes(replica.getShard());
+      long spareBytes = capacity.getSpareBytes(replica.getShard());
       long autoSizeBytes =
           retention
               .autoSize()

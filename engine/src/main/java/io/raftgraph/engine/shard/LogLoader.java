@@ -2,7 +2,6 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.graph.state.EntryPreparer;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.storage.OrderedTasks;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.SegmentLog;
@@ -29,18 +28,27 @@ final class LogLoader {
     List<SegmentRange> ranges = segments.splitAfter(applied.getIndex(), RANGE_BYTES);
     OrderedTasks<PreparedRange> tasks =
         new OrderedTasks<>(task -> platform.runInBackground(Platform.Pool.BULK, task));
-    List<WireWriter> buffers = Stream.generate(WireWriter::new).limit(WINDOW_SIZE).toList();
+    List<EntryPreparer.Output> outputs =
+        Stream.generate(EntryPreparer.Output::new).limit(WINDOW_SIZE).toList();
+    RangeArrayPool arrays = new RangeArrayPool();
     for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
       if (tasks.getUnconsumedCount() == WINDOW_SIZE) {
-        applied.applyRange(tasks.takeResult(), _ -> {});
+        applyRange(tasks.takeResult(), applied, arrays);
       }
       SegmentRange range = ranges.get(rangeIndex);
       EntryPreparer preparer =
-          new EntryPreparer(applied.getState(), buffers.get(rangeIndex % WINDOW_SIZE));
-      tasks.submit(() -> PreparedRange.prepare(preparer, segments.readRange(range)));
+          new EntryPreparer(applied.getState(), outputs.get(rangeIndex % WINDOW_SIZE));
+      byte[] array = arrays.takeArray((int) range.getSizeBytes());
+      tasks.submit(() -> PreparedRange.prepare(preparer, segments.readRange(range, array)));
     }
     while (tasks.getUnconsumedCount() > 0) {
-      applied.applyRange(tasks.takeResult(), _ -> {});
+      applyRange(tasks.takeResult(), applied, arrays);
     }
+  }
+
+  private static void applyRange(PreparedRange range, AppliedState applied, RangeArrayPool arrays) {
+    applied.applyRange(range, _ -> {});
+    byte[] array = range.records().getBytes();
+    arrays.retireArray(array, () -> applied.getState().retainsArray(array));
   }
 }

@@ -27,7 +27,7 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
   /** Any thread. */
   public static PreparedRange prepare(EntryPreparer preparer, EncodedRecords records) {
     List<Run> runs = new ArrayList<>();
-    for (int offset = 0; offset < records.getBytes().length; offset = runs.getLast().endOffset()) {
+    for (int offset = 0; offset < records.getSizeBytes(); offset = runs.getLast().endOffset()) {
       runs.add(prepareRun(preparer, records, offset));
     }
     return new PreparedRange(records, runs);

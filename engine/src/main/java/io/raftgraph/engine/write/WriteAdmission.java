@@ -2,7 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.mirror.MirrorSender;
-import io.raftgraph.engine.retention.ClusterDisks;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
@@ -19,7 +19,7 @@ final class WriteAdmission {
 
   private final ClusterClock clock;
 
-  private final ClusterDisks disks;
+  private final ClusterCapacity capacity;
   private final long windowMs;
   private final long maxOutcomeBytes;
   private final long maxUncommittedBytes;
@@ -28,8 +28,8 @@ final class WriteAdmission {
   WriteAdmission(EngineLoop loop) {
     Settings settings = loop.getSettings();
     clock = loop.getServices().get(ClusterClock.class);
-    disks = loop.getServices().get(ClusterDisks.class);
-    disks.setMemoryCheck(MemoryLimit.install(loop)::isExceeded);
+    capacity = loop.getServices().get(ClusterCapacity.class);
+    capacity.setMemoryCheck(MemoryLimit.install(loop)::isExceeded);
     windowMs = settings.get(Writes.DEDUPLICATION_WINDOW).toMillis();
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);
@@ -48,7 +48,7 @@ final class WriteAdmission {
   }
 
   void checkCapacity(Replica leader, MirrorSender sender, MutationSummary summary) {
-    if (summary.hasPut() && disks.hasFullNode()) {
+    if (summary.hasPut() && capacity.hasFullNode()) {
       checkStorage(leader.getShard());
       summary.targetShards().stream().forEach(this::checkStorage);
     }
@@ -68,7 +68,7 @@ final class WriteAdmission {
   }
 
   private void checkStorage(int shard) {
-    ErrorDetail error = disks.findFullError(shard);
+    ErrorDetail error = capacity.findFullError(shard);
     if (error != null) {
       throw new RaftGraphException(error);
     }

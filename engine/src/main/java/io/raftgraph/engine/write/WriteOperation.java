@@ -2,7 +2,7 @@ package io.raftgraph.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.retention.ClusterDisks;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -125,7 +125,7 @@ final class WriteOperation {
     return coordinator
         .getLoop()
         .getServices()
-        .get(ClusterDisks.class)
+        .get(ClusterCapacity.class)
         .explainFailure(shard, failure);
   }
 

@@ -66,7 +66,8 @@ class RepairPlanTest {
             null,
             createOffer(995),
             500,
-            false);
+            false,
+            List.of());
 
     assertThat(RepairPlan.choose(List.of(manifest), 990, 1, false).snapshot()).isNotNull();
   }
@@ -93,7 +94,8 @@ class RepairPlanTest {
         null,
         snapshot,
         0,
-        false);
+        false,
+        List.of());
   }
 
   private static LogPosition createPosition(long index) {

@@ -1,5 +1,6 @@
 package io.raftgraph.graph.memory;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.UnsafeApi;
@@ -18,16 +19,16 @@ final class SlabSource {
   private final Queue<Long> residentSlabs = new ConcurrentLinkedQueue<>();
   private final Queue<Long> untouchedSlabs = new ConcurrentLinkedQueue<>();
 
-  long takeSlab() {
-    Long slab = residentSlabs.poll();
-    return slab != null ? slab : takeUntouchedSlab();
+  /** Includes the slabs that are being faulted in, so that one missing slab occupies one thread. */
+private final AtomicInteger reserveCount = new AtomicInteger();
+
+long takeSlab() { Long slab = residentSlabs.poll(); if (slab == null) { return takeUntouchedSlab(); }
+reserveCount.decrementAndGet(); return slab;
   }
 
   /** Faults in one slab, and returns true, unless the reserve is complete. */
   boolean extendReserve() {
-    if (residentSlabs.size() >= RESERVE_SLAB_COUNT) {
-      return false;
-    }
+    if (reserveCount.get() >= RESERVE_SLAB_COUNT) { return false; } reserveCount.incrementAndGet();
     long slab = takeUntouchedSlab();
     for (int offset = 0; offset < SLAB_BYTES; offset += PAGE_BYTES) {
       UnsafeApi.putByte(slab + offset, (byte) 0);

@@ -21,7 +21,14 @@ import org.jspecify.annotations.Nullable;
  * creates it, and any one thread may then use it.
  */
 public final class EntryPreparer {
+  /** The memory of one preparer's results. It may be reused once they are applied. */
+  public static final class Output {
+    private final WireWriter mutations = new WireWriter();
+    private final WireWriter outcomes = new WireWriter();
+  }
+
   private final int shard;
+  private final WireWriter outcomes;
   private final MutationBatch mutations;
   private final EntryDecoder entry = new EntryDecoder();
   private final EntryReader header = new EntryReader();
@@ -32,19 +39,18 @@ public final class EntryPreparer {
   private List<Slice> payloads = new ArrayList<>();
   private List<LinkSummary> links = new ArrayList<>();
   private List<PreparedEntries.Effect> effects = new ArrayList<>();
-  private int mutationsOffset;
   private long savingBytes;
 
-  /** The latest outcomes, which are of one group and become one effect. */
-  private final WireWriter outcomes = new WireWriter();
+  /** The start of the latest outcomes, which are of one group and become one effect. */
+  private int outcomesOffset;
 
   private long lastOutcomeTimeMs;
 
-  /** The results use {@code buffer} until they are applied. */
-  public EntryPreparer(ShardState state, WireWriter buffer) {
+  public EntryPreparer(ShardState state, Output output) {
     shard = state.getShard();
     linksByShard = new LinkSummary[state.getShardCount()];
-    mutations = new MutationBatch(state.getGraph(), buffer);
+    mutations = new MutationBatch(state.getGraph(), output.mutations);
+    outcomes = output.outcomes.clear();
   }
 
   /**
@@ -81,12 +87,11 @@ public final class EntryPreparer {
   public PreparedEntries takeEntries() {
     flushOutcomes();
     PreparedEntries entries =
-        new PreparedEntries(payloads, savingBytes, mutations, mutationsOffset, links, effects);
+        new PreparedEntries(payloads, savingBytes, mutations.takeMutations(), links, effects);
     payloads = new ArrayList<>();
     links = new ArrayList<>();
     effects = new ArrayList<>();
     Arrays.fill(linksByShard, null);
-    mutationsOffset = mutations.getSizeBytes();
     savingBytes = 0;
     // Takes the backlog's page faults off the thread that owns the state.
     BlockPool.SHARED.extendReserve();
@@ -121,11 +126,11 @@ public final class EntryPreparer {
   }
 
   private void flushOutcomes() {
-    if (outcomes.size() > 0) {
-      effects.add(
-          new PreparedEntries.Effect(
-              HiddenRecord.OUTCOME, Slice.of(outcomes.toByteArray()), lastOutcomeTimeMs));
-      outcomes.clear();
+    if (outcomes.size() > outcomesOffset) {
+      Slice group =
+          new Slice().wrap(outcomes.array(), outcomesOffset, outcomes.size() - outcomesOffset);
+      effects.add(new PreparedEntries.Effect(HiddenRecord.OUTCOME, group, lastOutcomeTimeMs));
+      outcomesOffset = outcomes.size();
     }
   }
 

@@ -62,6 +62,16 @@ final class MirrorLinks {
     return link;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  boolean retainsArray(byte[] array) {
+    for (DeferredEntry entry : deferredEntries) {
+      if (entry.payloads.getFirst().array() == array) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   long getDeferredBytes() {
     return deferredBytes;
   }

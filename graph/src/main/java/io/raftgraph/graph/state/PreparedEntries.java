@@ -1,7 +1,7 @@
 package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.HiddenRecord;
-import io.raftgraph.graph.store.MutationBatch;
+import io.raftgraph.graph.store.PartitionedMutations;
 import io.raftgraph.graph.store.Slice;
 import java.util.List;
 
@@ -21,24 +21,20 @@ public final class PreparedEntries {
   /** By how much the payloads are shorter than their plain form. */
   final long savingBytes;
 
-  final MutationBatch mutations;
-  final int mutationsOffset;
-  final int mutationsEnd;
+  final PartitionedMutations mutations;
   final List<LinkSummary> links;
   final List<Effect> effects;
 
   PreparedEntries(
       List<Slice> payloads,
       long savingBytes,
-      MutationBatch mutations,
-      int mutationsOffset,
+      PartitionedMutations mutations,
       List<LinkSummary> links,
       List<Effect> effects) {
     this.payloads = payloads;
     this.savingBytes = savingBytes;
     this.mutations = mutations;
-    this.mutationsOffset = mutationsOffset;
-    this.mutationsEnd = mutations.getSizeBytes();
+
     this.links = links;
     this.effects = effects;
   }

@@ -113,7 +113,7 @@ public final class ShardState implements AutoCloseable {
   public void applyPrepared(long lastIndex, PreparedEntries prepared) {
     Slice first = prepared.payloads.getFirst();
     checkSequence(shard, entry.wrap(first.array(), first.offset(), first.length()), nextSequence);
-    if (!graph.addToBacklog(prepared.mutations, prepared.mutationsOffset, prepared.mutationsEnd)) {
+    if (!graph.addToBacklog(prepared.mutations)) {
       long index = lastIndex - prepared.payloads.size();
       for (Slice payload : prepared.payloads) {
         apply(++index, payload.toByteArray());
@@ -172,6 +172,11 @@ public final class ShardState implements AutoCloseable {
   /** Drops the evaluator and its pending state. */
   public void stopLeading() {
     evaluator = null;
+  }
+
+  /** Returns whether an outbox still refers to an applied payload in {@code array}. */
+  public boolean retainsArray(byte[] array) {
+    return links.retainsArray(array);
   }
 
   public int getShard() {

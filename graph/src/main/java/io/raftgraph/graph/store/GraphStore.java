@@ -117,25 +117,22 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   }
 
   /**
-   * Accepts the mutations between two offsets of {@code batch}, and applies them when their
-   * vertices are read or by {@link #applyBacklog}. Returns false if the caller must pass them
-   * singly instead.
+   * Accepts {@code mutations}, and applies them when their vertices are read or by {@link
+   * #applyBacklog}. Returns false if the caller must pass them singly instead.
    */
-  public boolean addToBacklog(MutationBatch batch, int startOffset, int endOffset) {
-    if (!batch.isValidFor(this) || !edgeListeners.isEmpty()) {
+  public boolean addToBacklog(PartitionedMutations mutations) {
+    if (!mutations.batch.isValidFor(this) || !edgeListeners.isEmpty()) {
       return false;
     }
     beginChange();
     applyQueue();
-    if (startOffset < endOffset) {
-      MutationBacklog current = backlog;
-      if (current == null) {
-        current = new MutationBacklog(this);
-        backlog = current;
-      }
-      current.addMutations(batch.output.array(), startOffset, endOffset);
-      applyBacklog(current.getSizeBytes() - MAX_BACKLOG_BYTES);
+    MutationBacklog current = backlog;
+    if (current == null) {
+      current = new MutationBacklog(this);
+      backlog = current;
     }
+    current.addMutations(mutations);
+    applyBacklog(current.getSizeBytes() - MAX_BACKLOG_BYTES);
     return true;
   }
 
@@ -268,7 +265,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     if (current == null) {
       MutationApplier.applyMutations(this, array, 0, length);
     } else {
-      current.addMutations(array, 0, length);
+      current.addMutations(array, length);
       applyBacklog(current.countLiveBytes(length));
     }
   }

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality")
 final class MutationBacklog {
-  private static final int PARTITION_BITS = 10;
-  private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-  private static final int BATCH_SIZE = 32;
+  private static final int PARTITION_BITS = 8;
+  static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   static final int BLOCK_BYTES = 16 << 10;
 
   /** Consecutive mutations of one partition for the layer {@code target}. */
@@ -41,9 +40,6 @@ final class MutationBacklog {
   private final BitSet usedPartitions = new BitSet();
   private final WireWriter buffer = new WireWriter();
   private final ListId list = new ListId();
-  private final CacheLineLoader loader = new CacheLineLoader();
-  private final long[] batchAddresses = new long[BATCH_SIZE];
-  private final int[] batchLengths = new int[BATCH_SIZE];
   private int nextPartition;
   private long sizeBytes;
   private long liveBytes;
@@ -57,40 +53,49 @@ final class MutationBacklog {
   }
 
   /** Adds whole mutations for the store's active delta. */
-  void addMutations(byte[] array, int offset, int end) {
-    sizeBytes += end - offset;
-    while (offset < end) {
-      offset = addBatch(array, offset, end);
+  void addMutations(byte[] array, int length) {
+    for (int offset = 0; offset < length; ) {
+      int end = skipMutation(array, offset);
+      appendToPartition(readPartition(array, offset), array, offset, end);
+      offset = end;
     }
   }
 
-  /**
-   * Returns the offset after the batch. Its targets are loaded first, so that their cache misses
-   * overlap.
-   */
-  private int addBatch(byte[] array, int startOffset, int end) {
+  void addMutations(PartitionedMutations mutations) {
+    byte[] array = mutations.batch.output.array();
+    int[] bounds = mutations.bounds;
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      appendToPartition(partition, array, bounds[partition], bounds[partition + 1]);
+    }
+  }
+
+  private void appendToPartition(int partition, byte[] array, int offset, int end) {
     Delta target = store.deltas[0];
-    int count = 0;
-    for (int offset = startOffset; offset < end && count < BATCH_SIZE; count++) {
-      int length = Varints.skipDelimited(array, list.wrap(array, offset + 1).end()) - offset;
-      int partition = getPartition(list.vertexHash);
+    sizeBytes += end - offset;
+    while (offset < end) {
       Block block = tails[partition];
-      if (block == null || block.target != target || block.capacity - block.length < length) {
-        block = appendBlock(partition, new Block(target, Math.max(length, BLOCK_BYTES)));
+      int firstLength = skipMutation(array, offset) - offset;
+      if (block == null || block.target != target || block.capacity - block.length < firstLength) {
+        block = appendBlock(partition, new Block(target, Math.max(firstLength, BLOCK_BYTES)));
       }
-      batchAddresses[count] = block.address + block.length;
-      batchLengths[count] = length;
-      loader.addRange(batchAddresses[count], length);
+      int maxEnd = offset + block.capacity - block.length;
+      int length = (end <= maxEnd ? end : findLastBoundary(array, offset, maxEnd)) - offset;
+      OffHeapArena.copyFromHeap(array, offset, length, block.address + block.length);
       block.length += length;
       offset += length;
     }
-    loader.loadAddresses();
-    int offset = startOffset;
-    for (int index = 0; index < count; index++) {
-      OffHeapArena.copyFromHeap(array, offset, batchLengths[index], batchAddresses[index]);
-      offset += batchLengths[index];
+  }
+
+  /** Returns the start of the mutation that contains the byte at {@code maxOffset}. */
+  private int findLastBoundary(byte[] array, int offset, int maxOffset) {
+    for (int end = offset; end <= maxOffset; end = skipMutation(array, end)) {
+      offset = end;
     }
     return offset;
+  }
+
+  private int skipMutation(byte[] array, int offset) {
+    return Varints.skipDelimited(array, list.wrap(array, offset + 1).end());
   }
 
   /**
@@ -168,6 +173,11 @@ final class MutationBacklog {
     }
     sizeBytes -= block.length;
     BlockPool.SHARED.freeBlock(block.address, block.capacity);
+  }
+
+  /** Returns the partition of the mutation at {@code offset}. */
+  static int readPartition(byte[] array, int offset) {
+    return getPartition(ShortRanges.getInt(array, offset + 1));
   }
 
   private static int getPartition(int vertexHash) {

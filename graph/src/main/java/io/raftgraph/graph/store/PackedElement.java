@@ -36,7 +36,7 @@ public final class PackedElement {
   public long edgeVersion;
 
   private final Slice neighborLabel = new Slice();
-  private SymbolTable symbols = new SymbolTable();
+  private final SymbolTable symbols = new SymbolTable();
 
   /** By id and role: the id in the store's dictionary plus 1, or 0 if none is known. */
   private int[] storeIds = new int[0];
@@ -58,7 +58,7 @@ public final class PackedElement {
 
   /** Starts an entry, whose elements follow the dictionary in the array of {@code input}. */
   public void readDictionary(WireReader input) {
-    symbols = SymbolTable.readFrom(input);
+    symbols.replaceEntries(input);
     storeIds = new int[ROLE_COUNT * symbols.getEntryCount()];
     Arrays.fill(shortSymbols, 0, Byte.MAX_VALUE, (char) 0);
     array = input.array();

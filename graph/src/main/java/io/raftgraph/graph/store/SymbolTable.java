@@ -17,6 +17,7 @@ final class SymbolTable {
   static final int ABSENT = -1;
   static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 128;
+  private static final int MAX_REUSED_SLOT_COUNT = 128;
 
   /** The concatenated entries, and padding that lets {@link ShortRanges} read whole words. */
   private byte[] entryBytes = new byte[ShortRanges.MAX_BYTES];
@@ -31,13 +32,24 @@ final class SymbolTable {
 
   static SymbolTable readFrom(WireReader input) {
     SymbolTable table = new SymbolTable();
-    int entryCount = input.readVarint32();
-    for (int id = 0; id < entryCount; id++) {
-      if (table.intern(Slice.of(input.readBytes())) != id) {
+    table.replaceEntries(input);
+    return table;
+  }
+
+  /** Reads the output of {@link #writeTo} into the memory of this table. */
+  void replaceEntries(WireReader input) {
+    entryCount = 0;
+    if (slots.length > MAX_REUSED_SLOT_COUNT) {
+      slots = new short[MAX_REUSED_SLOT_COUNT];
+    }
+    Arrays.fill(slots, (short) 0);
+    int count = input.readVarint32();
+    for (int id = 0; id < count; id++) {
+      int length = input.readVarint32();
+      if (intern(input.array(), input.skip(length), length) != id) {
         throw new MalformedDataException("symbol " + id + " is a duplicate or exceeds a limit");
       }
     }
-    return table;
   }
 
   static void writeSymbol(int id, Slice text, WireWriter output) {

@@ -44,7 +44,7 @@ final class TestShard implements AutoCloseable {
   TestShard(int shard, int shardCount) {
     leader = new ShardState(shard, shardCount);
     follower = new ShardState(shard, shardCount);
-    preparer = new EntryPreparer(follower, new WireWriter());
+    preparer = new EntryPreparer(follower, new EntryPreparer.Output());
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 
@@ -114,7 +114,7 @@ final class TestShard implements AutoCloseable {
       applyPreparedEntries(appliedIndex);
     }
     if (appliedIndex % 7 == 0) {
-      preparer = new EntryPreparer(follower, new WireWriter());
+      preparer = new EntryPreparer(follower, new EntryPreparer.Output());
     }
   }
 
@@ -152,7 +152,7 @@ final class TestShard implements AutoCloseable {
     oldLeader.stopLeading();
     leader = follower;
     follower = oldLeader;
-    preparer = new EntryPreparer(follower, new WireWriter());
+    preparer = new EntryPreparer(follower, new EntryPreparer.Output());
     evaluator = leader.beginLeading(() -> timeMs, () -> {});
   }
 

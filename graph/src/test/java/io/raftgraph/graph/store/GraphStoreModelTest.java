@@ -117,9 +117,8 @@ class GraphStoreModelTest {
       mutation.accept(store.getMutations());
       return;
     }
-    int startOffset = batch.getSizeBytes();
     mutation.accept(batch);
-    if (!store.addToBacklog(batch, startOffset, batch.getSizeBytes())) {
+    if (!store.addToBacklog(batch.takeMutations())) {
       mutation.accept(store.getMutations());
       batch = new MutationBatch(store, new WireWriter());
     }

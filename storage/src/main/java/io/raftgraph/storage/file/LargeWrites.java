@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class LargeWrites {
   static final int MIN_BYTES = 256 << 10;
 
+  /** The device writes this much in about the time of one WAL sync. */
+  private static final int DIRECT_WRITE_BYTES = 512 << 10;
+
   private final ReentrantLock lock = new ReentrantLock(true);
   private @Nullable ByteBuffer alignedBuffer;
 
@@ -32,9 +35,7 @@ final class LargeWrites {
         () -> {
           if (alignedBuffer == null) {
             alignedBuffer =
-                Arena.ofAuto()
-                    .allocate(ChecksummedFileWriter.SYNC_INTERVAL_BYTES, FileSystem.BLOCK_SIZE)
-                    .asByteBuffer();
+                Arena.ofAuto().allocate(DIRECT_WRITE_BYTES, FileSystem.BLOCK_SIZE).asByteBuffer();
           }
           for (int offset = 0; offset < source.limit(); offset += alignedBuffer.capacity()) {
             int length = Math.min(alignedBuffer.capacity(), source.limit() - offset);

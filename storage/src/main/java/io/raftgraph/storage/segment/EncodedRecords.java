@@ -4,9 +4,13 @@ import io.raftgraph.storage.file.Buffers;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Consecutive verified {@link SegmentRecord}s in their stored form. Immutable. */
+/**
+ * Consecutive verified {@link SegmentRecord}s in their stored form. Their array must not change
+ * while they are in use.
+ */
 public final class EncodedRecords {
   private final byte[] bytes;
+  private final int sizeBytes;
   private final long firstIndex;
   private final int count;
   private final int lastRecordOffset;
@@ -23,7 +27,7 @@ public final class EncodedRecords {
 
     /** Moves to the next record, or returns false at the end. */
     public boolean advance() {
-      if (endOffset == bytes.length) {
+      if (endOffset == sizeBytes) {
         return false;
       }
       offset = endOffset;
@@ -64,25 +68,29 @@ public final class EncodedRecords {
 
   private EncodedRecords(byte[] bytes, long firstIndex, int count, int lastRecordOffset) {
     this.bytes = bytes;
+    this.sizeBytes =
+        lastRecordOffset + SegmentRecord.getSize(Buffers.wrap(bytes), lastRecordOffset);
     this.firstIndex = firstIndex;
     this.count = count;
     this.lastRecordOffset = lastRecordOffset;
   }
 
   /**
-   * Verifies and takes over {@code bytes}, such as a result of {@link SegmentLog#readRecords}.
+   * Verifies and takes over the array of {@code content} up to its limit, such as a result of
+   * {@link SegmentLog#readRecords}.
    *
    * @throws CorruptFileException unless they are one or more consecutive records from {@code
    *     firstIndex}
    */
-  public static EncodedRecords verify(String source, byte[] bytes, long firstIndex) {
-    ByteBuffer buffer = Buffers.wrap(bytes);
+  @SuppressWarnings("ByteBufferBackingArray")
+public static EncodedRecords verify(String source, ByteBuffer content, long firstIndex) {
+    ByteBuffer buffer = Buffers.wrap(content.array());
     int offset = 0;
     for (int count = 1; ; count++) {
-      int size = SegmentRecord.readSize(source, buffer, offset, bytes.length - offset);
+      int size = SegmentRecord.readSize(source, buffer, offset, content.limit() - offset);
       SegmentRecord.verify(source, buffer, offset, size, firstIndex + count - 1);
-      if (offset + size == bytes.length) {
-        return new EncodedRecords(bytes, firstIndex, count, offset);
+      if (offset + size == content.limit()) {
+        return new EncodedRecords(content.array(), firstIndex, count, offset);
       }
       offset += size;
     }
@@ -97,9 +105,13 @@ public final class EncodedRecords {
         bytes.length - records.getLast().getEncodedSize());
   }
 
-  /** Returns the backing array, which must not be modified. */
+  /** Returns the backing array, which starts with the records and may be longer. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  public int getSizeBytes() {
+    return sizeBytes;
   }
 
   public long getFirstIndex() {
@@ -118,6 +130,6 @@ public final class EncodedRecords {
   /** Returns the position after these records in a log in which they follow {@code start}. */
   LogPosition getEnd(LogPosition start) {
     return SegmentRecord.readPosition(
-        Buffers.wrap(bytes), lastRecordOffset, start.offset() + bytes.length);
+        Buffers.wrap(bytes), lastRecordOffset, start.offset() + sizeBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.storage.segment;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,9 @@ final class Segment {
   /** Ascending positions; filled by whichever writer or reader passes them first. */
   private final List<LogPosition> sparseIndex = new ArrayList<>();
 
+  /** The log offset below which no position is added to the index. */
+  private volatile long nextIndexedOffset;
+
   private volatile LogPosition end;
   private volatile boolean corrupt;
 
@@ -24,7 +28,7 @@ final class Segment {
     this.path = formatPath(directory, start.index() + 1);
     this.start = start;
     this.end = start;
-    sparseIndex.add(start);
+    clearIndex();
   }
 
   static String formatPath(String directory, long firstIndex) {
@@ -64,20 +68,28 @@ final class Segment {
     return LogPosition.ENCODED_SIZE + position.offset() - start.offset();
   }
 
-  /** Returns the log offset below which {@link #addToIndex} has no effect. */
-  synchronized long getNextIndexedOffset() {
-    return sparseIndex.getLast().offset() + INDEX_INTERVAL_BYTES;
+  /**
+   * Offers the index the record at {@code recordOffset} of {@code buffer}, which ends at {@code
+   * logOffset}.
+   */
+  void indexRecord(ByteBuffer buffer, int recordOffset, long logOffset) {
+    if (logOffset >= nextIndexedOffset) {
+      addToIndex(SegmentRecord.readPosition(buffer, recordOffset, logOffset));
+    }
   }
 
-  synchronized void addToIndex(LogPosition position) {
-    if (position.offset() >= getNextIndexedOffset()) {
+  private synchronized void addToIndex(LogPosition position) {
+    if (position.offset() >= nextIndexedOffset) {
       sparseIndex.add(position);
+      nextIndexedOffset = position.offset() + INDEX_INTERVAL_BYTES;
     }
   }
 
   /** Frees the sparse index; later reads rebuild it. */
   synchronized void clearIndex() {
-    sparseIndex.subList(1, sparseIndex.size()).clear();
+    sparseIndex.clear();
+    nextIndexedOffset = start.offset();
+    addToIndex(start);
   }
 
   /** Returns the last indexed position that satisfies {@code isAtOrBefore}, or the start. */

@@ -34,7 +34,8 @@ public final class SegmentCopy implements AutoCloseable {
   /** Appends {@code records}, which must follow the end of {@link #getRange}. */
   public void append(EncodedRecords records) {
     file.write(
-        LogPosition.ENCODED_SIZE + getRange().getSizeBytes(), ByteBuffer.wrap(records.getBytes()));
+        LogPosition.ENCODED_SIZE + getRange().getSizeBytes(),
+        ByteBuffer.wrap(records.getBytes(), 0, records.getSizeBytes()));
     end = records.getEnd(end);
     if (end.offset() - syncedOffset >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
       file.sync();

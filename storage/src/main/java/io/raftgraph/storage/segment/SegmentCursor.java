@@ -25,7 +25,6 @@ final class SegmentCursor {
   private long timeMs;
   private long logOffset;
   private long fileOffset;
-  private long nextIndexedOffset;
   private int recordOffset;
   private int recordSize;
 
@@ -60,10 +59,7 @@ final class SegmentCursor {
     timeMs = buffer.getLong(recordOffset + SegmentRecord.TIME_OFFSET);
     logOffset += recordSize;
     fileOffset += recordSize;
-    if (logOffset >= nextIndexedOffset) {
-      segment.addToIndex(getPosition());
-      nextIndexedOffset = segment.getNextIndexedOffset();
-    }
+    segment.indexRecord(buffer, recordOffset, logOffset);
     return true;
   }
 

@@ -4,6 +4,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -74,7 +75,7 @@ final class SegmentFiles {
   }
 
   /** Returns null if the segment of {@code range} was deleted meanwhile. */
-  @Nullable EncodedRecords readRange(SegmentRange range) {
+  @Nullable EncodedRecords readRange(SegmentRange range, byte[] array) {
     List<Segment> current = segments;
     LogPosition start = range.start();
     Segment segment =
@@ -83,11 +84,11 @@ final class SegmentFiles {
                 current, candidate -> candidate.getStart().index() <= start.index()));
     return read(
         segment,
-        file ->
-            EncodedRecords.verify(
-                segment.getPath(),
-                file.readBuffer(segment.toFileOffset(start), (int) range.getSizeBytes()).array(),
-                start.index() + 1));
+        file -> {
+          ByteBuffer content = ByteBuffer.wrap(array, 0, (int) range.getSizeBytes());
+          file.read(segment.toFileOffset(start), content);
+          return EncodedRecords.verify(segment.getPath(), content, start.index() + 1);
+        });
   }
 
   /** Returns the last written position that satisfies {@code isAtOrBefore}, if any does. */

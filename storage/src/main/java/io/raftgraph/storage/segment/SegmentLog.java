@@ -93,6 +93,11 @@ public final class SegmentLog implements AutoCloseable {
     return unwritten.getSizeBytes();
   }
 
+  /** Returns the index before the entries that are only in memory. */
+  public synchronized long getWrittenIndex() {
+    return unwritten.getStart().index();
+  }
+
   public List<SegmentRange> getSegmentRanges() {
     return files.getSegments().stream().map(Segment::getRange).toList();
   }
@@ -115,7 +120,10 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
-  /** Appends the next entries as another replica stores them. */
+  /**
+   * Appends the next entries as another replica stores them. Uses their array until {@link
+   * #getWrittenIndex} reaches the last.
+   */
   public void appendRecords(EncodedRecords records) {
     boolean shouldFlush;
     synchronized (this) {
@@ -252,12 +260,11 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /** Returns null if {@code fromIndex} precedes the unwritten records. */
-  private @Nullable List<SegmentRecord> getUnwrittenRecords(
+  private synchronized @Nullable List<SegmentRecord> getUnwrittenRecords(
       long fromIndex, long toIndex, int maxBytes) {
-    UnwrittenRecords records = copyUnwrittenRecords();
-    return fromIndex <= records.getStart().index()
+    return fromIndex <= unwritten.getStart().index()
         ? null
-        : records.readRecords(fromIndex, toIndex, maxBytes);
+        : unwritten.readRecords(fromIndex, toIndex, maxBytes);
   }
 
   /**
@@ -272,9 +279,9 @@ public final class SegmentLog implements AutoCloseable {
     return files.splitAfter(start, targetBytes);
   }
 
-  /** Reads one result of {@link #splitAfter}. */
-  public EncodedRecords readRange(SegmentRange range) {
-    EncodedRecords records = files.readRange(range);
+  /** Reads one result of {@link #splitAfter} into {@code array}. */
+  public EncodedRecords readRange(SegmentRange range, byte[] array) {
+    EncodedRecords records = files.readRange(range, array);
     if (records == null) {
       throw new CorruptFileException(directory, "entry " + range.end().index() + " is missing");
     }
@@ -286,10 +293,12 @@ public final class SegmentLog implements AutoCloseable {
    * predicate, such as a bound on index, time or offset, must hold for a prefix of the log.
    */
   public @Nullable LogPosition findPosition(Predicate<LogPosition> isAtOrBefore) {
-    UnwrittenRecords records = copyUnwrittenRecords();
-    return isAtOrBefore.test(records.getStart())
-        ? records.findPosition(isAtOrBefore)
-        : files.findPosition(isAtOrBefore);
+    synchronized (this) {
+      if (isAtOrBefore.test(unwritten.getStart())) {
+        return unwritten.findPosition(isAtOrBefore);
+      }
+    }
+    return files.findPosition(isAtOrBefore);
   }
 
   /** Reads the segment that starts at {@code start}; damage shows in {@link #getCorruptRanges}. */

@@ -72,14 +72,10 @@ final class SegmentWriter {
    */
   private LogPosition indexRecords(Segment segment, LogPosition start, ByteBuffer encoded) {
     long endOffset = Math.min(getCutOffset(segment), start.offset() + encoded.remaining());
-    long nextIndexedOffset = segment.getNextIndexedOffset();
     for (long offset = start.offset(); ; ) {
       int recordOffset = encoded.position() + (int) (offset - start.offset());
       offset += SegmentRecord.getSize(encoded, recordOffset);
-      if (offset >= nextIndexedOffset) {
-        segment.addToIndex(SegmentRecord.readPosition(encoded, recordOffset, offset));
-        nextIndexedOffset = segment.getNextIndexedOffset();
-      }
+      segment.indexRecord(encoded, recordOffset, offset);
       if (offset >= endOffset) {
         return SegmentRecord.readPosition(encoded, recordOffset, offset);
       }

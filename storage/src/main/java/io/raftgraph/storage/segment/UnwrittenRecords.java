@@ -139,9 +139,9 @@ final class UnwrittenRecords {
     ByteBuffer buffer =
         Buffers.getScratchBuffer((int) (chunks.get(lastChunk).end().offset() - start.offset()));
     for (Chunk chunk : chunks.subList(0, lastChunk + 1)) {
-      byte[] bytes = chunk.records().getBytes();
-      int length = (int) Math.min(bytes.length, chunk.end().offset() - start.offset());
-      buffer.put(bytes, bytes.length - length, length);
+      int size = chunk.records().getSizeBytes();
+      int length = (int) Math.min(size, chunk.end().offset() - start.offset());
+      buffer.put(chunk.records().getBytes(), size - length, length);
     }
     return buffer.flip();
   }

@@ -2,7 +2,6 @@ package io.raftgraph.storage.wal;
 
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.FileSystem;
-import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogEntry;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -93,7 +92,7 @@ final class WalFrames {
   /**
    * Returns the header at {@code offset}, or null unless it is intact and of {@code incarnation}.
    */
-  static @Nullable Header readHeader(StorageFile file, long offset, long incarnation) {
+  static @Nullable Header readHeader(WalFileReader file, long offset, long incarnation) {
     if (offset + HEADER_SIZE > file.getSize()) {
       return null;
     }
@@ -106,7 +105,7 @@ final class WalFrames {
   }
 
   /** Returns the records of the frame at {@code offset}, or null if its body is damaged. */
-  static @Nullable List<WalRecord> readRecords(StorageFile file, long offset, Header header) {
+  static @Nullable List<WalRecord> readRecords(WalFileReader file, long offset, Header header) {
     if (offset + HEADER_SIZE + header.bodyLength() > file.getSize()) {
       return null;
     }

@@ -2,7 +2,6 @@ package io.raftgraph.storage.wal;
 
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
-import io.raftgraph.storage.file.StorageFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -75,7 +74,7 @@ public final class WalRecovery {
   private boolean replayFiles(WalControl control, Consumer<WalRecord> consumer) {
     TreeMap<Long, String> pathsByFirstSequence = new TreeMap<>();
     for (String path : paths) {
-      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+      try (WalFileReader file = new WalFileReader(fileSystem, path)) {
         WalFrames.Header header = WalFrames.readHeader(file, 0, control.incarnation());
         if (header != null && WalFrames.readRecords(file, 0, header) != null) {
           pathsByFirstSequence.put(header.sequence(), path);
@@ -87,7 +86,7 @@ public final class WalRecovery {
         path != null;
         path = pathsByFirstSequence.get(nextSequence)) {
       replayedPaths.add(path);
-      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+      try (WalFileReader file = new WalFileReader(fileSystem, path)) {
         long endOffset = replayFile(file, control.incarnation(), consumer);
         if (!pathsByFirstSequence.containsKey(nextSequence)
             && hasLaterFrame(file, endOffset, control.incarnation())) {
@@ -98,7 +97,7 @@ public final class WalRecovery {
     return !replayedPaths.isEmpty() && pathsByFirstSequence.higherKey(nextSequence) == null;
   }
 
-  private long replayFile(StorageFile file, long incarnation, Consumer<WalRecord> consumer) {
+  private long replayFile(WalFileReader file, long incarnation, Consumer<WalRecord> consumer) {
     long offset = 0;
     while (true) {
       WalFrames.Header header = WalFrames.readHeader(file, offset, incarnation);
@@ -116,7 +115,7 @@ public final class WalRecovery {
   }
 
   /** A frame is written only after its predecessor is durable, so a later one proves corruption. */
-  private boolean hasLaterFrame(StorageFile file, long fromOffset, long incarnation) {
+  private boolean hasLaterFrame(WalFileReader file, long fromOffset, long incarnation) {
     long size = file.getSize();
     for (long offset = fromOffset; offset < size; offset += FileSystem.BLOCK_SIZE) {
       WalFrames.Header header = WalFrames.readHeader(file, offset, incarnation);

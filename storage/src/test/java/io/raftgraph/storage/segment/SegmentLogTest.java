@@ -3,6 +3,7 @@ package io.raftgraph.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -144,7 +145,8 @@ class SegmentLogTest {
     assertThat(ranges).hasSizeGreaterThan(10);
     long nextIndex = 78;
     for (SegmentRange range : ranges) {
-      for (EncodedRecords.Cursor cursor = log.readRange(range).openCursor(0); cursor.advance(); ) {
+      for (EncodedRecords.Cursor cursor = log.readRange(range, new byte[1 << 20]).openCursor(0);
+          cursor.advance(); ) {
         assertThat(cursor.getIndex()).isEqualTo(nextIndex++);
       }
     }
@@ -210,7 +212,8 @@ class SegmentLogTest {
           next <= lastIndex;
           next = copy.getRange().end().index() + 1) {
         copy.append(
-            EncodedRecords.verify("source", source.readRecords(next, lastIndex, 300), next));
+            EncodedRecords.verify(
+                "source", ByteBuffer.wrap(source.readRecords(next, lastIndex, 300)), next));
       }
       return replica.adopt(copy);
     }

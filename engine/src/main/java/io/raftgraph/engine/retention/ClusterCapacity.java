@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * same data, so the smallest disk decides what a leader admits and retains. A node that stops
  * reporting is ignored.
  */
-public final class ClusterDisks {
+public final class ClusterCapacity {
   private static final MessageType DISK_REPORT = new MessageType(124);
   private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
@@ -44,7 +44,7 @@ public final class ClusterDisks {
   private long nextReportNs;
   private boolean hasReportedFull;
 
-  ClusterDisks(EngineLoop loop, DiskSpace localDisk) {
+  ClusterCapacity(EngineLoop loop, DiskSpace localDisk) {
     this.loop = loop;
     this.topology = loop.getTopology();
     this.localDisk = localDisk;
@@ -167,9 +167,9 @@ public final class ClusterDisks {
     loop.getNode()
         .broadcast(
             target -> {
-              ClusterDisks disks = target.getServices().get(ClusterDisks.class);
-              disks.reportsByNode.put(nodeId, report);
-              disks.fullPeers.set(nodeId, isFull);
+              ClusterCapacity capacity = target.getServices().get(ClusterCapacity.class);
+              capacity.reportsByNode.put(nodeId, report);
+              capacity.fullPeers.set(nodeId, isFull);
             });
   }
 
