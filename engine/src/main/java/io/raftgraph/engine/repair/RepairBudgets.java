@@ -19,6 +19,7 @@ final class RepairBudgets {
   static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_LOOP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long LATENCY_TOLERANCE_NS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_LOOP_CPU_TIME_NS = PERIOD_NS * 85 / 100;
   private static final double MAX_LATENCY_RATIO = 1.25;
   private static final double RATE_GROWTH_FACTOR = 1.25;
   private static final int BASELINE_PERIOD_COUNT = 32;
@@ -39,6 +40,7 @@ final class RepairBudgets {
   private int latencyCount;
   private long baselineLatencyNs;
   private boolean hasLateLoop;
+  private boolean hasSaturatedLoop;
 
   RepairBudgets(Settings settings) {
     configuredRate = settings.get(RepairSettings.RATE);
@@ -53,6 +55,7 @@ final class RepairBudgets {
     var counter =
         new ReplicaListener() {
           long byteCount;
+          long cpuTimeNs;
 
           @Override
           public void onEntryApplied(Replica replica, Entry entry) {
@@ -64,6 +67,9 @@ final class RepairBudgets {
     loop.scheduleRepeating(
         PERIOD_NS,
         () -> {
+          long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
+          addCpuSample(cpuTimeNs - counter.cpuTimeNs);
+          counter.cpuTimeNs = cpuTimeNs;
           // Repeating timers are due at multiples of their period.
           addSample(
               counter.byteCount,
@@ -98,6 +104,11 @@ final class RepairBudgets {
     latencyCount += Long.signum(commitLatencyNs);
   }
 
+  /** Adds the CPU time of one loop in one period. */
+  synchronized void addCpuSample(long cpuTimeNs) {
+    hasSaturatedLoop |= cpuTimeNs > MAX_LOOP_CPU_TIME_NS;
+  }
+
   synchronized void adjustRates(long nowNs) {
     writeRate = (7 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 8;
     long sentRate = TimeUnit.SECONDS.toNanos(sentBytes) / PERIOD_NS;
@@ -115,13 +126,16 @@ final class RepairBudgets {
     latencySumNs = 0;
     latencyCount = 0;
     hasLateLoop = false;
+    hasSaturatedLoop = false;
   }
 
   private long chooseRate(long sentRate, long latencyNs, long nowNs) {
     long rate = sending.getRate();
     boolean isCongested =
         hasLateLoop || latencyNs > MAX_LATENCY_RATIO * baselineLatencyNs + LATENCY_TOLERANCE_NS;
-    if (isCongested && sentRate > 0) {
+    // Reads queue on a saturated loop before commits do. Its transfers also start at the lowest
+    // rate.
+    if (hasSaturatedLoop || (isCongested && sentRate > 0)) {
       return rate / 2;
     }
     // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.

@@ -48,6 +48,15 @@ class RepairBudgetsTest {
   }
 
   @Test
+  void saturatedLoopLowersTheRateBeforeATransferStarts() {
+    for (int period = 0; period < 10; period++) {
+      budgets.addCpuSample(RepairBudgets.PERIOD_NS);
+      budgets.adjustRates(0);
+    }
+    assertThat(budgets.sending.getRate()).isEqualTo(500);
+  }
+
+  @Test
   void sendingStaysAboveTheWriteRate() {
     runPeriods(2500, 10_000_000, 0);
     runPeriods(2500, 10_000_000, 0);

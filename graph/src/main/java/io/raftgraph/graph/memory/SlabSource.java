@@ -1,8 +1,8 @@
 package io.raftgraph.graph.memory;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.UnsafeApi;
 
 /** Supplies aligned slabs of one huge page. Their addresses stay reserved forever. Lock-free. */
@@ -20,15 +20,23 @@ final class SlabSource {
   private final Queue<Long> untouchedSlabs = new ConcurrentLinkedQueue<>();
 
   /** Includes the slabs that are being faulted in, so that one missing slab occupies one thread. */
-private final AtomicInteger reserveCount = new AtomicInteger();
+  private final AtomicInteger reserveCount = new AtomicInteger();
 
-long takeSlab() { Long slab = residentSlabs.poll(); if (slab == null) { return takeUntouchedSlab(); }
-reserveCount.decrementAndGet(); return slab;
+  long takeSlab() {
+    Long slab = residentSlabs.poll();
+    if (slab == null) {
+      return takeUntouchedSlab();
+    }
+    reserveCount.decrementAndGet();
+    return slab;
   }
 
   /** Faults in one slab, and returns true, unless the reserve is complete. */
   boolean extendReserve() {
-    if (reserveCount.get() >= RESERVE_SLAB_COUNT) { return false; } reserveCount.incrementAndGet();
+    if (reserveCount.get() >= RESERVE_SLAB_COUNT) {
+      return false;
+    }
+    reserveCount.incrementAndGet();
     long slab = takeUntouchedSlab();
     for (int offset = 0; offset < SLAB_BYTES; offset += PAGE_BYTES) {
       UnsafeApi.putByte(slab + offset, (byte) 0);

@@ -31,7 +31,7 @@ public final class MutationBatch extends MutationEncoder {
 
   /** Returns the mutations since the last call, after a stable counting sort by partition. */
   @SuppressWarnings("ByteBufferBackingArray") // The scratch buffer is no slice.
-public PartitionedMutations takeMutations() {
+  public PartitionedMutations takeMutations() {
     int startOffset = offsets[0];
     int length = output.size() - startOffset;
     byte[] array = output.array();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
-import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.junit.jupiter.api.Test;
@@ -39,10 +38,7 @@ class MutationBacklogTest {
       String text = "x".repeat(number % 701 == 0 ? 2 * MutationBacklog.BLOCK_BYTES : number % 40);
       PropertyMap properties =
           PropertyMap.newBuilder()
-              .addProperties(
-                  Property.newBuilder()
-                      .setName("text")
-                      .setStringValue(text))
+              .addProperties(Property.newBuilder().setName("text").setStringValue(text))
               .build();
       target.putEdge(
           vertex,

@@ -83,7 +83,7 @@ public final class EncodedRecords {
    *     firstIndex}
    */
   @SuppressWarnings("ByteBufferBackingArray")
-public static EncodedRecords verify(String source, ByteBuffer content, long firstIndex) {
+  public static EncodedRecords verify(String source, ByteBuffer content, long firstIndex) {
     ByteBuffer buffer = Buffers.wrap(content.array());
     int offset = 0;
     for (int count = 1; ; count++) {
