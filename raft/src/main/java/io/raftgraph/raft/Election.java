@@ -55,7 +55,10 @@ final class Election {
     deadlineNs = state.uptimeNs() + timeoutNs;
   }
 
-  void cancelCampaign() {
+  /** Makes the timeout count from {@code leaderContactTimeNs}, unless it already ends later. */
+void extendDeadline(long leaderContactTimeNs) { deadlineNs = Math.max(deadlineNs, leaderContactTimeNs + timeoutNs); }
+
+void cancelCampaign() {
     phase = Phase.NONE;
     grantPending = false;
   }

@@ -66,8 +66,9 @@ final class FollowerProgress {
     return voter && current;
   }
 
-  boolean isReachable(ReplicaState state) {
-    return replyTimeNs != 0 && state.uptimeNs() - replyTimeNs < state.options.electionTimeoutNs();
+  long getContactTimeNs(ReplicaState state) { return state.quiescence.getContactTimeNs(nodeId, replyTimeNs); }
+
+boolean isReachable(ReplicaState state) { return replyTimeNs != 0 && state.uptimeNs() - getContactTimeNs(state) < state.options.electionTimeoutNs();
   }
 
   boolean isCaughtUp(ReplicaState state) {
@@ -77,7 +78,13 @@ final class FollowerProgress {
         && isReachable(state);
   }
 
-  long inFlightBytes() {
+  /** Returns whether the leader has nothing to send to this member, whose node is alive. */
+boolean isSettled(ReplicaState state) {
+  return matchIndex == state.log.lastIndex() && sentCommitIndex == matchIndex && isCaughtUp(state)
+      && state.host.getNodeSilenceNs(nodeId) <= state.options.electionTimeoutNs() / 2;
+}
+
+long inFlightBytes() {
     return inFlightBytes;
   }
 

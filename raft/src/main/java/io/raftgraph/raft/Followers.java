@@ -91,7 +91,7 @@ final class Followers {
   long getReplicatedIndex() {
     long index = state.log.lastIndex();
     for (FollowerProgress member : members) {
-      if (state.uptimeNs() - Math.max(member.replyTimeNs, startTimeNs)
+      if (state.uptimeNs() - Math.max(member.getContactTimeNs(state), startTimeNs)
           < 2 * state.options.electionTimeoutNs()) {
         index = Math.min(index, member.matchIndex);
       }

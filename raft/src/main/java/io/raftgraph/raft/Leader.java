@@ -39,7 +39,19 @@ final class Leader {
     return state.log.appliedIndex() >= termStartIndex;
   }
 
-  void receive(int senderId, Message message) {
+  /** Returns whether every member holds the whole log, and nothing is in progress. */
+boolean isSettled() {
+  for (FollowerProgress member : followers.members()) { if (!member.isSettled(state)) { return false; } }
+  return state.log.appliedIndex() == state.log.lastIndex() && state.reads.requestedRound() <= state.reads.confirmedRound() && !transfer.isInProgress();
+}
+
+void updateQuiescence() {
+  if (!isSettled()) { state.quiescence.recordActivity(); } else if (!state.quiescence.isQuiescent() && state.quiescence.hasDelayElapsed()) { state.quiescence.beginPeriod();
+// The followers must learn that the next heartbeat comes later.
+replication.requestHeartbeat(); }
+}
+
+void receive(int senderId, Message message) {
     FollowerProgress member = followers.findMember(senderId);
     if (member == null) {
       return;
@@ -48,7 +60,7 @@ final class Leader {
       replication.onAppendReply(member, reply);
       transfer.onProgress(member);
     } else if (message instanceof Message.ReadIndexRequest request) {
-      reads.onReadIndexRequest(member, request);
+      state.quiescence.recordActivity(); reads.onReadIndexRequest(member, request);
     }
   }
 
@@ -71,7 +83,7 @@ final class Leader {
   boolean checkHealth() {
     long nowNs = state.uptimeNs();
     transfer.abortIfExpired();
-    long contactTimeNs = followers.getQuorumValue(nowNs, member -> member.replyTimeNs);
+    long contactTimeNs = followers.getQuorumValue(nowNs, member -> member.getContactTimeNs(state));
     quorumContactTimeNs = Math.max(quorumContactTimeNs, contactTimeNs);
     return nowNs - quorumContactTimeNs < state.options.electionTimeoutNs() && checkDisk(nowNs);
   }

@@ -27,6 +27,7 @@ public sealed interface Message {
    * @param lastIndex the end of the leader's log
    * @param readRound the leader's latest confirmation round
    * @param replyRequired whether to reply without waiting for the entries to become durable
+   * @param quiescent whether the next heartbeat may be a second away
    * @param echoedTimeNs an {@link AppendReply#sentTimeNs} of the receiver, or 0
    * @param echoedIndex an index that covers all that was committed at {@code echoedTimeNs}
    */
@@ -39,7 +40,7 @@ public sealed interface Message {
       long replicatedIndex,
       long lastIndex,
       long readRound,
-      boolean replyRequired,
+      boolean replyRequired, boolean quiescent,
       long echoedTimeNs,
       long echoedIndex)
       implements Message {}

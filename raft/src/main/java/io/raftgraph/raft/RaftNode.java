@@ -52,7 +52,7 @@ public final class RaftNode {
     }
   }
 
-  /** Runs the timers. Call it at least twice per heartbeat interval. */
+  /** Runs the timers. Call it at least twice per heartbeat interval, or once per second while {@link #isQuiescent}. */
   public void tick() {
     if (!notifier.isStopped()) {
       roles.tick();
@@ -127,8 +127,14 @@ public final class RaftNode {
    */
   public long requestRead() {
     state.requestFlush();
-    return state.reads.requestRound();
-  }
+    return state.reads.requestRound(); }
+
+/** Like {@link #requestRead}. The round tightens {@link #lagNs}, and regular heartbeats then keep it tight. */
+public long requestLagSample() {
+  // A follower's request has this effect when the leader receives it.
+  if (isLeader()) { state.quiescence.recordActivity(); }
+  return requestRead();
+}
 
   /**
    * Reports that the host has durably stored and applied the committed log through {@code index}.
@@ -257,7 +263,13 @@ public final class RaftNode {
     return state.isCurrent() && !notifier.isStopped();
   }
 
-  public boolean isRepairing() {
+  /**
+ * Returns whether one {@link #tick} per second is enough, provided that {@link RaftHost#getNodeSilenceNs}
+ * of every member stays below the election timeout. An event that ends this causes a flush or {@link RaftHost#onStateChanged}.
+ */
+public boolean isQuiescent() { return roles.isQuiescent(); }
+
+public boolean isRepairing() {
     return roles.isRepairing();
   }
 
@@ -294,8 +306,12 @@ public final class RaftNode {
    * Long#MAX_VALUE} if none is known. It holds in every role, also on a deposed leader.
    */
   public long lagNs() {
-    return state.lag.getLagNs(state.uptimeNs());
-  }
+    return state.lag.getLagNs(state.uptimeNs()); }
+
+/** Returns whether {@link #lagNs} exceeds two heartbeat intervals only because the group was quiescent. */
+public boolean hasLooseLagBound() {
+  return state.quiescence.wasQuiescentRecently() && roles.hasLiveLeader() && lagNs() > 2 * state.options.heartbeatIntervalNs();
+}
 
   /** Returns the number of entries that are known to be committed and are not applied. */
   public long lagEntries() {

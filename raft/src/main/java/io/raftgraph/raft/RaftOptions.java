@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param heartbeatIntervalNs the period of heartbeats and retransmissions
  * @param electionTimeoutNs a follower campaigns after 1 to 1.5 times this without a leader, and a
  *     leader steps down after this without a majority
+ * @param quiescenceDelayNs a group without work for this long sends one heartbeat per second
  * @param diskStallTimeoutNs a leader gives up leadership if its disk completes nothing for this
  *     long while its followers' disks do
  * @param commitDelayNs how long a new commit index may wait for an append to carry it, if proposals
@@ -22,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 public record RaftOptions(
     long heartbeatIntervalNs,
     long electionTimeoutNs,
-    long diskStallTimeoutNs,
+    long quiescenceDelayNs, long diskStallTimeoutNs,
     long commitDelayNs,
     int maxMessageBytes,
     long maxInFlightBytes,
@@ -33,7 +34,7 @@ public record RaftOptions(
   public static final RaftOptions DEFAULTS =
       new RaftOptions(
           TimeUnit.MILLISECONDS.toNanos(100),
-          TimeUnit.MILLISECONDS.toNanos(750),
+          TimeUnit.MILLISECONDS.toNanos(750), TimeUnit.SECONDS.toNanos(5),
           TimeUnit.MILLISECONDS.toNanos(1000),
           TimeUnit.MILLISECONDS.toNanos(2),
           256 << 10,

@@ -18,7 +18,7 @@ final class RoleMachine {
   /** When the leader was last heard from, or 0 if it is unknown or presumed dead. */
   private long leaderContactTimeNs;
 
-  private long heartbeatNumber;
+  private long lastTickNs;
   private boolean repairing;
   private long repairStartIndex;
 
@@ -70,8 +70,7 @@ final class RoleMachine {
   /** Repeats what was addressed to the previous incarnation of {@code nodeId}. */
   void onIncarnationChanged(int nodeId) {
     if (leader != null) {
-      leader.followers.resetMember(nodeId);
-    }
+      leader.followers.resetMember(nodeId); } else if (nodeId == getLeaderId()) { state.quiescence.recordActivity(); }
     election.sendRequest(nodeId);
     recovery.sendQuery(nodeId);
   }
@@ -128,25 +127,31 @@ final class RoleMachine {
     if (leader != null && diskLag.shouldGiveUpLeadership()) {
       leader.transfer.startTransfer(Configuration.NO_NODE);
     }
-    if (leader != null && !leader.checkHealth()) {
+    election.extendDeadline(getLeaderContactTimeNs());
+if (leader != null && !leader.checkHealth()) {
       clearRole();
     } else if (leader == null && election.isTimedOut()) {
       leaderContactTimeNs = 0;
       startCampaign();
     }
-    // Periods are aligned with the clock, so that the heartbeats of a node's groups share packets.
-    long number = Math.floorDiv(state.host.nowNs(), state.options.heartbeatIntervalNs());
-    if (number != heartbeatNumber) {
-      heartbeatNumber = number;
-      if (leader != null) {
-        leader.replication.requestHeartbeat();
+    if (hasPeriodBegun(state.options.heartbeatIntervalNs())) { if (leader != null) { leader.updateQuiescence();
       } else if (follower != null) {
         follower.retransmitReadRequest();
       }
       election.sendRequests();
-      recovery.sendQueries();
-    }
-  }
+      recovery.sendQueries(); }
+if (leader != null && hasPeriodBegun(state.quiescence.getHeartbeatIntervalNs())) { leader.replication.requestHeartbeat(); }
+lastTickNs = state.host.nowNs();
+}
+
+/** Periods are aligned with the clock, so that the heartbeats of a node's groups share packets. */
+private boolean hasPeriodBegun(long periodNs) {
+  return Math.floorDiv(state.host.nowNs(), periodNs) != Math.floorDiv(lastTickNs, periodNs);
+}
+
+boolean isQuiescent() {
+  return state.quiescence.isQuiescent() && (leader != null ? leader.isSettled() : hasLiveLeader() && state.log.appliedIndex() == state.log.lastIndex());
+}
 
   void flush() {
     if (leader != null) {
@@ -289,15 +294,13 @@ final class RoleMachine {
     }
     leader = null;
     follower = null;
-    leaderContactTimeNs = 0;
-    election.cancelCampaign();
+    leaderContactTimeNs = 0; state.quiescence.recordActivity(); election.cancelCampaign();
     recovery.onLeaderLost();
   }
 
-  private boolean hasLiveLeader() {
-    return leader != null
-        || (leaderContactTimeNs != 0
-            && state.uptimeNs() - leaderContactTimeNs < state.options.electionTimeoutNs());
+  private long getLeaderContactTimeNs() { return state.quiescence.getContactTimeNs(getLeaderId(), leaderContactTimeNs); }
+
+boolean hasLiveLeader() { return leader != null || (leaderContactTimeNs != 0 && state.uptimeNs() - getLeaderContactTimeNs() < state.options.electionTimeoutNs());
   }
 
   private boolean canCampaign() {

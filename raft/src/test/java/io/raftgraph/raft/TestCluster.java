@@ -52,13 +52,13 @@ final class TestCluster {
     return startWithLeader(voterCount, RaftOptions.DEFAULTS);
   }
 
-  /** Returns the default timeouts with limits of a few entries. */
+  /** Returns the default timeouts with limits of a few entries, and no delay before quiescence. */
   static RaftOptions createSmallOptions(long maxReplayEntries) {
     RaftOptions defaults = RaftOptions.DEFAULTS;
     return new RaftOptions(
         defaults.heartbeatIntervalNs(),
         defaults.electionTimeoutNs(),
-        defaults.diskStallTimeoutNs(),
+        0, defaults.diskStallTimeoutNs(),
         defaults.commitDelayNs(),
         150,
         400,
@@ -143,7 +143,13 @@ final class TestCluster {
 
   void advanceClock(long durationMs) {
     nowNs += TimeUnit.MILLISECONDS.toNanos(durationMs);
-    replicas.values().forEach(replica -> replica.node.tick());
+    for (int senderId : replicas.keySet()) {
+  Envelope nodeHeartbeat = new Envelope(senderId, 0, 0, 0, new Message.Hello());
+  for (TestReplica receiver : replicas.values()) {
+    if (!dropFilter.test(new Packet(receiver.nodeId, nodeHeartbeat))) { receiver.nodeHeartbeatTimesNs.put(senderId, nowNs); }
+  }
+}
+replicas.values().forEach(replica -> replica.node.tick());
   }
 
   void runFor(long durationMs) {

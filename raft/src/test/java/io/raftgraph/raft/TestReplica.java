@@ -1,5 +1,7 @@
 package io.raftgraph.raft;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -12,7 +14,8 @@ final class TestReplica implements RaftHost {
   final int nodeId;
   final TestDisk disk;
   final RaftNode node;
-  boolean diskStalled;
+  final Map<Integer, Long> nodeHeartbeatTimesNs = new HashMap<>();
+boolean diskStalled;
   boolean historyReplaced;
   int confirmedReadCount;
   int repairCount;
@@ -80,8 +83,9 @@ final class TestReplica implements RaftHost {
     return cluster.nowNs;
   }
 
-  @Override
-  public void sendMessage(int receiverId, Envelope envelope) {
+  @Override public long getNodeSilenceNs(int peerId) { return nodeHeartbeatTimesNs.containsKey(peerId) ? cluster.nowNs - nodeHeartbeatTimesNs.get(peerId) : Long.MAX_VALUE; }
+
+@Override public void sendMessage(int receiverId, Envelope envelope) {
     cluster.packets.add(new TestCluster.Packet(receiverId, envelope));
     cluster.sentCount++;
   }

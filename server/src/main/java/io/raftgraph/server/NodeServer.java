@@ -1,5 +1,6 @@
 package io.raftgraph.server;
 
+import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
@@ -124,7 +125,8 @@ public final class NodeServer {
     ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
     ReplicaMetrics.install(engine.getNode());
     ConsumerGroupMetrics.install(engine.getNode());
-    platform.startEngine(engine, sockets);
+    CollectorTimerSlack.install(engine.getNode().getControlLoop());
+platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);
     ProcessMetrics.register(registry, directories.getDataDirectory());

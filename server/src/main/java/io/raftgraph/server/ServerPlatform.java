@@ -1,5 +1,7 @@
 package io.raftgraph.server;
 
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -19,6 +21,7 @@ import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.EnumMap;
 import java.util.List;
@@ -39,7 +42,12 @@ final class ServerPlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger(ServerPlatform.class);
   private static final int MIN_POOL_THREADS = 4;
 
-  private final long originNs = System.nanoTime();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+/**
+ * A full second of the wall clock, so that the timers of all nodes expire together. A heartbeat then arrives while its receiver is awake. Only the CPU time of an idle node depends on this.
+ */
+private final long originNs = System.nanoTime() - Instant.now().get(ChronoField.NANO_OF_SECOND);
   private final SecureRandom seedSource = new SecureRandom();
   private final LoopThreads loops;
   private final FileSystem dataFiles;
@@ -93,6 +101,7 @@ final class ServerPlatform implements Platform {
           }
         });
     transport = peers;
+engine.getNode().getLoops().getFirst().scheduleRepeating(PeerTransport.TRAFFIC_CHECK_INTERVAL_NS, peers::startSilenceChecks);
     walThread.start(engine.getWal());
     MemoryThread.start();
     // No call may be sent to a peer before its connect notice, because it would be lost silently.
@@ -115,7 +124,7 @@ final class ServerPlatform implements Platform {
 
   @Override
   public long getThreadCpuTimeNs() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   @Override

@@ -48,7 +48,7 @@ final class ExpirySweep {
   }
 
   private void schedulePoll() {
-    loop.schedule(POLL_INTERVAL_NS - loop.getNowNs() % POLL_INTERVAL_NS, this::pollPolicies);
+    loop.scheduleAligned(POLL_INTERVAL_NS, this::pollPolicies);
   }
 
   private void pollPolicies() {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.membership;
 
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
@@ -41,9 +42,7 @@ final class MoveExecutor {
     EngineLoop loop = replica.getLoop();
     Topology topology = loop.getTopology();
     ShardPlacement placement = topology.getPlacement(replica.getShard());
-    if (!replica.isLeader() || !replica.getRaft().canPropose()) {
-      return;
-    }
+    if (!replica.isWritable()) { return; }
     if (placement.getVersion()
         > readVersion(replica.getEvaluator().getSystemValue(PLACEMENT_KEY))) {
       replica
@@ -51,7 +50,7 @@ final class MoveExecutor {
           .setSystemValue(
               PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
     }
-    if (placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
+    if (!isSatisfied(replica.getRaft().configuration(), placement) && placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
         && reconcileMembers(replica, placement)
         && placement.getJoiningNode() != Topology.NO_NODE) {
       for (int nodeId : topology.getReplicaNodes(topology.getMetadataShard())) {
@@ -63,7 +62,14 @@ final class MoveExecutor {
     }
   }
 
-  /** Takes the next step, and returns whether the committed members satisfy {@code placement}. */
+  private static boolean isSatisfied(Configuration configuration, ShardPlacement placement) {
+  return placement.getJoiningNode() == Topology.NO_NODE
+      && configuration.learners().isEmpty()
+      && configuration.voters().size() == placement.getNodesCount()
+      && configuration.voters().containsAll(placement.getNodesList());
+}
+
+/** Takes the next step, and returns whether the committed members satisfy {@code placement}. */
   private boolean reconcileMembers(Replica replica, ShardPlacement placement) {
     List<Integer> targetNodes = MapEditor.getTargetNodes(placement);
     RaftNode raft = replica.getRaft();

@@ -335,7 +335,12 @@ final class ShardReadHandler {
       Task task = new Task(replica, caller, deadlineNs, request.readLong(), request);
       // A quarter of the remaining time leaves enough for the other replicas.
       long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
-      task.awaitBookmark(bookmarkPosition, loop.getNowNs() + timeoutNs);
+      long bookmarkDeadlineNs = loop.getNowNs() + timeoutNs;
+if (replica.getRaft().hasLooseLagBound()) {
+  replica.tightenLagBound(bookmarkDeadlineNs, () -> task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
+} else {
+  task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs);
+}
     } else {
       caller.redirect();
     }

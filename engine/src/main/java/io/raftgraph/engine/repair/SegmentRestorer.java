@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -141,7 +142,7 @@ final class SegmentRestorer implements ReplicaListener {
     }
     // Until it has heard from a leader, a restarted replica may still resume a transfer.
     if (shardsToClean.get(replica.getShard())
-        && (replica.isLeader() || replica.getLagMs() <= MAX_CAUGHT_UP_LAG_MS)) {
+        && (replica.isLeader() || replica.isCaughtUp(MAX_CAUGHT_UP_LAG_MS))) {
       shardsToClean.clear(replica.getShard());
       replica
           .getFileTasks()

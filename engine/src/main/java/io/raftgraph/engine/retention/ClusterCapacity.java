@@ -38,7 +38,7 @@ public final class ClusterCapacity {
   private final DiskSpace localDisk;
   private final Map<Integer, Report> reportsByNode = new HashMap<>();
   private final BitSet fullPeers = new BitSet();
-  private final BitSet shardPeers = new BitSet();
+  private BitSet shardPeers = new BitSet();
   private BooleanSupplier isMemoryFull = () -> false;
   private long hostReplicaCount;
   private long nextReportNs;
@@ -198,13 +198,9 @@ public final class ClusterCapacity {
   private void readPlacement() {
     Set<Integer> hostNodeIds = topology.listNodesOnHostOf(loop.getNodeId());
     long replicaCount = 0;
-    shardPeers.clear();
+    shardPeers = topology.listShardPeers(loop.getNodeId());
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
-      List<Integer> nodeIds = topology.getReplicaNodes(shard);
-      replicaCount += nodeIds.stream().filter(hostNodeIds::contains).count();
-      if (nodeIds.contains(loop.getNodeId())) {
-        nodeIds.forEach(shardPeers::set);
-      }
+      replicaCount += topology.getReplicaNodes(shard).stream().filter(hostNodeIds::contains).count();
     }
     hostReplicaCount = Math.max(1, replicaCount);
   }

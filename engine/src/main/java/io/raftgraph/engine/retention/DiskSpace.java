@@ -28,7 +28,10 @@ final class DiskSpace {
   private volatile boolean isFull;
   private volatile boolean isExhausted;
 
-  DiskSpace(Node node) {
+  /** Confined to the control loop. */
+private boolean isSampling;
+
+DiskSpace(Node node) {
     fileSystem = node.getPlatform().getFileSystem();
     storage = node.getServices().get(NodeStorage.class);
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
@@ -38,7 +41,8 @@ final class DiskSpace {
         .getMeterRegistry()
         .gauge("raftgraph.disk.full", this, space -> space.isFull ? 1 : 0);
     takeSample();
-    scheduleSample(node.getControlLoop());
+    EngineLoop loop = node.getControlLoop();
+loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> startSample(loop));
   }
 
   /** Returns whether writes that grow data must be refused. The reserve remains for deletes. */
@@ -61,16 +65,7 @@ final class DiskSpace {
     checkpointBytesByLoop.set(loop.getIndex(), byteCount);
   }
 
-  private void scheduleSample(EngineLoop loop) {
-    loop.schedule(
-        SAMPLE_INTERVAL_NS,
-        () ->
-            loop.runInBackground(
-                Platform.Pool.IO,
-                Executors.callable(this::takeSample, loop),
-                this::scheduleSample,
-                loop.getNode().getPlatform()::halt));
-  }
+  private void startSample(EngineLoop loop) { if (!isSampling) { isSampling = true; loop.runInBackground( Platform.Pool.IO, Executors.callable(this::takeSample, loop), _ -> isSampling = false, loop.getNode().getPlatform()::halt); } }
 
   private void takeSample() {
     long freeBytes = fileSystem.getFreeBytes();

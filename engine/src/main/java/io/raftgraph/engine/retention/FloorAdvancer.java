@@ -1,5 +1,7 @@
 package io.raftgraph.engine.retention;
 
+import io.raftgraph.engine.runtime.EngineLoop;
+import java.util.concurrent.TimeUnit;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
@@ -16,9 +18,13 @@ final class FloorAdvancer {
   /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
   private static final String PIN_PREFIX = "pin/";
 
-  private final Replica replica;
+  private static final int IDLE_SEARCHES_PER_RETENTION_TIME = 100;
+private static final long MAX_IDLE_SEARCH_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
+
+private final Replica replica;
   private final SegmentLog log;
   private boolean isSearching;
+private long lastSearchNs;
   private long sampledOffset;
   private long sampledSequence;
 
@@ -56,10 +62,8 @@ final class FloorAdvancer {
    * sizeBytes}.
    */
   void advance(long timeMs, long retentionMs, long sizeBytes) {
-    if (isSearching) {
-      return;
-    }
-    isSearching = true;
+    if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) { return; } isSearching = true;
+lastSearchNs = replica.getLoop().getNowNs();
     LogPosition end = log.getEnd();
     long indexLimit = getPinnedIndex(timeMs);
     searchFloor(
@@ -76,8 +80,16 @@ final class FloorAdvancer {
             replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
           }
         },
-        _ -> isSearching = false);
-  }
+        _ -> isSearching = false); }
+
+/** A search wakes a background thread, so an idle node searches rarely while only age can expire an entry. */
+private boolean canPostponeSearch(long retentionMs, long sizeBytes) {
+  EngineLoop loop = replica.getLoop();
+  long intervalMs = Math.min(retentionMs / IDLE_SEARCHES_PER_RETENTION_TIME, MAX_IDLE_SEARCH_INTERVAL_MS);
+  return loop.isNodeIdle()
+      && log.getEnd().offset() - log.getStart().offset() < sizeBytes
+      && loop.getNowNs() - lastSearchNs < TimeUnit.MILLISECONDS.toNanos(intervalMs);
+}
 
   /**
    * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired}.

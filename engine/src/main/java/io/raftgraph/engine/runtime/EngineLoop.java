@@ -44,6 +44,7 @@ public final class EngineLoop implements Executor {
   private final Services services = new Services();
   private final Endpoints endpoints = new Endpoints();
   private final Timers timers = new Timers();
+private final Timers repeatingTimers = new Timers();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -165,19 +166,26 @@ public final class EngineLoop implements Executor {
     timers.add(nowNs + Math.max(1, delayNs), task);
   }
 
-  /**
-   * Runs {@code task} every {@code periodNs} until the node stops. Equal periods share a wake-up.
-   */
-  public void scheduleRepeating(long periodNs, Runnable task) {
-    schedule(
-        periodNs - Math.floorMod(nowNs, periodNs),
-        () -> {
-          task.run();
-          scheduleRepeating(periodNs, task);
-        });
+  /** Runs {@code task} once, at the next multiple of {@code periodNs}, so that timers share wake-ups. */
+public void scheduleAligned(long periodNs, Runnable task) { timers.add(getNextMultipleNs(periodNs), task); }
+
+/**
+ * Runs {@code task} at every multiple of {@code periodNs} until the node stops. While the node is idle, a run is deferred to the next full second; see {@link #markActive}.
+ */
+public void scheduleRepeating(long periodNs, Runnable task) {
+ repeatingTimers.add(getNextMultipleNs(periodNs), () -> { task.run(); scheduleRepeating(periodNs, task); });
   }
 
-  /** Runs {@code task} in {@code pool}, and then one of the callbacks on this loop. */
+  /**
+ * Keeps the repeating timers of all loops on time for the next 300 ms. Work that depends on a period
+ * below {@link #MAX_IDLE_NS} calls this while it lasts.
+ */
+public void markActive() { node.markActive(nowNs); }
+
+/** Returns whether no loop has called {@link #markActive} lately. */
+public boolean isNodeIdle() { return nowNs > node.getActiveUntilNs(); }
+
+/** Runs {@code task} in {@code pool}, and then one of the callbacks on this loop. */
   public <T> void runInBackground(
       Platform.Pool pool, Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     platform.runInBackground(
@@ -227,6 +235,7 @@ public final class EngineLoop implements Executor {
       }
       runSubmittedTasks();
       timers.runExpired(nowNs);
+if (getRepeatingDeadlineNs() <= nowNs) { repeatingTimers.runExpired(nowNs); }
       sendOutput();
     } catch (RuntimeException | Error e) {
       platform.halt(e);
@@ -247,8 +256,19 @@ public final class EngineLoop implements Executor {
     if (messenger.hasUnsentMessages() || !cycleEndTasks.isEmpty()) {
       return 1;
     }
-    return Math.clamp(timers.getNextDeadlineNs() - nowNs, 0, MAX_IDLE_NS);
-  }
+    long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
+return Math.clamp(deadlineNs - nowNs, 0, MAX_IDLE_NS); }
+
+private long getRepeatingDeadlineNs() {
+  long deadlineNs = repeatingTimers.getNextDeadlineNs();
+  return deadlineNs <= node.getActiveUntilNs() || deadlineNs == Long.MAX_VALUE
+      ? deadlineNs
+      : Math.ceilDiv(deadlineNs, MAX_IDLE_NS) * MAX_IDLE_NS;
+}
+
+private long getNextMultipleNs(long periodNs) {
+  return nowNs + periodNs - Math.floorMod(nowNs, periodNs);
+}
 
   private void runSubmittedTasks() {
     int taskCount = 0;

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import java.util.concurrent.TimeUnit;
 import io.raftgraph.protocol.v1.ClusterMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,16 +13,23 @@ import java.util.stream.IntStream;
 
 /** The state that all loops of a node share. Thread-safe. */
 public final class Node {
-  private final NodeConfig config;
+  /** How long the node stays active after {@link #markActive}, at least and at most. */
+private static final long MIN_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+private static final long MAX_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
+
+private final NodeConfig config;
   private final Platform platform;
   private final Services services = new Services();
   private final List<EngineLoop> loops = new ArrayList<>();
   private final int[] loopIndexByShard;
   private final Routes routes;
+private volatile long activeUntilNs;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
     this.config = config;
     this.platform = platform;
+
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {
       loops.add(new EngineLoop(this, index, new Topology(clusterMap)));
@@ -95,7 +103,17 @@ public final class Node {
     }
   }
 
-  int getShardLoopIndex(int shard) {
+  long getActiveUntilNs() { return activeUntilNs; }
+
+void markActive(long nowNs) {
+  if (activeUntilNs - nowNs < MIN_ACTIVE_TIME_NS) {
+    activeUntilNs = nowNs + MAX_ACTIVE_TIME_NS;
+    // A loop may be blocked until a deferred deadline.
+    loops.forEach(loop -> platform.wakeLoop(loop.getIndex()));
+  }
+}
+
+int getShardLoopIndex(int shard) {
     return loopIndexByShard[shard];
   }
 

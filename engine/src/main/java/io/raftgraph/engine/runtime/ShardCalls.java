@@ -192,8 +192,8 @@ public final class ShardCalls {
     }
     Caller caller =
         new Caller(loop, senderNode, senderLoop, shard, callId, attempt, registration.replyType());
-    try {
-      registration.handler().onCall(caller, body);
+    loop.markActive();
+try { registration.handler().onCall(caller, body);
     } catch (RaftGraphException e) {
       caller.fail(e.getDetail());
     }

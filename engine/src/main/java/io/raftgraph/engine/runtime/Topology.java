@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import org.jspecify.annotations.Nullable;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
@@ -38,10 +39,10 @@ public final class Topology {
   private final int[] leaders;
   private final long[] leaderTerms;
   private final int[] preferredLeaders;
-  private final BitSet returningNodes = new BitSet();
   private ClusterMap clusterMap;
   private long termSum;
-  private boolean areReturningNodesStale;
+  /** Computed on demand, and discarded when the map or a leader changes. */
+private @Nullable BitSet returningNodes;
 
   Topology(ClusterMap clusterMap) {
     this.clusterMap = clusterMap;
@@ -53,14 +54,11 @@ public final class Topology {
 
   private void updatePreferredLeaders() {
     Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
-    areReturningNodesStale = true;
-  }
+    returningNodes = null; }
 
   /** Returns whether {@code nodeId} should lead shards and leads none, as after a restart. */
   boolean isReturning(int nodeId) {
-    if (areReturningNodesStale) {
-      areReturningNodesStale = false;
-      returningNodes.clear();
+    if (returningNodes == null) { returningNodes = new BitSet();
       Arrays.stream(preferredLeaders).forEach(returningNodes::set);
       Arrays.stream(leaders).forEach(returningNodes::clear);
     }
@@ -98,7 +96,18 @@ public final class Topology {
         .orElse(Set.of(nodeId));
   }
 
-  public ClusterMap getClusterMap() {
+  /** Returns the other nodes that share a shard or the metadata group with {@code nodeId}. */
+public BitSet listShardPeers(int nodeId) {
+  BitSet peerIds = new BitSet();
+  for (int shard = 0; shard <= getMetadataShard(); shard++) {
+    List<Integer> nodeIds = getReplicaNodes(shard);
+    if (nodeIds.contains(nodeId)) { nodeIds.forEach(peerIds::set); }
+  }
+  peerIds.clear(nodeId);
+  return peerIds;
+}
+
+public ClusterMap getClusterMap() {
     return clusterMap;
   }
 
@@ -165,7 +174,7 @@ public final class Topology {
       termSum += term - leaderTerms[shard];
       leaderTerms[shard] = term;
       leaders[shard] = leader;
-      areReturningNodesStale = true;
+      returningNodes = null;
       listeners.forEach(listener -> listener.onLeaderChanged(shard));
     }
   }

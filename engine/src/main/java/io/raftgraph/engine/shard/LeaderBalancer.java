@@ -152,7 +152,7 @@ public final class LeaderBalancer {
     return raft.role() == Role.FOLLOWER
         && raft.leaderId() != Configuration.NO_NODE
         && !raft.hasSlowDisk()
-        && replica.getLagMs() <= MAX_REQUESTER_LAG_MS
+        && replica.isCaughtUp(MAX_REQUESTER_LAG_MS)
         && isPreferred(replica.getShard(), loop.getNodeId(), raft.leaderId());
   }
 

@@ -18,7 +18,6 @@ public final class RaftMessageCodec {
   private static final int HELLO = 1;
   private static final int VOTE_REQUEST = 2;
   private static final int VOTE_REPLY = 3;
-  private static final int APPEND = 4;
   private static final int APPEND_REPLY = 5;
   private static final int REPAIR_REQUEST = 6;
   private static final int READ_INDEX_REQUEST = 7;
@@ -26,6 +25,7 @@ public final class RaftMessageCodec {
   private static final int TERM_QUERY = 9;
   private static final int TERM_REPLY = 10;
   private static final int TIMEOUT_NOW = 11;
+private static final int APPEND = 12;
 
   private static final Message.AppendStatus[] APPEND_STATUSES = Message.AppendStatus.values();
 
@@ -155,7 +155,7 @@ public final class RaftMessageCodec {
         .writeVarint(append.replicatedIndex())
         .writeVarint(append.lastIndex())
         .writeVarint(append.readRound())
-        .writeBoolean(append.replyRequired())
+        .writeBoolean(append.replyRequired()).writeBoolean(append.quiescent())
         .writeLong(append.echoedTimeNs())
         .writeVarint(append.echoedIndex());
   }
@@ -184,9 +184,7 @@ public final class RaftMessageCodec {
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readBoolean(),
-        reader.readLong(),
-        reader.readVarint());
+        reader.readBoolean(), reader.readBoolean(), reader.readLong(), reader.readVarint());
   }
 
   private static Message.AppendStatus decodeStatus(WireReader reader) {

@@ -37,7 +37,9 @@ final class WaiterQueue {
     group.waiters.add(waiter);
   }
 
-  void releaseThrough(long position) {
+  boolean isEmpty() { return groups.isEmpty(); }
+
+void releaseThrough(long position) {
     while (!groups.isEmpty() && groups.element().position <= position) {
       complete(groups.remove(), true);
     }

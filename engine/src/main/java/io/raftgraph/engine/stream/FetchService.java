@@ -109,7 +109,7 @@ final class FetchService implements ReplicaListener {
   }
 
   private boolean isServing(Replica replica) {
-    return replica.isCurrent() && replica.getLagMs() <= maxLagMs;
+    return replica.isCurrent() && replica.isCaughtUp(maxLagMs);
   }
 
   private void handleFetch(Replica replica, Caller caller, WireReader input) {
@@ -150,6 +150,7 @@ final class FetchService implements ReplicaListener {
 
   private void runTick() {
     for (ShardFeed feed : feeds) {
+feed.getReplica().getLoop().markActive();
       feed.updateTail(isServing(feed.getReplica()));
       feed.runWaitingFetches();
     }

@@ -245,7 +245,8 @@ public final class RequestDispatcher {
       isEngineClockCurrent = true;
       loop.refreshClock();
     }
-    return loop.getEndpoints();
+    loop.markActive();
+return loop.getEndpoints();
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {

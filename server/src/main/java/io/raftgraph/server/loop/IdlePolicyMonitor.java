@@ -26,7 +26,7 @@ final class IdlePolicyMonitor {
   private static final int CALLING_THREAD = 0;
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int POLLS_PER_LISTING = 8;
-  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  
 
   private final Pacer pacer;
 
@@ -46,7 +46,7 @@ final class IdlePolicyMonitor {
   }
 
   private void monitorThreads() {
-    ThreadStat process = readStat((int) ProcessHandle.current().pid());
+    ThreadStat process = ThreadStat.read((int) ProcessHandle.current().pid());
     if (process == null
         || process.policy() != ThreadStat.SCHED_OTHER
         || !setPolicy(CALLING_THREAD, true)
@@ -58,7 +58,7 @@ final class IdlePolicyMonitor {
       boolean isBusy = pacer.isBusy(System.nanoTime() - POLLS_PER_LISTING * POLL_INTERVAL_NS);
       for (int threadId :
           isBusy && pollCount % POLLS_PER_LISTING == 0
-              ? listThreads()
+              ? ThreadStat.listThreadIds()
               : List.copyOf(watchedThreads.keySet())) {
         updatePolicy(threadId, isBusy, process.nice());
       }
@@ -69,7 +69,7 @@ final class IdlePolicyMonitor {
   /** Also resets a thread of normal priority that has inherited the idle policy. */
   private void updatePolicy(int threadId, boolean isBusy, int normalNice) {
     ThreadStat previous = watchedThreads.remove(threadId);
-    ThreadStat stat = readStat(threadId);
+    ThreadStat stat = ThreadStat.read(threadId);
     if (stat == null) {
       return;
     }
@@ -85,19 +85,7 @@ final class IdlePolicyMonitor {
     }
   }
 
-  /** Returns null if the thread has ended, or the system has no such file. */
-  private static @Nullable ThreadStat readStat(int threadId) {
-    try {
-      return ThreadStat.parse(Files.readString(THREAD_DIRECTORY.resolve(threadId + "/stat")));
-    } catch (IOException _) {
-      return null;
-    }
-  }
-
-  private static List<Integer> listThreads() {
-    String[] names = THREAD_DIRECTORY.toFile().list();
-    return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
-  }
+  
 
   private static boolean setPolicy(int threadId, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {

@@ -28,10 +28,13 @@ public final class PeerTransport {
     void onDisconnected(int nodeId);
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+  /** The period of {@link #startSilenceChecks}. */
+public static final long TRAFFIC_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long IDLE_CHECK_INTERVAL_MS = 500;
+  
 
   private final LoopThreads loops;
   private final PeerSockets sockets;
@@ -40,7 +43,10 @@ public final class PeerTransport {
   private ClusterMap clusterMap;
   private long nextRefusalLogNs = System.nanoTime();
 
-  /** Copied on write, so that sending takes no lock. */
+  /** Confined to loop 0. */
+private boolean isWatching;
+
+/** Copied on write, so that sending takes no lock. */
   private volatile Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
 
   public PeerTransport(
@@ -58,22 +64,18 @@ public final class PeerTransport {
       clusterMap.getNodesList().forEach(this::connectMember);
     }
     sockets.listen(loops, this::acceptConnection);
-    loops.get(0).getIoLoop().execute(this::checkSilence);
-  }
+    }
+
+/** Checks the peers at every tick from now on, for as long as one has dense traffic. Called on loop 0. */
+public void startSilenceChecks() { if (!isWatching) { checkSilence(); } }
 
   private void checkSilence() {
-    boolean isWatching = false;
+    isWatching = false;
     // The map's own iterators are cached, and other threads use them.
     for (Peer peer : listPeers()) {
       isWatching |= peer.checkSilence();
     }
-    loops
-        .get(0)
-        .getIoLoop()
-        .schedule(
-            this::checkSilence,
-            isWatching ? SilenceDetector.TICK_MS : IDLE_CHECK_INTERVAL_MS,
-            TimeUnit.MILLISECONDS);
+    if (isWatching) { loops.get(0).getIoLoop().schedule(this::checkSilence, SilenceDetector.TICK_MS, TimeUnit.MILLISECONDS); }
   }
 
   private synchronized List<Peer> listPeers() {

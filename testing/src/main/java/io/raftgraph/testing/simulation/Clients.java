@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
   private static final int REQUEST_TIMEOUT_MS = 500;
-  private static final long THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
+  static final long DEFAULT_THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
   private static final long RETRY_DELAY_NS = 20 * Scheduler.MILLISECOND_NS;
 
   final History history;
@@ -23,7 +23,8 @@ final class Clients {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private boolean running;
+  private long thinkTimeNs;
+private boolean running;
   private int pendingCount;
 
   Clients(SimulatedCluster cluster) {
@@ -34,7 +35,9 @@ final class Clients {
         new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
   }
 
-  void startLoad() {
+  void startLoad() { startLoad(DEFAULT_THINK_TIME_NS); }
+
+void startLoad(long meanThinkTimeNs) { thinkTimeNs = meanThinkTimeNs;
     running = true;
     for (int i = 0; i < cluster.profile.clientCount(); i++) {
       sendNextRequest();
@@ -74,7 +77,7 @@ final class Clients {
       sendWithRetries(
           workload.createRequest(),
           scheduler.getRandom().nextInt(4),
-          () -> scheduler.scheduleRandomly(THINK_TIME_NS, this::sendNextRequest));
+          () -> scheduler.scheduleRandomly(thinkTimeNs, this::sendNextRequest));
     }
   }
 
