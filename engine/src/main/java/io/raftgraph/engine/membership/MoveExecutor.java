@@ -88,7 +88,10 @@ final class MoveExecutor {
     boolean mayRemove =
         isUndoing
             || (hasAllVoters && (!isMoving || historyCheck.pollDestination(replica, placement)));
-    return mayRemove
+    if (isMoving && !mayRemove) {
+// An override may have made it a learner, and the move may take long.
+raft.promoteLearner(placement.getLeavingNode()); }
+return mayRemove
         && raft.committedConfiguration().members().stream()
             .allMatch(
                 nodeId ->
