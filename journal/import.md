@@ -38,6 +38,12 @@ is still imported as a vertex.
 177 variants on the parallel importer found no crash and no new misread. Two silent cases now cause a warning:
 that totals row, and keys that a data frame wrote as `12.0`.
 
+330 variants of five samples, now with a Neo4j edge file, found no crash and no misread in the rewritten parser. Three
+messages were improved: a JSON line with `NaN`, as Python writes it, now names the token; a spreadsheet's serial date
+got advice that would have put it in 1970; and a short row "had 1 fields". Two documented results remain. Without `--key`,
+another spelling of a value (`1.2505E3`, `TRUE`) gives another edge key; hashing parsed values instead would change
+the keys of earlier imports. An empty `:TYPE` gives the default label.
+
 ## Speed of the first version
 
 Rows of seven columns, on 16 vCPUs that other work shared.

@@ -139,7 +139,7 @@ record CsvTable(
     if (fields.size() < headers.size()
         || fields.size() > maxFieldCount
         || usedFieldCount > headers.size()) {
-      return "the row has " + fields.size() + " fields, but the header has " + headers.size();
+      return "the header has " + headers.size() + " fields, but the row has " + fields.size();
     }
     boolean repeatsHeader =
         fields.getFirst().equals(headers.getFirst())

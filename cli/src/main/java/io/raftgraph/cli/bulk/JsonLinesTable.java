@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -80,11 +81,22 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     return chunk.splitLines().stream().map(this::splitObject).toList();
   }
 
+  private static Row rejectLine(Row line, String detail) {
+    return new Row(
+        line.line(), line.values(), List.of(), "the line is not one valid JSON object" + detail);
+  }
+
   private Row splitObject(Row line) {
-    JsonNode object = parseLine(line);
+    JsonNode object;
+    try {
+      object = MAPPER.readTree(line.values().getFirst());
+    } catch (JsonProcessingException e) {
+      // The rest of Jackson's message names its own options and internals.
+      String cause = e.getOriginalMessage().split(": ", 2)[0];
+      return rejectLine(line, ": " + CharMatcher.javaIsoControl().removeFrom(cause));
+    }
     if (!object.isObject()) {
-      return new Row(
-          line.line(), line.values(), List.of(), "the line is not one valid JSON object");
+      return rejectLine(line, "");
     }
     List<String> values = new ArrayList<>(headers.size());
     List<@Nullable FieldType> types = new ArrayList<>(headers.size());

@@ -16,7 +16,12 @@ final class ProgressBars {
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null without a terminal.
   static ProgressBar createBar(String task, long rowCount, PrintWriter errorOutput) {
-    boolean isVisible = System.console() != null && System.console().isTerminal();
+    return createBar(
+        task, rowCount, errorOutput, System.console() != null && System.console().isTerminal());
+  }
+
+  static ProgressBar createBar(
+      String task, long rowCount, PrintWriter errorOutput, boolean isVisible) {
     Consumer<String> drawLine =
         line -> {
           if (isVisible) {

@@ -63,7 +63,8 @@ final class TimestampParser {
 
   static long parseNumber(String number, @Nullable EpochUnit unit) {
     if (unit == null) {
-      throw new InvalidRowException("is a number; add --timestamp-unit s or ms");
+      throw new InvalidRowException(
+          "is a number; if it counts from 1970, add --timestamp-unit s or ms");
     }
     Long integer = Longs.tryParse(number);
     double approximateMs =

@@ -89,6 +89,12 @@ class ColumnTypeImportTest {
   }
 
   @Test
+  void rejectionOfInvalidJsonNamesTheToken() throws IOException {
+    assertThat(importText("{\"id\": 1}\n{\"id\": 2, \"x\": NaN}\n", "").errorOutput())
+        .contains(":2: the line is not one valid JSON object: Non-standard token 'NaN'\n");
+  }
+
+  @Test
   void emptyJsonStringIsKept() throws IOException {
     assertThat(importText("{\"id\": 1, \"note\": \"\"}", "").getVertexProperties())
         .containsExactly(Map.of("note", ""));

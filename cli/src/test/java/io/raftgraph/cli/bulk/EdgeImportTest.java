@@ -119,8 +119,8 @@ class EdgeImportTest {
             "edges.csv:7: column \"from\" is empty",
             ":8: column \"time\"",
             ":9: column \"amount\": \"n/a\"",
-            ":10: the row has 2 fields",
-            ":11: the row has 5 fields",
+            ":10: the header has 4 fields, but the row has 2",
+            ":11: the header has 4 fields, but the row has 5",
             ":12: source.key has 2000 bytes",
             ":13: the row repeats");
     JsonNode report = result.getReport();
