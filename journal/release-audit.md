@@ -36,3 +36,16 @@ an unprivileged user, and scripts outside the repository that were written from 
   field lists, option declarations and parameter lists. A search for 42 equal tokens lists 17.
 - A search of the bytecode for uncalled members must include `comparisons/`, which is outside the default build and is
   the only caller of several methods of `bench`.
+
+## Second search for duplicates
+
+The pairs beyond the 200 largest were listed module by module, and the token search was repeated with 30 tokens.
+Those pairs were judged by their locations: fields, getters and option declarations. Merged: the check of a request's shard
+number, the isolation of a simulated machine, the cluster of three write tests, and a copy of `CommandResult.run`.
+`FollowerStatus` had no caller outside tests.
+
+| Left as it is | Reason |
+|---|---|
+| Five `ReadOptions.from` methods, two `StartPosition.applyTo` | The generated request classes share no interface |
+| `PaymentRun.growHeap` and `HeapWarmUp` | They share only the allocation of arrays, and `bench` may not import `server` |
+| The binary searches of `Segment` and `PositionArray` | One is generic; the other reads a `long[]` on the hot path |

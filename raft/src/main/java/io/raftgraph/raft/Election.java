@@ -56,9 +56,11 @@ final class Election {
   }
 
   /** Makes the timeout count from {@code leaderContactTimeNs}, unless it already ends later. */
-void extendDeadline(long leaderContactTimeNs) { deadlineNs = Math.max(deadlineNs, leaderContactTimeNs + timeoutNs); }
+  void extendDeadline(long leaderContactTimeNs) {
+    deadlineNs = Math.max(deadlineNs, leaderContactTimeNs + timeoutNs);
+  }
 
-void cancelCampaign() {
+  void cancelCampaign() {
     phase = Phase.NONE;
     grantPending = false;
   }

@@ -66,9 +66,13 @@ final class FollowerProgress {
     return voter && current;
   }
 
-  long getContactTimeNs(ReplicaState state) { return state.quiescence.getContactTimeNs(nodeId, replyTimeNs); }
+  long getContactTimeNs(ReplicaState state) {
+    return state.quiescence.getContactTimeNs(nodeId, replyTimeNs);
+  }
 
-boolean isReachable(ReplicaState state) { return replyTimeNs != 0 && state.uptimeNs() - getContactTimeNs(state) < state.options.electionTimeoutNs();
+  boolean isReachable(ReplicaState state) {
+    return replyTimeNs != 0
+        && state.uptimeNs() - getContactTimeNs(state) < state.options.electionTimeoutNs();
   }
 
   boolean isCaughtUp(ReplicaState state) {
@@ -79,12 +83,14 @@ boolean isReachable(ReplicaState state) { return replyTimeNs != 0 && state.uptim
   }
 
   /** Returns whether the leader has nothing to send to this member, whose node is alive. */
-boolean isSettled(ReplicaState state) {
-  return matchIndex == state.log.lastIndex() && sentCommitIndex == matchIndex && isCaughtUp(state)
-      && state.host.getNodeSilenceNs(nodeId) <= state.options.electionTimeoutNs() / 2;
-}
+  boolean isSettled(ReplicaState state) {
+    return matchIndex == state.log.lastIndex()
+        && sentCommitIndex == matchIndex
+        && isCaughtUp(state)
+        && state.host.getNodeSilenceNs(nodeId) <= state.options.electionTimeoutNs() / 2;
+  }
 
-long inFlightBytes() {
+  long inFlightBytes() {
     return inFlightBytes;
   }
 
@@ -112,16 +118,5 @@ long inFlightBytes() {
     generation = newGeneration;
     inFlightBatches.clear();
     inFlightBytes = 0;
-  }
-
-  FollowerStatus toStatus(ReplicaState state) {
-    return new FollowerStatus(
-        nodeId,
-        voter,
-        matchIndex,
-        isReachable(state),
-        current,
-        mode == Mode.REPAIR,
-        isCaughtUp(state));
   }
 }

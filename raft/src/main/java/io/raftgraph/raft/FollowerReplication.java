@@ -64,8 +64,13 @@ final class FollowerReplication {
     replicatedIndex = append.replicatedIndex();
     state.lag.observeCommitIndex(append.commitIndex());
     state.lag.addSample(append.echoedTimeNs(), append.echoedIndex());
-    if (append.quiescent()) { state.quiescence.beginPeriod(); } else { state.quiescence.recordActivity(); }
-if (repairing) { sendReply(append.generation(), AppendStatus.REPAIRING, 0);
+    if (append.quiescent()) {
+      state.quiescence.beginPeriod();
+    } else {
+      state.quiescence.recordActivity();
+    }
+    if (repairing) {
+      sendReply(append.generation(), AppendStatus.REPAIRING, 0);
     } else if (matchesPreviousEntry(append)) {
       acceptEntries(append);
     } else {

@@ -40,18 +40,28 @@ final class Leader {
   }
 
   /** Returns whether every member holds the whole log, and nothing is in progress. */
-boolean isSettled() {
-  for (FollowerProgress member : followers.members()) { if (!member.isSettled(state)) { return false; } }
-  return state.log.appliedIndex() == state.log.lastIndex() && state.reads.requestedRound() <= state.reads.confirmedRound() && !transfer.isInProgress();
-}
+  boolean isSettled() {
+    for (FollowerProgress member : followers.members()) {
+      if (!member.isSettled(state)) {
+        return false;
+      }
+    }
+    return state.log.appliedIndex() == state.log.lastIndex()
+        && state.reads.requestedRound() <= state.reads.confirmedRound()
+        && !transfer.isInProgress();
+  }
 
-void updateQuiescence() {
-  if (!isSettled()) { state.quiescence.recordActivity(); } else if (!state.quiescence.isQuiescent() && state.quiescence.hasDelayElapsed()) { state.quiescence.beginPeriod();
-// The followers must learn that the next heartbeat comes later.
-replication.requestHeartbeat(); }
-}
+  void updateQuiescence() {
+    if (!isSettled()) {
+      state.quiescence.recordActivity();
+    } else if (!state.quiescence.isQuiescent() && state.quiescence.hasDelayElapsed()) {
+      state.quiescence.beginPeriod();
+      // The followers must learn that the next heartbeat comes later.
+      replication.requestHeartbeat();
+    }
+  }
 
-void receive(int senderId, Message message) {
+  void receive(int senderId, Message message) {
     FollowerProgress member = followers.findMember(senderId);
     if (member == null) {
       return;
@@ -60,7 +70,8 @@ void receive(int senderId, Message message) {
       replication.onAppendReply(member, reply);
       transfer.onProgress(member);
     } else if (message instanceof Message.ReadIndexRequest request) {
-      state.quiescence.recordActivity(); reads.onReadIndexRequest(member, request);
+      state.quiescence.recordActivity();
+      reads.onReadIndexRequest(member, request);
     }
   }
 

@@ -42,7 +42,8 @@ final class LeaderReplication {
     boolean hasNewEntries = flushedIndex < log.lastIndex();
     flushedIndex = log.lastIndex();
     if (hasNewEntries) {
-      commitNotifier.onEntriesBroadcast(); state.quiescence.recordActivity();
+      commitNotifier.onEntriesBroadcast();
+      state.quiescence.recordActivity();
     }
     reads.prepareFlush(hasNewEntries || heartbeatDue);
     heartbeatDue = false;
@@ -217,7 +218,9 @@ final class LeaderReplication {
             followers.getReplicatedIndex(),
             log.lastIndex(),
             reads.round(),
-            member.replyRequired, state.quiescence.isQuiescent(), member.echoedTimeNs,
+            member.replyRequired,
+            state.quiescence.isQuiescent(),
+            member.echoedTimeNs,
             member.echoedIndex));
     member.sentCommitIndex = getAnnouncedCommitIndex();
     member.replyRequired = false;

@@ -40,7 +40,8 @@ public sealed interface Message {
       long replicatedIndex,
       long lastIndex,
       long readRound,
-      boolean replyRequired, boolean quiescent,
+      boolean replyRequired,
+      boolean quiescent,
       long echoedTimeNs,
       long echoedIndex)
       implements Message {}

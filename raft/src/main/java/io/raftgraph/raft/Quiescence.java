@@ -1,9 +1,11 @@
 package io.raftgraph.raft;
 
 import java.util.concurrent.TimeUnit;
+
 /**
- * Whether the group is quiescent: its leader has had nothing to replicate for a while, and sends only
- * one heartbeat per {@link #HEARTBEAT_INTERVAL_NS}. Between those, a live node stands for its replica.
+ * Whether the group is quiescent: its leader has had nothing to replicate for a while, and sends
+ * only one heartbeat per {@link #HEARTBEAT_INTERVAL_NS}. Between those, a live node stands for its
+ * replica.
  *
  * <p>This only postpones timeouts. No vote, commit, read or lag bound depends on it. See
  * journal/idle-cpu.md.
@@ -19,7 +21,10 @@ final class Quiescence {
 
   private final ReplicaState state;
 
-  /** When the last quiescent period ended: {@link Long#MAX_VALUE} during one, and 0 before the first. */
+  /**
+   * When the last quiescent period ended: {@link Long#MAX_VALUE} during one, and 0 before the
+   * first.
+   */
   private long endTimeNs;
 
   private long activityTimeNs;
@@ -35,12 +40,15 @@ final class Quiescence {
   /** Returns whether the lag bound may still come from the heartbeats of a quiescent period. */
   boolean wasQuiescentRecently() {
     return endTimeNs != 0
-        && state.uptimeNs() - LAG_SAMPLE_HEARTBEAT_COUNT * state.options.heartbeatIntervalNs() < endTimeNs;
+        && state.uptimeNs() - LAG_SAMPLE_HEARTBEAT_COUNT * state.options.heartbeatIntervalNs()
+            < endTimeNs;
   }
 
-  long getHeartbeatIntervalNs() { return isQuiescent() ? HEARTBEAT_INTERVAL_NS : state.options.heartbeatIntervalNs(); }
+  long getHeartbeatIntervalNs() {
+    return isQuiescent() ? HEARTBEAT_INTERVAL_NS : state.options.heartbeatIntervalNs();
+  }
 
-boolean hasDelayElapsed() {
+  boolean hasDelayElapsed() {
     return state.uptimeNs() - activityTimeNs >= state.options.quiescenceDelayNs();
   }
 
@@ -51,9 +59,11 @@ boolean hasDelayElapsed() {
   /** Ends the quiescent period, if any, and restarts the delay before the next. */
   void recordActivity() {
     activityTimeNs = state.uptimeNs();
-    if (isQuiescent()) { endTimeNs = activityTimeNs;
-// The host learns from a flush that it must resume the regular ticks.
-state.requestFlush(); }
+    if (isQuiescent()) {
+      endTimeNs = activityTimeNs;
+      // The host learns from a flush that it must resume the regular ticks.
+      state.requestFlush();
+    }
   }
 
   /**

@@ -27,11 +27,13 @@ public interface RaftHost {
   }
 
   /**
- * Returns the time since the last heartbeat of the node {@code nodeId}, or {@link Long#MAX_VALUE}. All groups share these heartbeats, and one becomes quiescent only while they are at most half an election timeout apart.
- */
-long getNodeSilenceNs(int nodeId);
+   * Returns the time since the last heartbeat of the node {@code nodeId}, or {@link
+   * Long#MAX_VALUE}. All groups share these heartbeats, and one becomes quiescent only while they
+   * are at most half an election timeout apart.
+   */
+  long getNodeSilenceNs(int nodeId);
 
-/** Sends a message, without any delivery guarantee. */
+  /** Sends a message, without any delivery guarantee. */
   void sendMessage(int nodeId, Envelope envelope);
 
   /**

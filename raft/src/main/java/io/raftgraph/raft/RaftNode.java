@@ -1,6 +1,5 @@
 package io.raftgraph.raft;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,10 @@ public final class RaftNode {
     }
   }
 
-  /** Runs the timers. Call it at least twice per heartbeat interval, or once per second while {@link #isQuiescent}. */
+  /**
+   * Runs the timers. Call it at least twice per heartbeat interval, or once per second while {@link
+   * #isQuiescent}.
+   */
   public void tick() {
     if (!notifier.isStopped()) {
       roles.tick();
@@ -127,14 +129,20 @@ public final class RaftNode {
    */
   public long requestRead() {
     state.requestFlush();
-    return state.reads.requestRound(); }
+    return state.reads.requestRound();
+  }
 
-/** Like {@link #requestRead}. The round tightens {@link #lagNs}, and regular heartbeats then keep it tight. */
-public long requestLagSample() {
-  // A follower's request has this effect when the leader receives it.
-  if (isLeader()) { state.quiescence.recordActivity(); }
-  return requestRead();
-}
+  /**
+   * Like {@link #requestRead}. The round tightens {@link #lagNs}, and regular heartbeats then keep
+   * it tight.
+   */
+  public long requestLagSample() {
+    // A follower's request has this effect when the leader receives it.
+    if (isLeader()) {
+      state.quiescence.recordActivity();
+    }
+    return requestRead();
+  }
 
   /**
    * Reports that the host has durably stored and applied the committed log through {@code index}.
@@ -264,12 +272,15 @@ public long requestLagSample() {
   }
 
   /**
- * Returns whether one {@link #tick} per second is enough, provided that {@link RaftHost#getNodeSilenceNs}
- * of every member stays below the election timeout. An event that ends this causes a flush or {@link RaftHost#onStateChanged}.
- */
-public boolean isQuiescent() { return roles.isQuiescent(); }
+   * Returns whether one {@link #tick} per second is enough, provided that {@link
+   * RaftHost#getNodeSilenceNs} of every member stays below the election timeout. An event that ends
+   * this causes a flush or {@link RaftHost#onStateChanged}.
+   */
+  public boolean isQuiescent() {
+    return roles.isQuiescent();
+  }
 
-public boolean isRepairing() {
+  public boolean isRepairing() {
     return roles.isRepairing();
   }
 
@@ -306,24 +317,22 @@ public boolean isRepairing() {
    * Long#MAX_VALUE} if none is known. It holds in every role, also on a deposed leader.
    */
   public long lagNs() {
-    return state.lag.getLagNs(state.uptimeNs()); }
+    return state.lag.getLagNs(state.uptimeNs());
+  }
 
-/** Returns whether {@link #lagNs} exceeds two heartbeat intervals only because the group was quiescent. */
-public boolean hasLooseLagBound() {
-  return state.quiescence.wasQuiescentRecently() && roles.hasLiveLeader() && lagNs() > 2 * state.options.heartbeatIntervalNs();
-}
+  /**
+   * Returns whether {@link #lagNs} exceeds two heartbeat intervals only because the group was
+   * quiescent.
+   */
+  public boolean hasLooseLagBound() {
+    return state.quiescence.wasQuiescentRecently()
+        && roles.hasLiveLeader()
+        && lagNs() > 2 * state.options.heartbeatIntervalNs();
+  }
 
   /** Returns the number of entries that are known to be committed and are not applied. */
   public long lagEntries() {
     return state.lag.getLagEntries(log.appliedIndex());
-  }
-
-  /** Returns the progress of the other members, or an empty list unless this replica leads. */
-  public List<FollowerStatus> getFollowerStatuses() {
-    Leader leader = getLeader();
-    return leader == null
-        ? List.of()
-        : Arrays.stream(leader.followers.members()).map(member -> member.toStatus(state)).toList();
   }
 
   /** Returns the voters that must answer before this replica can recover. */

@@ -23,7 +23,8 @@ import java.util.concurrent.TimeUnit;
 public record RaftOptions(
     long heartbeatIntervalNs,
     long electionTimeoutNs,
-    long quiescenceDelayNs, long diskStallTimeoutNs,
+    long quiescenceDelayNs,
+    long diskStallTimeoutNs,
     long commitDelayNs,
     int maxMessageBytes,
     long maxInFlightBytes,
@@ -34,7 +35,8 @@ public record RaftOptions(
   public static final RaftOptions DEFAULTS =
       new RaftOptions(
           TimeUnit.MILLISECONDS.toNanos(100),
-          TimeUnit.MILLISECONDS.toNanos(750), TimeUnit.SECONDS.toNanos(5),
+          TimeUnit.MILLISECONDS.toNanos(750),
+          TimeUnit.SECONDS.toNanos(5),
           TimeUnit.MILLISECONDS.toNanos(1000),
           TimeUnit.MILLISECONDS.toNanos(2),
           256 << 10,

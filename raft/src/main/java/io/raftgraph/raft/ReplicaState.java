@@ -14,7 +14,7 @@ final class ReplicaState {
   final RaftLog log;
   final ReadRounds reads = new ReadRounds();
   final LagTracker lag = new LagTracker();
-final Quiescence quiescence = new Quiescence(this);
+  final Quiescence quiescence = new Quiescence(this);
 
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
   private final long startTimeNs;

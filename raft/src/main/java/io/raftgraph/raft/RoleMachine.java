@@ -70,7 +70,10 @@ final class RoleMachine {
   /** Repeats what was addressed to the previous incarnation of {@code nodeId}. */
   void onIncarnationChanged(int nodeId) {
     if (leader != null) {
-      leader.followers.resetMember(nodeId); } else if (nodeId == getLeaderId()) { state.quiescence.recordActivity(); }
+      leader.followers.resetMember(nodeId);
+    } else if (nodeId == getLeaderId()) {
+      state.quiescence.recordActivity();
+    }
     election.sendRequest(nodeId);
     recovery.sendQuery(nodeId);
   }
@@ -128,30 +131,40 @@ final class RoleMachine {
       leader.transfer.startTransfer(Configuration.NO_NODE);
     }
     election.extendDeadline(getLeaderContactTimeNs());
-if (leader != null && !leader.checkHealth()) {
+    if (leader != null && !leader.checkHealth()) {
       clearRole();
     } else if (leader == null && election.isTimedOut()) {
       leaderContactTimeNs = 0;
       startCampaign();
     }
-    if (hasPeriodBegun(state.options.heartbeatIntervalNs())) { if (leader != null) { leader.updateQuiescence();
+    if (hasPeriodBegun(state.options.heartbeatIntervalNs())) {
+      if (leader != null) {
+        leader.updateQuiescence();
       } else if (follower != null) {
         follower.retransmitReadRequest();
       }
       election.sendRequests();
-      recovery.sendQueries(); }
-if (leader != null && hasPeriodBegun(state.quiescence.getHeartbeatIntervalNs())) { leader.replication.requestHeartbeat(); }
-lastTickNs = state.host.nowNs();
-}
+      recovery.sendQueries();
+    }
+    if (leader != null && hasPeriodBegun(state.quiescence.getHeartbeatIntervalNs())) {
+      leader.replication.requestHeartbeat();
+    }
+    lastTickNs = state.host.nowNs();
+  }
 
-/** Periods are aligned with the clock, so that the heartbeats of a node's groups share packets. */
-private boolean hasPeriodBegun(long periodNs) {
-  return Math.floorDiv(state.host.nowNs(), periodNs) != Math.floorDiv(lastTickNs, periodNs);
-}
+  /**
+   * Periods are aligned with the clock, so that the heartbeats of a node's groups share packets.
+   */
+  private boolean hasPeriodBegun(long periodNs) {
+    return Math.floorDiv(state.host.nowNs(), periodNs) != Math.floorDiv(lastTickNs, periodNs);
+  }
 
-boolean isQuiescent() {
-  return state.quiescence.isQuiescent() && (leader != null ? leader.isSettled() : hasLiveLeader() && state.log.appliedIndex() == state.log.lastIndex());
-}
+  boolean isQuiescent() {
+    return state.quiescence.isQuiescent()
+        && (leader != null
+            ? leader.isSettled()
+            : hasLiveLeader() && state.log.appliedIndex() == state.log.lastIndex());
+  }
 
   void flush() {
     if (leader != null) {
@@ -294,13 +307,20 @@ boolean isQuiescent() {
     }
     leader = null;
     follower = null;
-    leaderContactTimeNs = 0; state.quiescence.recordActivity(); election.cancelCampaign();
+    leaderContactTimeNs = 0;
+    state.quiescence.recordActivity();
+    election.cancelCampaign();
     recovery.onLeaderLost();
   }
 
-  private long getLeaderContactTimeNs() { return state.quiescence.getContactTimeNs(getLeaderId(), leaderContactTimeNs); }
+  private long getLeaderContactTimeNs() {
+    return state.quiescence.getContactTimeNs(getLeaderId(), leaderContactTimeNs);
+  }
 
-boolean hasLiveLeader() { return leader != null || (leaderContactTimeNs != 0 && state.uptimeNs() - getLeaderContactTimeNs() < state.options.electionTimeoutNs());
+  boolean hasLiveLeader() {
+    return leader != null
+        || (leaderContactTimeNs != 0
+            && state.uptimeNs() - getLeaderContactTimeNs() < state.options.electionTimeoutNs());
   }
 
   private boolean canCampaign() {

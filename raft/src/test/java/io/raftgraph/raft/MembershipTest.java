@@ -26,7 +26,10 @@ class MembershipTest {
 
     assertThat(cluster.getNode(4).configuration().members()).containsExactly(1, 2, 4);
     assertThat(cluster.getNode(4).role()).isEqualTo(Role.FOLLOWER);
-    assertThat(leader.getFollowerStatuses()).hasSize(2).allMatch(FollowerStatus::caughtUp);
+    assertThat(List.of(2, 4))
+        .allMatch(id -> cluster.getNode(id).appliedIndex() == leader.lastIndex());
+    assertThat(leader.transferLeadership(3)).isFalse();
+    assertThat(leader.transferLeadership(4)).isTrue();
   }
 
   @Test

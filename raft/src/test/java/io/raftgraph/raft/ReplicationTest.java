@@ -114,8 +114,8 @@ class ReplicationTest {
                 && append.entries().stream().anyMatch(entry -> entry.term() > earlier.term());
     cluster.runFor(2000);
 
-    assertThat(cluster.getNode(1).getFollowerStatuses().getFirst().matchIndex())
-        .isEqualTo(earlier.index());
+    assertThat(cluster.getLeaderIds()).containsExactly(1);
+    assertThat(cluster.getNode(2).lastIndex()).isEqualTo(earlier.index());
     assertThat(cluster.getNode(1).commitIndex()).isLessThan(earlier.index());
   }
 

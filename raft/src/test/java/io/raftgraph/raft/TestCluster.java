@@ -58,7 +58,8 @@ final class TestCluster {
     return new RaftOptions(
         defaults.heartbeatIntervalNs(),
         defaults.electionTimeoutNs(),
-        0, defaults.diskStallTimeoutNs(),
+        0,
+        defaults.diskStallTimeoutNs(),
         defaults.commitDelayNs(),
         150,
         400,
@@ -144,12 +145,14 @@ final class TestCluster {
   void advanceClock(long durationMs) {
     nowNs += TimeUnit.MILLISECONDS.toNanos(durationMs);
     for (int senderId : replicas.keySet()) {
-  Envelope nodeHeartbeat = new Envelope(senderId, 0, 0, 0, new Message.Hello());
-  for (TestReplica receiver : replicas.values()) {
-    if (!dropFilter.test(new Packet(receiver.nodeId, nodeHeartbeat))) { receiver.nodeHeartbeatTimesNs.put(senderId, nowNs); }
-  }
-}
-replicas.values().forEach(replica -> replica.node.tick());
+      Envelope nodeHeartbeat = new Envelope(senderId, 0, 0, 0, new Message.Hello());
+      for (TestReplica receiver : replicas.values()) {
+        if (!dropFilter.test(new Packet(receiver.nodeId, nodeHeartbeat))) {
+          receiver.nodeHeartbeatTimesNs.put(senderId, nowNs);
+        }
+      }
+    }
+    replicas.values().forEach(replica -> replica.node.tick());
   }
 
   void runFor(long durationMs) {

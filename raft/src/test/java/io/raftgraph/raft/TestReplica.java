@@ -1,11 +1,11 @@
 package io.raftgraph.raft;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One run of a replica in a {@link TestCluster}. Its callbacks check the safety properties. */
 final class TestReplica implements RaftHost {
@@ -15,7 +15,7 @@ final class TestReplica implements RaftHost {
   final TestDisk disk;
   final RaftNode node;
   final Map<Integer, Long> nodeHeartbeatTimesNs = new HashMap<>();
-boolean diskStalled;
+  boolean diskStalled;
   boolean historyReplaced;
   int confirmedReadCount;
   int repairCount;
@@ -83,9 +83,15 @@ boolean diskStalled;
     return cluster.nowNs;
   }
 
-  @Override public long getNodeSilenceNs(int peerId) { return nodeHeartbeatTimesNs.containsKey(peerId) ? cluster.nowNs - nodeHeartbeatTimesNs.get(peerId) : Long.MAX_VALUE; }
+  @Override
+  public long getNodeSilenceNs(int peerId) {
+    return nodeHeartbeatTimesNs.containsKey(peerId)
+        ? cluster.nowNs - nodeHeartbeatTimesNs.get(peerId)
+        : Long.MAX_VALUE;
+  }
 
-@Override public void sendMessage(int receiverId, Envelope envelope) {
+  @Override
+  public void sendMessage(int receiverId, Envelope envelope) {
     cluster.packets.add(new TestCluster.Packet(receiverId, envelope));
     cluster.sentCount++;
   }

@@ -1,6 +1,5 @@
 package io.raftgraph.server;
 
-import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.raftgraph.engine.Engine;
@@ -18,6 +17,7 @@ import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
+import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.metrics.ConsumerGroupMetrics;
@@ -126,7 +126,7 @@ public final class NodeServer {
     ReplicaMetrics.install(engine.getNode());
     ConsumerGroupMetrics.install(engine.getNode());
     CollectorTimerSlack.install(engine.getNode().getControlLoop());
-platform.startEngine(engine, sockets);
+    platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);
     ProcessMetrics.register(registry, directories.getDataDirectory());

@@ -1,7 +1,5 @@
 package io.raftgraph.server;
 
-import java.time.Instant;
-import java.time.temporal.ChronoField;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -23,6 +21,8 @@ import io.raftgraph.storage.file.LocalFileSystem;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,10 +44,12 @@ final class ServerPlatform implements Platform {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-/**
- * A full second of the wall clock, so that the timers of all nodes expire together. A heartbeat then arrives while its receiver is awake. Only the CPU time of an idle node depends on this.
- */
-private final long originNs = System.nanoTime() - Instant.now().get(ChronoField.NANO_OF_SECOND);
+  /**
+   * A full second of the wall clock, so that the timers of all nodes expire together. A heartbeat
+   * then arrives while its receiver is awake. Only the CPU time of an idle node depends on this.
+   */
+  private final long originNs = System.nanoTime() - Instant.now().get(ChronoField.NANO_OF_SECOND);
+
   private final SecureRandom seedSource = new SecureRandom();
   private final LoopThreads loops;
   private final FileSystem dataFiles;
@@ -101,7 +103,11 @@ private final long originNs = System.nanoTime() - Instant.now().get(ChronoField.
           }
         });
     transport = peers;
-engine.getNode().getLoops().getFirst().scheduleRepeating(PeerTransport.TRAFFIC_CHECK_INTERVAL_NS, peers::startSilenceChecks);
+    engine
+        .getNode()
+        .getLoops()
+        .getFirst()
+        .scheduleRepeating(PeerTransport.TRAFFIC_CHECK_INTERVAL_NS, peers::startSilenceChecks);
     walThread.start(engine.getWal());
     MemoryThread.start();
     // No call may be sent to a peer before its connect notice, because it would be lost silently.

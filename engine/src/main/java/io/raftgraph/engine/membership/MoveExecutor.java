@@ -1,6 +1,5 @@
 package io.raftgraph.engine.membership;
 
-import io.raftgraph.raft.Configuration;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
@@ -9,6 +8,7 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.MembershipResult;
 import io.raftgraph.raft.RaftNode;
 import java.util.List;
@@ -42,7 +42,9 @@ final class MoveExecutor {
     EngineLoop loop = replica.getLoop();
     Topology topology = loop.getTopology();
     ShardPlacement placement = topology.getPlacement(replica.getShard());
-    if (!replica.isWritable()) { return; }
+    if (!replica.isWritable()) {
+      return;
+    }
     if (placement.getVersion()
         > readVersion(replica.getEvaluator().getSystemValue(PLACEMENT_KEY))) {
       replica
@@ -50,7 +52,8 @@ final class MoveExecutor {
           .setSystemValue(
               PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
     }
-    if (!isSatisfied(replica.getRaft().configuration(), placement) && placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
+    if (!isSatisfied(replica.getRaft().configuration(), placement)
+        && placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
         && reconcileMembers(replica, placement)
         && placement.getJoiningNode() != Topology.NO_NODE) {
       for (int nodeId : topology.getReplicaNodes(topology.getMetadataShard())) {
@@ -63,13 +66,13 @@ final class MoveExecutor {
   }
 
   private static boolean isSatisfied(Configuration configuration, ShardPlacement placement) {
-  return placement.getJoiningNode() == Topology.NO_NODE
-      && configuration.learners().isEmpty()
-      && configuration.voters().size() == placement.getNodesCount()
-      && configuration.voters().containsAll(placement.getNodesList());
-}
+    return placement.getJoiningNode() == Topology.NO_NODE
+        && configuration.learners().isEmpty()
+        && configuration.voters().size() == placement.getNodesCount()
+        && configuration.voters().containsAll(placement.getNodesList());
+  }
 
-/** Takes the next step, and returns whether the committed members satisfy {@code placement}. */
+  /** Takes the next step, and returns whether the committed members satisfy {@code placement}. */
   private boolean reconcileMembers(Replica replica, ShardPlacement placement) {
     List<Integer> targetNodes = MapEditor.getTargetNodes(placement);
     RaftNode raft = replica.getRaft();
@@ -89,9 +92,10 @@ final class MoveExecutor {
         isUndoing
             || (hasAllVoters && (!isMoving || historyCheck.pollDestination(replica, placement)));
     if (isMoving && !mayRemove) {
-// An override may have made it a learner, and the move may take long.
-raft.promoteLearner(placement.getLeavingNode()); }
-return mayRemove
+      // An override may have made it a learner, and the move may take long.
+      raft.promoteLearner(placement.getLeavingNode());
+    }
+    return mayRemove
         && raft.committedConfiguration().members().stream()
             .allMatch(
                 nodeId ->

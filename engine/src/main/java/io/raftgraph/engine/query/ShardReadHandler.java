@@ -336,11 +336,12 @@ final class ShardReadHandler {
       // A quarter of the remaining time leaves enough for the other replicas.
       long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
       long bookmarkDeadlineNs = loop.getNowNs() + timeoutNs;
-if (replica.getRaft().hasLooseLagBound()) {
-  replica.tightenLagBound(bookmarkDeadlineNs, () -> task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
-} else {
-  task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs);
-}
+      if (replica.getRaft().hasLooseLagBound()) {
+        replica.tightenLagBound(
+            bookmarkDeadlineNs, () -> task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
+      } else {
+        task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs);
+      }
     } else {
       caller.redirect();
     }

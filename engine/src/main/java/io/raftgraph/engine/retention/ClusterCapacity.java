@@ -200,7 +200,8 @@ public final class ClusterCapacity {
     long replicaCount = 0;
     shardPeers = topology.listShardPeers(loop.getNodeId());
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
-      replicaCount += topology.getReplicaNodes(shard).stream().filter(hostNodeIds::contains).count();
+      replicaCount +=
+          topology.getReplicaNodes(shard).stream().filter(hostNodeIds::contains).count();
     }
     hostReplicaCount = Math.max(1, replicaCount);
   }

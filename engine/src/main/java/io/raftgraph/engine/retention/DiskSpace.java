@@ -29,9 +29,9 @@ final class DiskSpace {
   private volatile boolean isExhausted;
 
   /** Confined to the control loop. */
-private boolean isSampling;
+  private boolean isSampling;
 
-DiskSpace(Node node) {
+  DiskSpace(Node node) {
     fileSystem = node.getPlatform().getFileSystem();
     storage = node.getServices().get(NodeStorage.class);
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
@@ -42,7 +42,7 @@ DiskSpace(Node node) {
         .gauge("raftgraph.disk.full", this, space -> space.isFull ? 1 : 0);
     takeSample();
     EngineLoop loop = node.getControlLoop();
-loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> startSample(loop));
+    loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> startSample(loop));
   }
 
   /** Returns whether writes that grow data must be refused. The reserve remains for deletes. */
@@ -65,7 +65,16 @@ loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> startSample(loop));
     checkpointBytesByLoop.set(loop.getIndex(), byteCount);
   }
 
-  private void startSample(EngineLoop loop) { if (!isSampling) { isSampling = true; loop.runInBackground( Platform.Pool.IO, Executors.callable(this::takeSample, loop), _ -> isSampling = false, loop.getNode().getPlatform()::halt); } }
+  private void startSample(EngineLoop loop) {
+    if (!isSampling) {
+      isSampling = true;
+      loop.runInBackground(
+          Platform.Pool.IO,
+          Executors.callable(this::takeSample, loop),
+          _ -> isSampling = false,
+          loop.getNode().getPlatform()::halt);
+    }
+  }
 
   private void takeSample() {
     long freeBytes = fileSystem.getFreeBytes();

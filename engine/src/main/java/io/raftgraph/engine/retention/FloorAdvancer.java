@@ -1,7 +1,6 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
@@ -10,6 +9,7 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -19,12 +19,12 @@ final class FloorAdvancer {
   private static final String PIN_PREFIX = "pin/";
 
   private static final int IDLE_SEARCHES_PER_RETENTION_TIME = 100;
-private static final long MAX_IDLE_SEARCH_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
+  private static final long MAX_IDLE_SEARCH_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
 
-private final Replica replica;
+  private final Replica replica;
   private final SegmentLog log;
   private boolean isSearching;
-private long lastSearchNs;
+  private long lastSearchNs;
   private long sampledOffset;
   private long sampledSequence;
 
@@ -62,8 +62,11 @@ private long lastSearchNs;
    * sizeBytes}.
    */
   void advance(long timeMs, long retentionMs, long sizeBytes) {
-    if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) { return; } isSearching = true;
-lastSearchNs = replica.getLoop().getNowNs();
+    if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) {
+      return;
+    }
+    isSearching = true;
+    lastSearchNs = replica.getLoop().getNowNs();
     LogPosition end = log.getEnd();
     long indexLimit = getPinnedIndex(timeMs);
     searchFloor(
@@ -80,16 +83,21 @@ lastSearchNs = replica.getLoop().getNowNs();
             replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
           }
         },
-        _ -> isSearching = false); }
+        _ -> isSearching = false);
+  }
 
-/** A search wakes a background thread, so an idle node searches rarely while only age can expire an entry. */
-private boolean canPostponeSearch(long retentionMs, long sizeBytes) {
-  EngineLoop loop = replica.getLoop();
-  long intervalMs = Math.min(retentionMs / IDLE_SEARCHES_PER_RETENTION_TIME, MAX_IDLE_SEARCH_INTERVAL_MS);
-  return loop.isNodeIdle()
-      && log.getEnd().offset() - log.getStart().offset() < sizeBytes
-      && loop.getNowNs() - lastSearchNs < TimeUnit.MILLISECONDS.toNanos(intervalMs);
-}
+  /**
+   * A search wakes a background thread, so an idle node searches rarely while only age can expire
+   * an entry.
+   */
+  private boolean canPostponeSearch(long retentionMs, long sizeBytes) {
+    EngineLoop loop = replica.getLoop();
+    long intervalMs =
+        Math.min(retentionMs / IDLE_SEARCHES_PER_RETENTION_TIME, MAX_IDLE_SEARCH_INTERVAL_MS);
+    return loop.isNodeIdle()
+        && log.getEnd().offset() - log.getStart().offset() < sizeBytes
+        && loop.getNowNs() - lastSearchNs < TimeUnit.MILLISECONDS.toNanos(intervalMs);
+  }
 
   /**
    * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired}.

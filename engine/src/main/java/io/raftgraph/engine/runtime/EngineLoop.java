@@ -44,7 +44,7 @@ public final class EngineLoop implements Executor {
   private final Services services = new Services();
   private final Endpoints endpoints = new Endpoints();
   private final Timers timers = new Timers();
-private final Timers repeatingTimers = new Timers();
+  private final Timers repeatingTimers = new Timers();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -166,26 +166,41 @@ private final Timers repeatingTimers = new Timers();
     timers.add(nowNs + Math.max(1, delayNs), task);
   }
 
-  /** Runs {@code task} once, at the next multiple of {@code periodNs}, so that timers share wake-ups. */
-public void scheduleAligned(long periodNs, Runnable task) { timers.add(getNextMultipleNs(periodNs), task); }
-
-/**
- * Runs {@code task} at every multiple of {@code periodNs} until the node stops. While the node is idle, a run is deferred to the next full second; see {@link #markActive}.
- */
-public void scheduleRepeating(long periodNs, Runnable task) {
- repeatingTimers.add(getNextMultipleNs(periodNs), () -> { task.run(); scheduleRepeating(periodNs, task); });
+  /**
+   * Runs {@code task} once, at the next multiple of {@code periodNs}, so that timers share
+   * wake-ups.
+   */
+  public void scheduleAligned(long periodNs, Runnable task) {
+    timers.add(getNextMultipleNs(periodNs), task);
   }
 
   /**
- * Keeps the repeating timers of all loops on time for the next 300 ms. Work that depends on a period
- * below {@link #MAX_IDLE_NS} calls this while it lasts.
- */
-public void markActive() { node.markActive(nowNs); }
+   * Runs {@code task} at every multiple of {@code periodNs} until the node stops. While the node is
+   * idle, a run is deferred to the next full second; see {@link #markActive}.
+   */
+  public void scheduleRepeating(long periodNs, Runnable task) {
+    repeatingTimers.add(
+        getNextMultipleNs(periodNs),
+        () -> {
+          task.run();
+          scheduleRepeating(periodNs, task);
+        });
+  }
 
-/** Returns whether no loop has called {@link #markActive} lately. */
-public boolean isNodeIdle() { return nowNs > node.getActiveUntilNs(); }
+  /**
+   * Keeps the repeating timers of all loops on time for the next 300 ms. Work that depends on a
+   * period below {@link #MAX_IDLE_NS} calls this while it lasts.
+   */
+  public void markActive() {
+    node.markActive(nowNs);
+  }
 
-/** Runs {@code task} in {@code pool}, and then one of the callbacks on this loop. */
+  /** Returns whether no loop has called {@link #markActive} lately. */
+  public boolean isNodeIdle() {
+    return nowNs > node.getActiveUntilNs();
+  }
+
+  /** Runs {@code task} in {@code pool}, and then one of the callbacks on this loop. */
   public <T> void runInBackground(
       Platform.Pool pool, Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
     platform.runInBackground(
@@ -235,7 +250,9 @@ public boolean isNodeIdle() { return nowNs > node.getActiveUntilNs(); }
       }
       runSubmittedTasks();
       timers.runExpired(nowNs);
-if (getRepeatingDeadlineNs() <= nowNs) { repeatingTimers.runExpired(nowNs); }
+      if (getRepeatingDeadlineNs() <= nowNs) {
+        repeatingTimers.runExpired(nowNs);
+      }
       sendOutput();
     } catch (RuntimeException | Error e) {
       platform.halt(e);
@@ -257,18 +274,19 @@ if (getRepeatingDeadlineNs() <= nowNs) { repeatingTimers.runExpired(nowNs); }
       return 1;
     }
     long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
-return Math.clamp(deadlineNs - nowNs, 0, MAX_IDLE_NS); }
+    return Math.clamp(deadlineNs - nowNs, 0, MAX_IDLE_NS);
+  }
 
-private long getRepeatingDeadlineNs() {
-  long deadlineNs = repeatingTimers.getNextDeadlineNs();
-  return deadlineNs <= node.getActiveUntilNs() || deadlineNs == Long.MAX_VALUE
-      ? deadlineNs
-      : Math.ceilDiv(deadlineNs, MAX_IDLE_NS) * MAX_IDLE_NS;
-}
+  private long getRepeatingDeadlineNs() {
+    long deadlineNs = repeatingTimers.getNextDeadlineNs();
+    return deadlineNs <= node.getActiveUntilNs() || deadlineNs == Long.MAX_VALUE
+        ? deadlineNs
+        : Math.ceilDiv(deadlineNs, MAX_IDLE_NS) * MAX_IDLE_NS;
+  }
 
-private long getNextMultipleNs(long periodNs) {
-  return nowNs + periodNs - Math.floorMod(nowNs, periodNs);
-}
+  private long getNextMultipleNs(long periodNs) {
+    return nowNs + periodNs - Math.floorMod(nowNs, periodNs);
+  }
 
   private void runSubmittedTasks() {
     int taskCount = 0;

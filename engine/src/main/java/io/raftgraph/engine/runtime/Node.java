@@ -1,12 +1,12 @@
 package io.raftgraph.engine.runtime;
 
-import java.util.concurrent.TimeUnit;
 import io.raftgraph.protocol.v1.ClusterMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,17 +14,17 @@ import java.util.stream.IntStream;
 /** The state that all loops of a node share. Thread-safe. */
 public final class Node {
   /** How long the node stays active after {@link #markActive}, at least and at most. */
-private static final long MIN_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-private static final long MAX_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
+  private static final long MAX_ACTIVE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
 
-private final NodeConfig config;
+  private final NodeConfig config;
   private final Platform platform;
   private final Services services = new Services();
   private final List<EngineLoop> loops = new ArrayList<>();
   private final int[] loopIndexByShard;
   private final Routes routes;
-private volatile long activeUntilNs;
+  private volatile long activeUntilNs;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
     this.config = config;
@@ -103,17 +103,19 @@ private volatile long activeUntilNs;
     }
   }
 
-  long getActiveUntilNs() { return activeUntilNs; }
-
-void markActive(long nowNs) {
-  if (activeUntilNs - nowNs < MIN_ACTIVE_TIME_NS) {
-    activeUntilNs = nowNs + MAX_ACTIVE_TIME_NS;
-    // A loop may be blocked until a deferred deadline.
-    loops.forEach(loop -> platform.wakeLoop(loop.getIndex()));
+  long getActiveUntilNs() {
+    return activeUntilNs;
   }
-}
 
-int getShardLoopIndex(int shard) {
+  void markActive(long nowNs) {
+    if (activeUntilNs - nowNs < MIN_ACTIVE_TIME_NS) {
+      activeUntilNs = nowNs + MAX_ACTIVE_TIME_NS;
+      // A loop may be blocked until a deferred deadline.
+      loops.forEach(loop -> platform.wakeLoop(loop.getIndex()));
+    }
+  }
+
+  int getShardLoopIndex(int shard) {
     return loopIndexByShard[shard];
   }
 

@@ -193,7 +193,8 @@ public final class ShardCalls {
     Caller caller =
         new Caller(loop, senderNode, senderLoop, shard, callId, attempt, registration.replyType());
     loop.markActive();
-try { registration.handler().onCall(caller, body);
+    try {
+      registration.handler().onCall(caller, body);
     } catch (RaftGraphException e) {
       caller.fail(e.getDetail());
     }

@@ -1,7 +1,8 @@
 package io.raftgraph.engine.runtime;
 
-import org.jspecify.annotations.Nullable;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's view of the cluster: the map, the last known leaders, and which peers are connected.
@@ -41,8 +43,9 @@ public final class Topology {
   private final int[] preferredLeaders;
   private ClusterMap clusterMap;
   private long termSum;
+
   /** Computed on demand, and discarded when the map or a leader changes. */
-private @Nullable BitSet returningNodes;
+  private @Nullable BitSet returningNodes;
 
   Topology(ClusterMap clusterMap) {
     this.clusterMap = clusterMap;
@@ -54,11 +57,13 @@ private @Nullable BitSet returningNodes;
 
   private void updatePreferredLeaders() {
     Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
-    returningNodes = null; }
+    returningNodes = null;
+  }
 
   /** Returns whether {@code nodeId} should lead shards and leads none, as after a restart. */
   boolean isReturning(int nodeId) {
-    if (returningNodes == null) { returningNodes = new BitSet();
+    if (returningNodes == null) {
+      returningNodes = new BitSet();
       Arrays.stream(preferredLeaders).forEach(returningNodes::set);
       Arrays.stream(leaders).forEach(returningNodes::clear);
     }
@@ -97,23 +102,38 @@ private @Nullable BitSet returningNodes;
   }
 
   /** Returns the other nodes that share a shard or the metadata group with {@code nodeId}. */
-public BitSet listShardPeers(int nodeId) {
-  BitSet peerIds = new BitSet();
-  for (int shard = 0; shard <= getMetadataShard(); shard++) {
-    List<Integer> nodeIds = getReplicaNodes(shard);
-    if (nodeIds.contains(nodeId)) { nodeIds.forEach(peerIds::set); }
+  public BitSet listShardPeers(int nodeId) {
+    BitSet peerIds = new BitSet();
+    for (int shard = 0; shard <= getMetadataShard(); shard++) {
+      List<Integer> nodeIds = getReplicaNodes(shard);
+      if (nodeIds.contains(nodeId)) {
+        nodeIds.forEach(peerIds::set);
+      }
+    }
+    peerIds.clear(nodeId);
+    return peerIds;
   }
-  peerIds.clear(nodeId);
-  return peerIds;
-}
 
-public ClusterMap getClusterMap() {
+  public ClusterMap getClusterMap() {
     return clusterMap;
   }
 
   /** Returns the number of graph shards, which never changes. */
   public int getShardCount() {
     return leaders.length - 1;
+  }
+
+  /** Returns {@code shard}, or throws {@code INVALID_ARGUMENT} if it is not a graph shard. */
+  public int checkShard(int shard) {
+    if (shard < 0 || shard >= getShardCount()) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "shard "
+              + Integer.toUnsignedString(shard)
+              + " does not exist; shards are 0 to "
+              + (getShardCount() - 1));
+    }
+    return shard;
   }
 
   /** Returns the shard number of the metadata group, which follows the graph shards. */

@@ -32,7 +32,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             this);
     node.getServices().add(NodeStorage.class, storage);
     node.getServices().add(PeerLiveness.class, new PeerLiveness(node));
-node.getServices().add(LeaderViews.class, new LeaderViews(node));
+    node.getServices().add(LeaderViews.class, new LeaderViews(node));
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);

@@ -1,11 +1,12 @@
 package io.raftgraph.engine.shard;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.raftgraph.engine.runtime.EngineLoop;
-import java.util.Map;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Topology;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * The heartbeats between nodes that share a shard, on which quiescent groups rely for failure
  * detection. They are exchanged on loop 0; {@link #getSilenceNs} is thread-safe.
@@ -25,11 +26,15 @@ final class PeerLiveness implements Topology.Listener {
     onMapChanged();
     loop.getTopology().addListener(this);
     loop.getMessenger()
-        .register(NODE_HEARTBEAT, (nodeId, _, _, _) -> receiveTimeNsByNode.put(nodeId, loop.getNowNs()));
+        .register(
+            NODE_HEARTBEAT, (nodeId, _, _, _) -> receiveTimeNsByNode.put(nodeId, loop.getNowNs()));
     scheduleHeartbeats();
   }
 
-  /** Returns the time since the last heartbeat of {@code nodeId}, or {@link Long#MAX_VALUE} before the first. */
+  /**
+   * Returns the time since the last heartbeat of {@code nodeId}, or {@link Long#MAX_VALUE} before
+   * the first.
+   */
   long getSilenceNs(int nodeId, long nowNs) {
     Long receiveTimeNs = receiveTimeNsByNode.get(nodeId);
     return receiveTimeNs == null ? Long.MAX_VALUE : Math.max(0, nowNs - receiveTimeNs);

@@ -25,7 +25,7 @@ public final class RaftMessageCodec {
   private static final int TERM_QUERY = 9;
   private static final int TERM_REPLY = 10;
   private static final int TIMEOUT_NOW = 11;
-private static final int APPEND = 12;
+  private static final int APPEND = 12;
 
   private static final Message.AppendStatus[] APPEND_STATUSES = Message.AppendStatus.values();
 
@@ -155,7 +155,8 @@ private static final int APPEND = 12;
         .writeVarint(append.replicatedIndex())
         .writeVarint(append.lastIndex())
         .writeVarint(append.readRound())
-        .writeBoolean(append.replyRequired()).writeBoolean(append.quiescent())
+        .writeBoolean(append.replyRequired())
+        .writeBoolean(append.quiescent())
         .writeLong(append.echoedTimeNs())
         .writeVarint(append.echoedIndex());
   }
@@ -184,7 +185,10 @@ private static final int APPEND = 12;
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readBoolean(), reader.readBoolean(), reader.readLong(), reader.readVarint());
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readLong(),
+        reader.readVarint());
   }
 
   private static Message.AppendStatus decodeStatus(WireReader reader) {

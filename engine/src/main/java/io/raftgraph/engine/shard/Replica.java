@@ -142,10 +142,15 @@ public final class Replica {
     return lagNs == Long.MAX_VALUE ? lagNs : Math.ceilDiv(lagNs, 1_000_000);
   }
 
-  /** Returns whether the lag is at most {@code maxLagMs}, or its bound is higher only because the group was quiescent. */
-public boolean isCaughtUp(long maxLagMs) { return getLagMs() <= maxLagMs || raft.hasLooseLagBound(); }
+  /**
+   * Returns whether the lag is at most {@code maxLagMs}, or its bound is higher only because the
+   * group was quiescent.
+   */
+  public boolean isCaughtUp(long maxLagMs) {
+    return getLagMs() <= maxLagMs || raft.hasLooseLagBound();
+  }
 
-/** Returns whether the replica leads and admits new work now. */
+  /** Returns whether the replica leads and admits new work now. */
   public boolean isWritable() {
     return isLeader() && raft.canPropose();
   }
@@ -221,12 +226,15 @@ public boolean isCaughtUp(long maxLagMs) { return getLagMs() <= maxLagMs || raft
     }
   }
 
-  /** Ends the group's quiescence, and runs {@code task} once {@link #getLagMs} is tight or {@code deadlineNs} has passed. */
-public void tightenLagBound(long deadlineNs, Runnable task) {
-  readWaiters.add(raft.requestLagSample(), deadlineNs, Waiter.of(task, task));
-}
+  /**
+   * Ends the group's quiescence, and runs {@code task} once {@link #getLagMs} is tight or {@code
+   * deadlineNs} has passed.
+   */
+  public void tightenLagBound(long deadlineNs, Runnable task) {
+    readWaiters.add(raft.requestLagSample(), deadlineNs, Waiter.of(task, task));
+  }
 
-public void awaitApplied(long index, long deadlineNs, Waiter waiter) {
+  public void awaitApplied(long index, long deadlineNs, Waiter waiter) {
     if (isClosed) {
       waiter.onAborted();
     } else if (index <= applied.getIndex()) {
@@ -343,11 +351,15 @@ public void awaitApplied(long index, long deadlineNs, Waiter waiter) {
   private void flush() {
     proposer.flush();
     isFlushRequested = false;
-    raft.flush(); markActiveUnlessQuiescent(); }
+    raft.flush();
+    markActiveUnlessQuiescent();
+  }
 
-private void markActiveUnlessQuiescent() {
-  if (!raft.isQuiescent() || !readWaiters.isEmpty() || !appliedWaiters.isEmpty()) { loop.markActive(); }
-}
+  private void markActiveUnlessQuiescent() {
+    if (!raft.isQuiescent() || !readWaiters.isEmpty() || !appliedWaiters.isEmpty()) {
+      loop.markActive();
+    }
+  }
 
   void tick() {
     // A background reader of the snapshot only fails; the replica is closed here.
@@ -362,7 +374,8 @@ private void markActiveUnlessQuiescent() {
       if (!hasBacklog()) {
         backlogWaiters.releaseThrough(0);
       }
-      checkpointer.tick(); markActiveUnlessQuiescent();
+      checkpointer.tick();
+      markActiveUnlessQuiescent();
     }
   }
 
@@ -396,7 +409,8 @@ private void markActiveUnlessQuiescent() {
   }
 
   void onStateChanged() {
-    loop.markActive(); leaderViews.revoke(shard);
+    loop.markActive();
+    leaderViews.revoke(shard);
     boolean wasLeader = isLeader();
     proposer.onStateChanged();
     if ((wasLeader && !isLeader()) || !isCurrent()) {

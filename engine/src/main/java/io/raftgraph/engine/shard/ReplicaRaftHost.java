@@ -21,7 +21,7 @@ final class ReplicaRaftHost implements RaftHost {
   private final Replicas replicas;
   private final EngineLoop loop;
   private final ShardLog log;
-private final PeerLiveness liveness;
+  private final PeerLiveness liveness;
   private long writtenPosition;
   private long durablePosition;
 
@@ -34,7 +34,8 @@ private final PeerLiveness liveness;
     this.replica = replica;
     this.replicas = replicas;
     this.loop = replica.getLoop();
-    this.log = replica.getShardLog(); this.liveness = loop.getNode().getServices().get(PeerLiveness.class);
+    this.log = replica.getShardLog();
+    this.liveness = loop.getNode().getServices().get(PeerLiveness.class);
   }
 
   /** Returns what the replica's files hold, or the state of an empty disk. */
@@ -86,9 +87,13 @@ private final PeerLiveness liveness;
         .lacksSpaceForElection(replica.getShard());
   }
 
-  @Override public long getNodeSilenceNs(int nodeId) { return liveness.getSilenceNs(nodeId, loop.getNowNs()); }
+  @Override
+  public long getNodeSilenceNs(int nodeId) {
+    return liveness.getSilenceNs(nodeId, loop.getNowNs());
+  }
 
-@Override public void sendMessage(int nodeId, Envelope envelope) {
+  @Override
+  public void sendMessage(int nodeId, Envelope envelope) {
     RaftMessageCodec.encode(
         envelope, loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE));
   }

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.shard;
 
-import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -107,7 +106,9 @@ public final class Replicas implements Topology.Listener {
         isLoading()
             || openReplicas.stream()
                 .anyMatch(replica -> replica.getRaft().isRepairing() || replica.hasBacklog());
-if (isLoopCatchingUp) { loop.markActive(); }
+    if (isLoopCatchingUp) {
+      loop.markActive();
+    }
   }
 
   public void addListener(ReplicaListener listener) {
@@ -162,7 +163,7 @@ if (isLoopCatchingUp) { loop.markActive(); }
 
   void start(boolean isNewCluster) {
     topology.addListener(this);
-loop.markActive();
+    loop.markActive();
     loop.scheduleRepeating(
         loop.getSettings().get(ShardSettings.HEARTBEAT_INTERVAL).toNanos() / 2, this::tick);
     for (int shard = 0; isNewCluster && shard < replicasByShard.length; shard++) {

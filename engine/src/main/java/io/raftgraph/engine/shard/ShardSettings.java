@@ -17,8 +17,12 @@ public final class ShardSettings {
           "raft.election.timeout",
           "750ms",
           "The silence after which followers elect another leader.");
-  static final Setting<Duration> QUIESCENCE_DELAY = Setting.ofDuration("raft.quiescence.delay", "5s", "The time without a write after which a shard sends only one heartbeat per second.");
-public static final Setting<Long> TAIL_SIZE =
+  static final Setting<Duration> QUIESCENCE_DELAY =
+      Setting.ofDuration(
+          "raft.quiescence.delay",
+          "5s",
+          "The time without a write after which a shard sends only one heartbeat per second.");
+  public static final Setting<Long> TAIL_SIZE =
       Setting.ofSize(
           "raft.tail.size",
           "2MiB",
@@ -64,7 +68,9 @@ public static final Setting<Long> TAIL_SIZE =
       List.of(
           WAL_PURGE_INTERVAL,
           HEARTBEAT_INTERVAL,
-          ELECTION_TIMEOUT, QUIESCENCE_DELAY, TAIL_SIZE,
+          ELECTION_TIMEOUT,
+          QUIESCENCE_DELAY,
+          TAIL_SIZE,
           MAX_REPLAY_ENTRIES,
           BULK_COMPRESSION,
           SEGMENT_SIZE,
@@ -80,7 +86,8 @@ public static final Setting<Long> TAIL_SIZE =
     return new RaftOptions(
         settings.get(HEARTBEAT_INTERVAL).toNanos(),
         settings.get(ELECTION_TIMEOUT).toNanos(),
-        settings.get(QUIESCENCE_DELAY).toNanos(), defaults.diskStallTimeoutNs(),
+        settings.get(QUIESCENCE_DELAY).toNanos(),
+        defaults.diskStallTimeoutNs(),
         defaults.commitDelayNs(),
         defaults.maxMessageBytes(),
         defaults.maxInFlightBytes(),

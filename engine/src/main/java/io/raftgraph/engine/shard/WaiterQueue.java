@@ -37,9 +37,11 @@ final class WaiterQueue {
     group.waiters.add(waiter);
   }
 
-  boolean isEmpty() { return groups.isEmpty(); }
+  boolean isEmpty() {
+    return groups.isEmpty();
+  }
 
-void releaseThrough(long position) {
+  void releaseThrough(long position) {
     while (!groups.isEmpty() && groups.element().position <= position) {
       complete(groups.remove(), true);
     }

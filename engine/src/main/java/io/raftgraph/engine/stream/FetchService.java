@@ -150,7 +150,7 @@ final class FetchService implements ReplicaListener {
 
   private void runTick() {
     for (ShardFeed feed : feeds) {
-feed.getReplica().getLoop().markActive();
+      feed.getReplica().getLoop().markActive();
       feed.updateTail(isServing(feed.getReplica()));
       feed.runWaitingFetches();
     }

@@ -88,7 +88,7 @@ final class GroupEndpoints {
 
   private void acknowledge(AcknowledgeRequest request, RequestContext context) {
     StreamErrors.checkName("group", request.getGroup());
-    StreamErrors.checkShard(loop, request.getShard());
+    loop.getTopology().checkShard(request.getShard());
     ResumeToken token = StreamErrors.decodeToken(request.getShard(), request.getToken());
     new GroupPositionCalls(
             loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
@@ -111,7 +111,7 @@ final class GroupEndpoints {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT, "one of from and from_time_ms is required");
     }
-    request.getShardsList().forEach(shard -> StreamErrors.checkShard(loop, shard));
+    request.getShardsList().forEach(shard -> loop.getTopology().checkShard(shard));
     List<Integer> shards =
         request.getShardsCount() == 0
             ? listAllShards()

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -21,18 +20,6 @@ final class StreamErrors {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           field + " must have 1 to 128 characters from A-Z, a-z, 0-9 and ._:@-");
-    }
-  }
-
-  static void checkShard(EngineLoop loop, int shard) {
-    int shardCount = loop.getTopology().getShardCount();
-    if (shard < 0 || shard >= shardCount) {
-      throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT,
-          "shard "
-              + Integer.toUnsignedString(shard)
-              + " does not exist; shards are 0 to "
-              + (shardCount - 1));
     }
   }
 

@@ -143,7 +143,7 @@ public final class Subscription {
   }
 
   private void checkRequest() {
-    StreamErrors.checkShard(loop, request.getShard());
+    loop.getTopology().checkShard(request.getShard());
     boolean hasGroup = !request.getGroup().isEmpty();
     int startFieldCount = StreamErrors.countStartFields(request);
     if (startFieldCount > 1 || (startFieldCount == 0 && !hasGroup)) {

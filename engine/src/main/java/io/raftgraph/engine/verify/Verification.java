@@ -3,7 +3,6 @@ package io.raftgraph.engine.verify;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
@@ -30,7 +29,7 @@ public final class Verification {
         .register(
             VerifyReplicasRequest.class,
             (request, context) ->
-                verifyReplicas(loop, checkShard(loop, request.getShard()), context));
+                verifyReplicas(loop, loop.getTopology().checkShard(request.getShard()), context));
     loop.getEndpoints()
         .register(
             VerifyEdgesRequest.class, (request, context) -> verifyEdges(loop, request, context));
@@ -45,7 +44,7 @@ public final class Verification {
             context::fail);
     loop.getCalls()
         .callLeader(
-            checkShard(loop, request.getShard()),
+            loop.getTopology().checkShard(request.getShard()),
             EdgePageCheck.CHECK_PAGE,
             loop.getNowNs() + CALL_TIMEOUT_NS,
             call);
@@ -85,13 +84,5 @@ public final class Verification {
           .callNode(
               node, shard, ReplicaDigests.GET_DIGEST, loop.getNowNs() + DIGEST_TIMEOUT_NS, call);
     }
-  }
-
-  private static int checkShard(EngineLoop loop, int shard) {
-    int shardCount = loop.getTopology().getShardCount();
-    if (shard < 0 || shard >= shardCount) {
-      throw FieldChecks.createInvalidError("shard", "must be less than " + shardCount);
-    }
-    return shard;
   }
 }

@@ -28,7 +28,7 @@ class RaftMessageCodecTest {
         new Message.VoteReply(true, 3, false, false),
         new Message.VoteReply(false, 3, true, false),
         new Message.Append(1, 2, 3, entries, 4, 5, 6, 7, true, false, 8, 9),
-new Message.Append(1, 2, 3, List.of(), 4, 5, 6, 7, false, true, 8, 9),
+        new Message.Append(1, 2, 3, List.of(), 4, 5, 6, 7, false, true, 8, 9),
         new Message.AppendReply(1, Message.AppendStatus.REPAIRING, 2, 3, true, 4, 5),
         new Message.RepairRequest(1, 2, configuration),
         new Message.ReadIndexRequest(1, 2, true),

@@ -246,7 +246,7 @@ public final class RequestDispatcher {
       loop.refreshClock();
     }
     loop.markActive();
-return loop.getEndpoints();
+    return loop.getEndpoints();
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {

@@ -1,12 +1,13 @@
 package io.raftgraph.server.loop;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import java.nio.file.Files;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Lets Linux delay the timer of ZGC's director thread while the node is idle. That thread wakes 100
  * times per second, and no JVM option changes this. Allocation still wakes it at once.
@@ -37,7 +38,8 @@ public final class CollectorTimerSlack {
     for (int threadId : ThreadStat.listThreadIds()) {
       ThreadStat stat = ThreadStat.read(threadId);
       if (stat != null && stat.name().equals("ZDirector")) {
-        loop.scheduleRepeating(CHECK_INTERVAL_NS, new CollectorTimerSlack(loop, threadId)::updateSlack);
+        loop.scheduleRepeating(
+            CHECK_INTERVAL_NS, new CollectorTimerSlack(loop, threadId)::updateSlack);
         return;
       }
     }

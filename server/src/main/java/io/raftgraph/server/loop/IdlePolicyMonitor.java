@@ -1,18 +1,13 @@
 package io.raftgraph.server.loop;
 
 import io.raftgraph.graph.memory.CLibrary;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * While the node is busy, gives its low-priority threads Linux's {@code SCHED_IDLE} policy. With
@@ -26,7 +21,6 @@ final class IdlePolicyMonitor {
   private static final int CALLING_THREAD = 0;
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int POLLS_PER_LISTING = 8;
-  
 
   private final Pacer pacer;
 
@@ -84,8 +78,6 @@ final class IdlePolicyMonitor {
       watchedThreads.put(threadId, stat);
     }
   }
-
-  
 
   private static boolean setPolicy(int threadId, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {

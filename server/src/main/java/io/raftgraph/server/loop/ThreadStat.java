@@ -1,11 +1,12 @@
 package io.raftgraph.server.loop;
 
-import java.util.Arrays;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+
 /** Fields of a thread's {@code stat} file in Linux's proc file system. */
 record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int policy) {
   static final int SCHED_OTHER = 0;
@@ -16,12 +17,21 @@ record ThreadStat(String name, boolean isRunnable, long cpuTicks, int nice, int 
 
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
-static List<Integer> listThreadIds() { String[] names = THREAD_DIRECTORY.toFile().list(); return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList(); }
+  static List<Integer> listThreadIds() {
+    String[] names = THREAD_DIRECTORY.toFile().list();
+    return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
+  }
 
-/** Returns null if the thread has ended, or the system has no such file. */
-static @Nullable ThreadStat read(int threadId) { try { return parse(Files.readString(THREAD_DIRECTORY.resolve(threadId + "/stat"))); } catch (IOException _) { return null; } }
+  /** Returns null if the thread has ended, or the system has no such file. */
+  static @Nullable ThreadStat read(int threadId) {
+    try {
+      return parse(Files.readString(THREAD_DIRECTORY.resolve(threadId + "/stat")));
+    } catch (IOException _) {
+      return null;
+    }
+  }
 
-static ThreadStat parse(String line) {
+  static ThreadStat parse(String line) {
     // The thread's name may contain spaces and parentheses.
     String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", -1);
     return new ThreadStat(

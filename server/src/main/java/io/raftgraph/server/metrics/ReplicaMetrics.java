@@ -37,8 +37,9 @@ public final class ReplicaMetrics {
         node,
         "raftgraph.replicas.leaderless",
         replica -> replica.getRaft().leaderId() == Configuration.NO_NODE ? 1 : 0);
-    registerSum(node, "raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
-registerSum(node, "raftgraph.replica.lag.entries", Replica::getLagEntries);
+    registerSum(
+        node, "raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
+    registerSum(node, "raftgraph.replica.lag.entries", Replica::getLagEntries);
     registerGauge(
         node,
         "raftgraph.retention.effective.seconds",

@@ -29,12 +29,10 @@ public final class PeerTransport {
   }
 
   /** The period of {@link #startSilenceChecks}. */
-public static final long TRAFFIC_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  public static final long TRAFFIC_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
-
-  
 
   private final LoopThreads loops;
   private final PeerSockets sockets;
@@ -44,9 +42,9 @@ private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private long nextRefusalLogNs = System.nanoTime();
 
   /** Confined to loop 0. */
-private boolean isWatching;
+  private boolean isWatching;
 
-/** Copied on write, so that sending takes no lock. */
+  /** Copied on write, so that sending takes no lock. */
   private volatile Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
 
   public PeerTransport(
@@ -64,10 +62,17 @@ private boolean isWatching;
       clusterMap.getNodesList().forEach(this::connectMember);
     }
     sockets.listen(loops, this::acceptConnection);
-    }
+  }
 
-/** Checks the peers at every tick from now on, for as long as one has dense traffic. Called on loop 0. */
-public void startSilenceChecks() { if (!isWatching) { checkSilence(); } }
+  /**
+   * Checks the peers at every tick from now on, for as long as one has dense traffic. Called on
+   * loop 0.
+   */
+  public void startSilenceChecks() {
+    if (!isWatching) {
+      checkSilence();
+    }
+  }
 
   private void checkSilence() {
     isWatching = false;
@@ -75,7 +80,12 @@ public void startSilenceChecks() { if (!isWatching) { checkSilence(); } }
     for (Peer peer : listPeers()) {
       isWatching |= peer.checkSilence();
     }
-    if (isWatching) { loops.get(0).getIoLoop().schedule(this::checkSilence, SilenceDetector.TICK_MS, TimeUnit.MILLISECONDS); }
+    if (isWatching) {
+      loops
+          .get(0)
+          .getIoLoop()
+          .schedule(this::checkSilence, SilenceDetector.TICK_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private synchronized List<Peer> listPeers() {

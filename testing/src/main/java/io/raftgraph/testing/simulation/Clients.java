@@ -24,7 +24,7 @@ final class Clients {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private long thinkTimeNs;
-private boolean running;
+  private boolean running;
   private int pendingCount;
 
   Clients(SimulatedCluster cluster) {
@@ -35,9 +35,12 @@ private boolean running;
         new Workload(scheduler.getRandom(), cluster.profile.vertexCount(), REQUEST_TIMEOUT_MS);
   }
 
-  void startLoad() { startLoad(DEFAULT_THINK_TIME_NS); }
+  void startLoad() {
+    startLoad(DEFAULT_THINK_TIME_NS);
+  }
 
-void startLoad(long meanThinkTimeNs) { thinkTimeNs = meanThinkTimeNs;
+  void startLoad(long meanThinkTimeNs) {
+    thinkTimeNs = meanThinkTimeNs;
     running = true;
     for (int i = 0; i < cluster.profile.clientCount(); i++) {
       sendNextRequest();

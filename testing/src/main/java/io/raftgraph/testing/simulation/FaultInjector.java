@@ -104,9 +104,11 @@ final class FaultInjector {
     }
     long durationNs =
         scheduler.drawDelayNs(MEAN_DURATION_NS / (scheduler.drawChance(0.3) ? 30 : 1));
-    boolean isClusterIdle = cluster.getProcesses().stream().allMatch(process -> process.getLoops().getFirst().isNodeIdle());
-if (injectFault(fault, scheduler.drawElement(cluster.getMachines()), durationNs)) {
-cluster.coverage.add("fault.in_idle_cluster", isClusterIdle ? 1 : 0);
+    boolean isClusterIdle =
+        cluster.getProcesses().stream()
+            .allMatch(process -> process.getLoops().getFirst().isNodeIdle());
+    if (injectFault(fault, scheduler.drawElement(cluster.getMachines()), durationNs)) {
+      cluster.coverage.add("fault.in_idle_cluster", isClusterIdle ? 1 : 0);
       cluster.coverage.increment("fault." + fault);
     } else {
       cluster.logEvent(fault + " was skipped");

@@ -4,9 +4,11 @@ import java.util.List;
 
 /** Selects the runs of each seed. */
 enum Focus {
-  /** An ordinary run, and for every tenth seed an override run and an idle run. */ MIXED, OVERRIDES,
-/** A run with so few requests that groups become quiescent and nodes idle. */
-IDLE,
+  /** An ordinary run, and for every tenth seed an override run and an idle run. */
+  MIXED,
+  OVERRIDES,
+  /** A run with so few requests that groups become quiescent and nodes idle. */
+  IDLE,
   /** An ordinary run in which about half of the faults damage a disk. */
   DISK_DAMAGE,
   /** An ordinary run in which about half of the faults change the membership. */
@@ -19,8 +21,11 @@ IDLE,
       case MIXED -> {
         Simulation.runSeed(seed, coverage, List.of());
         if (seed % SEEDS_PER_EXTRA_RUN == 0) {
-          OverrideSimulation.runSeed(seed, coverage); Simulation.runIdleSeed(seed, coverage); } }
-case IDLE -> Simulation.runIdleSeed(seed, coverage);
+          OverrideSimulation.runSeed(seed, coverage);
+          Simulation.runIdleSeed(seed, coverage);
+        }
+      }
+      case IDLE -> Simulation.runIdleSeed(seed, coverage);
       case OVERRIDES -> OverrideSimulation.runSeed(seed, coverage);
       case DISK_DAMAGE -> Simulation.runSeed(seed, coverage, DiskDamage.FAULTS);
       case MEMBERSHIP -> Simulation.runSeed(seed, coverage, List.of(Fault.MEMBERSHIP_CHANGE));

@@ -4,7 +4,9 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Routes;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,16 @@ final class Network {
       links[senderId][receiverId].cutCount--;
       scheduler.scheduleRandomly(RECONNECT_DELAY_NS, () -> updateConnection(senderId, receiverId));
     };
+  }
+
+  /** Cuts all links of {@code machine} in both directions, until the returned action runs. */
+  Runnable isolateMachine(Machine machine) {
+    List<Runnable> linkRepairs = new ArrayList<>();
+    for (Machine other : cluster.getOtherMachines(machine)) {
+      linkRepairs.add(cutLink(machine.nodeId, other.nodeId));
+      linkRepairs.add(cutLink(other.nodeId, machine.nodeId));
+    }
+    return () -> linkRepairs.forEach(Runnable::run);
   }
 
   /** Makes all nodes notice that {@code machine} started or stopped, late if {@code silently}. */

@@ -30,7 +30,7 @@ record Profile(
               Map.entry("raft.tail.size", List.of("1KiB", "4KiB", "2MiB")),
               Map.entry("raft.replay.entries", List.of("2", "8", "16", "1000000")),
               Map.entry("raft.quiescence.delay", List.of("0ms", "200ms", "5s")),
-Map.entry("peer.batch.interval", List.of("0ms", "0ms", "2ms")),
+              Map.entry("peer.batch.interval", List.of("0ms", "0ms", "2ms")),
               Map.entry("log.segment.size", List.of("1KiB", "4KiB", "16KiB")),
               Map.entry("log.retention.size", List.of("4KiB", "16KiB", "1GiB")),
               Map.entry("log.retention.time", List.of("1s", "4s", "24h", "24h")),
@@ -76,9 +76,13 @@ Map.entry("peer.batch.interval", List.of("0ms", "0ms", "2ms")),
   }
 
   /** Doubles the rate of faults; all the added ones are {@code frequentFault}. */
-  Profile withFrequentFault(Fault frequentFault) { return withFaults(faultIntervalNs / 2, faults.stream().flatMap(fault -> Stream.of(fault, frequentFault)).toList()); }
+  Profile withFrequentFault(Fault frequentFault) {
+    return withFaults(
+        faultIntervalNs / 2,
+        faults.stream().flatMap(fault -> Stream.of(fault, frequentFault)).toList());
+  }
 
-Profile withFaults(long newIntervalNs, List<Fault> newFaults) {
+  Profile withFaults(long newIntervalNs, List<Fault> newFaults) {
     return new Profile(
         nodeCount,
         shardCount,
@@ -87,7 +91,8 @@ Profile withFaults(long newIntervalNs, List<Fault> newFaults) {
         clientCount,
         networkDelayNs,
         diskDelayNs,
-        newIntervalNs, newFaults,
+        newIntervalNs,
+        newFaults,
         settings);
   }
 }

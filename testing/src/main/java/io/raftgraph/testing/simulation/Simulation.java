@@ -14,26 +14,35 @@ final class Simulation implements AutoCloseable {
 
   private static final long IDLE_THINK_TIME_NS = 10 * Scheduler.SECOND_NS;
 
-/** By how much the fault phase and the intervals between faults are longer in an idle run. */
-private static final int IDLE_TIME_FACTOR = 8;
+  /** By how much the fault phase and the intervals between faults are longer in an idle run. */
+  private static final int IDLE_TIME_FACTOR = 8;
 
-final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
   final Clients clients;
   final FaultInjector faults;
 
   private final List<SimulatedConsumer> consumers = new ArrayList<>();
 
   /** Starts the cluster, its clients and its consumers. */
-  Simulation(Scheduler scheduler, Profile profile, Coverage coverage) { this(scheduler, profile, coverage, Clients.DEFAULT_THINK_TIME_NS); startConsumers(); }
+  Simulation(Scheduler scheduler, Profile profile, Coverage coverage) {
+    this(scheduler, profile, coverage, Clients.DEFAULT_THINK_TIME_NS);
+    startConsumers();
+  }
 
-private Simulation(Scheduler scheduler, Profile profile, Coverage coverage, long thinkTimeNs) { cluster = new SimulatedCluster(scheduler, profile, coverage);
+  private Simulation(Scheduler scheduler, Profile profile, Coverage coverage, long thinkTimeNs) {
+    cluster = new SimulatedCluster(scheduler, profile, coverage);
     cluster.logEvent(profile.toString());
     clients = new Clients(cluster);
     faults = new FaultInjector(cluster);
-    clients.startLoad(thinkTimeNs); }
+    clients.startLoad(thinkTimeNs);
+  }
 
-private void startConsumers() { int shardCount = cluster.profile.shardCount();
-for (int i = 0; i <= shardCount; i++) { consumers.add(new SimulatedConsumer(cluster, clients.history, i % shardCount)); } }
+  private void startConsumers() {
+    int shardCount = cluster.profile.shardCount();
+    for (int i = 0; i <= shardCount; i++) {
+      consumers.add(new SimulatedConsumer(cluster, clients.history, i % shardCount));
+    }
+  }
 
   /** Runs {@code seed} and returns its {@link Scheduler#getTraceHash}, or throws what it found. */
   static long runSeed(long seed, Coverage coverage, List<Fault> frequentFaultChoices) {
@@ -55,19 +64,19 @@ for (int i = 0; i <= shardCount; i++) { consumers.add(new SimulatedConsumer(clus
   }
 
   /** Consumers keep their nodes active, so they start after the fault phase. */
-static void runIdleSeed(long seed, Coverage coverage) {
-  Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
-  Profile profile = Profile.draw(scheduler);
-  profile = profile.withFaults(IDLE_TIME_FACTOR * profile.faultIntervalNs(), profile.faults());
-  try (Simulation simulation = new Simulation(scheduler, profile, coverage, IDLE_THINK_TIME_NS)) {
-    simulation.faults.startRandomFaults();
-    scheduler.runFor(IDLE_TIME_FACTOR * FAULT_PHASE_NS);
-    simulation.startConsumers();
-    simulation.healAndCheck();
+  static void runIdleSeed(long seed, Coverage coverage) {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
+    Profile profile = Profile.draw(scheduler);
+    profile = profile.withFaults(IDLE_TIME_FACTOR * profile.faultIntervalNs(), profile.faults());
+    try (Simulation simulation = new Simulation(scheduler, profile, coverage, IDLE_THINK_TIME_NS)) {
+      simulation.faults.startRandomFaults();
+      scheduler.runFor(IDLE_TIME_FACTOR * FAULT_PHASE_NS);
+      simulation.startConsumers();
+      simulation.healAndCheck();
+    }
   }
-}
 
-void healAndCheck() {
+  void healAndCheck() {
     faults.healCluster();
     consumers.forEach(SimulatedConsumer::stopDisruptions);
     clients.stopLoad();

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.raftgraph.cli.Main;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -92,11 +89,8 @@ class BenchmarkCommandsIT {
   }
 
   private static String runCommand(String commandLine, int expectedExitCode) {
-    StringWriter output = new StringWriter();
-    StringWriter errorOutput = new StringWriter();
-    int exitCode =
-        Main.execute(new PrintWriter(output), new PrintWriter(errorOutput), commandLine.split(" "));
-    assertThat(exitCode).as("%s%s", errorOutput, output).isEqualTo(expectedExitCode);
-    return output.toString();
+    CommandResult result = CommandResult.run(commandLine.split(" "));
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(expectedExitCode);
+    return result.output();
   }
 }

@@ -115,10 +115,7 @@ public final class BlockingCluster implements AutoCloseable {
 
   /** Drops all messages between {@code nodeId} and the other nodes. */
   public void isolateNode(int nodeId) {
-    for (Machine other : cluster.getOtherMachines(cluster.getMachine(nodeId))) {
-      linkRepairs.add(cluster.network.cutLink(nodeId, other.nodeId));
-      linkRepairs.add(cluster.network.cutLink(other.nodeId, nodeId));
-    }
+    linkRepairs.add(cluster.network.isolateMachine(cluster.getMachine(nodeId)));
   }
 
   /** Runs {@code admin force-leader}, which may lose committed entries of {@code shard}. */

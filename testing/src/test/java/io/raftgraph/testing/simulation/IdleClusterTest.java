@@ -1,32 +1,36 @@
 package io.raftgraph.testing.simulation;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import io.raftgraph.protocol.v1.Consistency;
-import java.time.Duration;
-import io.raftgraph.protocol.v1.GetRequest;
-import io.raftgraph.protocol.v1.GetResponse;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.raftgraph.client.Mutations;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.raftgraph.engine.retention.RetentionFloor;
-import org.junit.jupiter.api.Test;
-import io.raftgraph.protocol.v1.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.raftgraph.testing.simulation.BlockingCluster.NODE_COUNT;
 import static io.raftgraph.testing.simulation.BlockingCluster.SHARD_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bounds of an active cluster also hold when its groups are quiescent and its timers deferred. */
+/**
+ * The bounds of an active cluster also hold when its groups are quiescent and its timers deferred.
+ */
 class IdleClusterTest {
   private static final int SHARD = 0;
   private static final VertexId VERTEX = BlockingCluster.findVertex("account", SHARD);
-  private static final GetRequest FOLLOWER_READ = GetRequest.newBuilder().setVertex(VERTEX).setConsistency(Consistency.FOLLOWER).build();
+  private static final GetRequest FOLLOWER_READ =
+      GetRequest.newBuilder().setVertex(VERTEX).setConsistency(Consistency.FOLLOWER).build();
 
-  private final BlockingCluster cluster = new BlockingCluster(1, Map.of("log.retention.time", "10m"));
+  private final BlockingCluster cluster =
+      new BlockingCluster(1, Map.of("log.retention.time", "10m"));
   private int leaderId;
   private int followerId;
 
@@ -40,7 +44,9 @@ class IdleClusterTest {
   }
 
   @AfterEach
-  void closeCluster() { cluster.close(); }
+  void closeCluster() {
+    cluster.close();
+  }
 
   @Test
   void backgroundWorkDoesNotActivateANode() {
@@ -77,19 +83,24 @@ class IdleClusterTest {
   void isolatedFollowerStillAnswersAndReportsItsLag() {
     cluster.isolateNode(followerId);
 
-    assertThat(cluster.call(followerId, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs()).isBetween(1000L, 2400L);
+    assertThat(
+            cluster.call(followerId, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs())
+        .isBetween(1000L, 2400L);
   }
 
   @Test
   void changesExpireWithoutFurtherRequests() {
     cluster.runFor(Duration.ofSeconds(570));
-    assertThat(RetentionFloor.read(cluster.getReplica(leaderId, SHARD).getState()).sequence()).isOne();
+    assertThat(RetentionFloor.read(cluster.getReplica(leaderId, SHARD).getState()).sequence())
+        .isOne();
 
     cluster.runFor(Duration.ofSeconds(20));
-    assertThat(RetentionFloor.read(cluster.getReplica(leaderId, SHARD).getState()).sequence()).isEqualTo(2);
+    assertThat(RetentionFloor.read(cluster.getReplica(leaderId, SHARD).getState()).sequence())
+        .isEqualTo(2);
   }
 
   private boolean isClusterIdle() {
-    return IntStream.rangeClosed(1, NODE_COUNT).allMatch(nodeId -> cluster.getReplica(nodeId, SHARD).getLoop().isNodeIdle());
+    return IntStream.rangeClosed(1, NODE_COUNT)
+        .allMatch(nodeId -> cluster.getReplica(nodeId, SHARD).getLoop().isNodeIdle());
   }
 }

@@ -22,7 +22,8 @@ class SimulationTest {
     }
     assertThat(coverage)
         .containsKeys(
-            "fault.in_idle_cluster", "override.accepted",
+            "fault.in_idle_cluster",
+            "override.accepted",
             "raft.configuration_changes",
             "raftgraph.checkpoints.recycled.files",
             "raftgraph.repair.backfilled.segments",

@@ -75,7 +75,7 @@ class StreamFailureTest {
     putVertex("saved");
     scheduler.runFor(SECOND_NS);
 
-    Runnable heal = isolate(leader);
+    Runnable heal = cluster.network.isolateMachine(leader);
     assertThat(callNode(leader, createWrite("uncommitted", ""))).isInstanceOf(ErrorDetail.class);
     RaftNode raft = leader.process.findReplica(0).getRaft();
     assertThat(raft.lastIndex()).isGreaterThan(raft.commitIndex());
@@ -97,7 +97,7 @@ class StreamFailureTest {
   void isolatedFollowerEndsItsStream() {
     RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
 
-    isolate(follower);
+    cluster.network.isolateMachine(follower);
 
     assertThat(scheduler.runUntil(() -> subscriber.isClosed, 6 * SECOND_NS)).isTrue();
     assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -229,7 +229,7 @@ class StreamFailureTest {
   @Test
   void streamContinuesWhileItsReplicaInstallsASnapshot() {
     RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
-    Runnable heal = isolate(follower);
+    Runnable heal = cluster.network.isolateMachine(follower);
     writeHistory(40);
     scheduler.runFor(SECOND_NS / 2);
 
@@ -246,7 +246,7 @@ class StreamFailureTest {
     putVertex("before");
     runUntil(() -> subscriber.getSequence() == 1);
     String token = subscriber.getToken();
-    Runnable heal = isolate(follower);
+    Runnable heal = cluster.network.isolateMachine(follower);
     writeHistory(40);
     scheduler.runFor(SECOND_NS / 2);
     heal.run();
@@ -339,16 +339,6 @@ class StreamFailureTest {
     RecordingSubscriber subscriber = new RecordingSubscriber(machine, request.setFollow(false));
     runUntil(() -> subscriber.isClosed);
     return subscriber;
-  }
-
-  /** Cuts all links of {@code machine}, and returns the action that heals them. */
-  private Runnable isolate(Machine machine) {
-    List<Runnable> heals = new ArrayList<>();
-    for (Machine other : cluster.getOtherMachines(machine)) {
-      heals.add(cluster.network.cutLink(machine.nodeId, other.nodeId));
-      heals.add(cluster.network.cutLink(other.nodeId, machine.nodeId));
-    }
-    return () -> heals.forEach(Runnable::run);
   }
 
   /** Updates one vertex, so that the log is much larger than the snapshot. */

@@ -16,7 +16,6 @@ import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.process.TestCluster;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,34 +27,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Deletion and expiry, and the agreement of edge halves while nodes fail. */
-class LifecycleIT {
-  private static TestCluster cluster;
-  private static RaftGraphClient client;
-  private static GraphFixture graph;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory);
-    client = cluster.getClient();
-    graph = new GraphFixture(cluster);
-  }
+class LifecycleIT extends SharedClusterBase {
+  private final RaftGraphClient client = cluster.getClient();
 
   @AfterEach
   void verifyCluster() {
     cluster.awaitComplete();
     graph.verifyCluster();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @Test

@@ -17,31 +17,14 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.process.TestCluster;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Expiry, deletion and erasure have the same effect through each interface. */
-class LifecycleInterfacesIT {
-  private static TestCluster cluster;
-  private static GraphFixture graph;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory);
-    graph = new GraphFixture(cluster);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
+class LifecycleInterfacesIT extends SharedClusterBase {
 
   @ParameterizedTest
   @EnumSource

@@ -19,26 +19,11 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The documented behaviour of write requests in a healthy cluster. */
-class WriteIT {
-  private static TestCluster cluster;
-  private static GraphFixture graph;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory);
-    graph = new GraphFixture(cluster);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
-  }
+class WriteIT extends SharedClusterBase {
 
   @Test
   void repeatedRequestTakesEffectOnceAndAnotherBodyIsRefused() {
