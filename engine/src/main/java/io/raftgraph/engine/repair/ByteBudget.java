@@ -47,7 +47,9 @@ final class ByteBudget {
 
   /** Runs {@code transfer} on {@code loop} when the budget allows {@code byteCount} more bytes. */
   void schedule(EngineLoop loop, long byteCount, Runnable transfer) {
-    long delayNs = reserve(byteCount, loop.getNowNs());
+    reserve(byteCount, loop.getNowNs());
+    // The delay includes these bytes, or a whole transfer would end one chunk ahead of the rate.
+    long delayNs = getDelayNs(loop.getNowNs());
     if (delayNs == 0) {
       transfer.run();
     } else {

@@ -33,12 +33,15 @@ public final class EngineLoop implements Executor {
 
   private static final long MAX_TIME_AFTER_OUTPUT_NS = TimeUnit.MICROSECONDS.toNanos(700);
 
-  /** After this many cycles with a backlog of reads, each gives them {@link #TASK_TIME_INCREMENT_NS} more. Longer cycles cost less per request. */
-private static final int MIN_BACKLOG_CYCLES = 3;
+  /**
+   * After this many cycles with a backlog of reads, each gives them {@link #TASK_TIME_INCREMENT_NS}
+   * more. Longer cycles cost less per request.
+   */
+  private static final int MIN_BACKLOG_CYCLES = 3;
 
-private static final int MAX_BACKLOG_CYCLES = 11;
+  private static final int MAX_BACKLOG_CYCLES = 11;
 
-private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
+  private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final Node node;
@@ -58,7 +61,8 @@ private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private final ShardCalls calls;
   private long nowNs;
   private long wallTimeMs;
-  private long extraTaskTimeNs; private int backlogCycleCount;
+  private long extraTaskTimeNs;
+  private int backlogCycleCount;
 
   EngineLoop(Node node, int index, Topology topology) {
     this.node = node;
@@ -267,7 +271,11 @@ private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   /** The rest of {@link #runCycle}. */
   public long endCycle() {
     try {
-      runAfterOutputTasks(); backlogCycleCount = Math.clamp(backlogCycleCount + (afterOutputTasks.isEmpty() ? -1L : 1L), 0, MAX_BACKLOG_CYCLES); messenger.flushToLoops();
+      runAfterOutputTasks();
+      backlogCycleCount =
+          Math.clamp(
+              backlogCycleCount + (afterOutputTasks.isEmpty() ? -1L : 1L), 0, MAX_BACKLOG_CYCLES);
+      messenger.flushToLoops();
     } catch (RuntimeException | Error e) {
       platform.halt(e);
     }
@@ -314,10 +322,13 @@ private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
       return;
     }
     refreshClock();
-    long endNs = nowNs + MAX_TIME_AFTER_OUTPUT_NS + Math.max(0, backlogCycleCount - MIN_BACKLOG_CYCLES) * TASK_TIME_INCREMENT_NS;
+    long endNs =
+        nowNs
+            + MAX_TIME_AFTER_OUTPUT_NS
+            + Math.max(0, backlogCycleCount - MIN_BACKLOG_CYCLES) * TASK_TIME_INCREMENT_NS;
     for (int count = 1; !afterOutputTasks.isEmpty() && count < MAX_TASKS_PER_CYCLE; count++) {
       afterOutputTasks.remove().run();
-      if ( platform.getMonotonicTimeNs() > endNs) {
+      if (platform.getMonotonicTimeNs() > endNs) {
         break;
       }
     }
