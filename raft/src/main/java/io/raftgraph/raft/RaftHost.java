@@ -71,6 +71,12 @@ public interface RaftHost {
   void applyEntry(Entry entry);
 
   /**
+   * Asked of a current follower before each {@link #applyEntry}. If it returns true, the entry
+   * waits for a later event.
+   */
+  boolean postponeApply();
+
+  /**
    * Reports a change of term, leader, {@link RaftNode#role}, {@link RaftNode#isLeaderReady} or
    * {@link RaftNode#configuration}, and the start or end of a leadership transfer. A loss of
    * leadership is reported before any later entry is applied.

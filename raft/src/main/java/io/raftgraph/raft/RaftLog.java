@@ -146,9 +146,13 @@ final class RaftLog {
     }
   }
 
+  boolean hasApplicableEntry() {
+    return appliedIndex < Math.min(commitIndex, durableIndex);
+  }
+
   /** Marks the next committed and durable entry as applied and returns it, if there is one. */
   @Nullable Entry pollApplicableEntry() {
-    if (appliedIndex >= Math.min(commitIndex, durableIndex)) {
+    if (!hasApplicableEntry()) {
       return null;
     }
     Entry entry = getEntry(++appliedIndex);

@@ -16,6 +16,7 @@ final class TestReplica implements RaftHost {
   final RaftNode node;
   final Map<Integer, Long> nodeHeartbeatTimesNs = new HashMap<>();
   boolean diskStalled;
+  boolean postponesApply;
   boolean historyReplaced;
   int confirmedReadCount;
   int repairCount;
@@ -34,6 +35,11 @@ final class TestReplica implements RaftHost {
     this.nodeId = nodeId;
     this.disk = disk;
     node = new RaftNode(nodeId, cluster.options, this, cluster.random, disk.toStoredState());
+  }
+
+  @Override
+  public boolean postponeApply() {
+    return postponesApply;
   }
 
   void startRead() {

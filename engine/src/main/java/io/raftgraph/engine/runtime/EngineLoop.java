@@ -57,6 +57,7 @@ public final class EngineLoop implements Executor {
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
+  private final SpareTimeTasks spareTimeTasks = new SpareTimeTasks(this);
   private final Messenger messenger;
   private final ShardCalls calls;
   private long nowNs;
@@ -114,6 +115,10 @@ public final class EngineLoop implements Executor {
 
   public Messenger getMessenger() {
     return messenger;
+  }
+
+  public SpareTimeTasks getSpareTimeTasks() {
+    return spareTimeTasks;
   }
 
   public ShardCalls getCalls() {
@@ -258,6 +263,7 @@ public final class EngineLoop implements Executor {
         nextCycleTasks.remove().run();
       }
       runSubmittedTasks();
+      spareTimeTasks.runOverdueTasks();
       timers.runExpired(nowNs);
       if (getRepeatingDeadlineNs() <= nowNs) {
         repeatingTimers.runExpired(nowNs);
@@ -286,7 +292,8 @@ public final class EngineLoop implements Executor {
       return 1;
     }
     long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
-    return Math.clamp(deadlineNs - nowNs, 0, MAX_IDLE_NS);
+    return Math.clamp(
+        Math.min(deadlineNs, spareTimeTasks.getNextDeadlineNs()) - nowNs, 0, MAX_IDLE_NS);
   }
 
   private long getRepeatingDeadlineNs() {

@@ -241,6 +241,8 @@ public final class Replica {
       waiter.onReady();
     } else {
       appliedWaiters.add(index, deadlineNs, waiter);
+      // A follower applies the entries that it has postponed.
+      requestFlush();
     }
   }
 
@@ -335,6 +337,10 @@ public final class Replica {
       quarantine(e);
       return false;
     }
+  }
+
+  boolean hasAppliedWaiters() {
+    return !appliedWaiters.isEmpty();
   }
 
   boolean hasWaitingWork() {

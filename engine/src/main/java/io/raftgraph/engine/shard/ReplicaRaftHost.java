@@ -22,6 +22,9 @@ final class ReplicaRaftHost implements RaftHost {
   private final EngineLoop loop;
   private final ShardLog log;
   private final PeerLiveness liveness;
+  private final Runnable applyTask = this::applyPostponedEntries;
+  private boolean isApplyPostponed;
+  private boolean isApplyDue;
   private long writtenPosition;
   private long durablePosition;
 
@@ -147,6 +150,25 @@ final class ReplicaRaftHost implements RaftHost {
       replicas.getCommitLatency().addSample(loop.getNowNs() - sampleStartNs);
     }
     replica.applyEntry(entry);
+  }
+
+  @Override
+  public boolean postponeApply() {
+    if (isApplyDue || replica.hasAppliedWaiters() || replica.isMetadataGroup()) {
+      return false;
+    }
+    if (!isApplyPostponed && loop.getNode().getPlatform().isBusy()) {
+      isApplyPostponed = true;
+      loop.getSpareTimeTasks().addTask(applyTask);
+    }
+    return isApplyPostponed;
+  }
+
+  private void applyPostponedEntries() {
+    isApplyPostponed = false;
+    isApplyDue = true;
+    replica.getRaft().flush();
+    isApplyDue = false;
   }
 
   @Override

@@ -16,6 +16,7 @@ final class LingerTimer {
   private final EngineLoop loop;
   private final ArrayDeque<Subscription> dueSubscriptions = new ArrayDeque<>();
   private final Runnable task = this::runSubscriptions;
+  private final Runnable timerTask = this::onTimer;
   private long earliestRunNs;
   private boolean isScheduled;
 
@@ -39,7 +40,15 @@ final class LingerTimer {
     if (earliestRunNs <= loop.getNowNs()) {
       loop.runAtCycleEnd(task);
     } else {
-      loop.schedule(earliestRunNs - loop.getNowNs(), task);
+      loop.schedule(earliestRunNs - loop.getNowNs(), timerTask);
+    }
+  }
+
+  private void onTimer() {
+    if (loop.getNode().getPlatform().isBusy()) {
+      loop.getSpareTimeTasks().addTask(task);
+    } else {
+      runSubscriptions();
     }
   }
 

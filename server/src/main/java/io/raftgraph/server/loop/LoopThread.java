@@ -143,11 +143,11 @@ public final class LoopThread extends FastThreadLocalThread {
       delayNs -= startNs - endNs;
       isBusy = pacer.isBusy(startNs);
       ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
-      delayNs = runCycle();
+      delayNs = runCycle(startNs);
     }
   }
 
-  private long runCycle() {
+  private long runCycle(long startNs) {
     if (wakeRequested) {
       wakeRequested = false;
     }
@@ -157,6 +157,12 @@ public final class LoopThread extends FastThreadLocalThread {
     }
     flushClients();
     long delayNs = engine == null ? UNATTACHED_POLL_NS : engine.endCycle();
+    while (engine != null
+        && delayNs > 0
+        && pacer.getSpareNs(startNs, System.nanoTime(), 1) >= 0
+        && engine.getSpareTimeTasks().runNextTask()) {
+      delayNs = 1;
+    }
     if (!isBusy) {
       flushClients();
     }
