@@ -16,12 +16,8 @@ public final class ClassPreloader {
 
   private ClassPreloader() {}
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   public static void startPreloading() {
-    Thread.ofPlatform()
-        .name("class-preloader")
-        .daemon()
-        .priority(Thread.MIN_PRIORITY)
+    ThreadScheduling.createLowPriorityBuilder().name("class-preloader")
         .start(ClassPreloader::initializeClasses);
   }
 

@@ -33,12 +33,8 @@ final class HeapWarmUp {
 
   private HeapWarmUp() {}
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   static Thread start(BooleanSupplier isCatchingUp) {
-    return Thread.ofPlatform()
-        .name("heap-warm-up")
-        .daemon()
-        .priority(Thread.MIN_PRIORITY)
+    return ThreadScheduling.createLowPriorityBuilder().name("heap-warm-up")
         .start(() -> growHeap(isCatchingUp));
   }
 

@@ -174,12 +174,8 @@ public final class NodeServer {
    * A new cluster is idle until its first import, which then saturates the CPUs and starves the
    * compiler. Nodes that share their CPUs skip this. See journal/import.md.
    */
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   private static void startWriteWarmUp() {
-    Thread.ofPlatform()
-        .name("write-warm-up")
-        .daemon()
-        .priority(Thread.MIN_PRIORITY)
+    ThreadScheduling.createLowPriorityBuilder().name("write-warm-up")
         .start(WriteWarmUp::runRounds);
   }
 }

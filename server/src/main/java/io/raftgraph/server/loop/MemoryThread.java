@@ -12,13 +12,9 @@ public final class MemoryThread {
 
   private MemoryThread() {}
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   public static void start() {
     Thread thread =
-        Thread.ofPlatform()
-            .name("memory")
-            .daemon()
-            .priority(Thread.MIN_PRIORITY)
+        ThreadScheduling.createLowPriorityBuilder().name("memory")
             .start(MemoryThread::maintainPool);
     BlockPool.SHARED.setSlabListener(() -> LockSupport.unpark(thread));
   }

@@ -24,6 +24,12 @@ public final class ThreadScheduling {
 
   private ThreadScheduling() {}
 
+  /** Returns a builder of daemon threads that yield to the event loops; see conf/jvm.options. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  public static Thread.Builder createLowPriorityBuilder() {
+    return Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY);
+  }
+
   /**
    * Binds the calling thread to its allowed CPU number {@code index}, if exactly {@code cpuCount}
    * CPUs are allowed.
