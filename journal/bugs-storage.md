@@ -9,3 +9,4 @@
 | The independent check of the promises: a flipped bit in one replica's segment | Two-minute-old tokens expired on all replicas, which then deleted their intact history | Recovery restarted the log at the snapshot with time 0. As leader, that replica took everything before it for expired | The time is restored from the snapshot (`BadDiskIT`) |
 | `RepairIT`, once in seven runs | A restarted receiver did not resume its snapshot | Probably the periodic cleanup, which could delete the partial file before the leader's repair request arrived. The run's logs were not kept | Clean up only after catching up with a leader |
 | Reading the code | A long transfer could lose its snapshot | A checkpoint reused the file of a superseded snapshot that the transfer held open | Pinned files are not reused |
+| `LogDamageTest`, on other schedules | One damaged disk cost retained history | A former leader installed a snapshot and discarded its WAL tail, the only intact copy. Its peers were already in the next term, which proved nothing about that tail, or offered a log that was partial or damaged | Manifests name a segment boundary of each term. A proven tail is applied, and the segments are synced, before any snapshot |

@@ -4,7 +4,8 @@
 
 A replica of 9.4M edges that missed 940,000 writes should be back in 3 s, five times faster than by entry replay, with
 live p99 at most 1.5 times steady and at most 25% of the bytes from the leader. The first design, below, met only
-the last target. [The second](#the-second-design-apply-on-demand) and [the third](#the-third-design-whole-ranges) follow it.
+the last target. [The second](#the-second-design-apply-on-demand) and [the third](#the-third-design-whole-ranges) follow it,
+and then [a profile of the third](#a-profile-of-the-third-design).
 
 ## Design
 
@@ -257,3 +258,78 @@ with 9% of the bytes from leaders and a p99 ratio of 1.66. No run had a violatio
 
 **For a node, the limit is still the receiver's CPU.** For one replica, the estimates make the sending budget the largest part;
 that run was not profiled. A higher initial rate was not tried, because live latency has no slack.
+
+## A profile of the third design
+
+The experiments restored a saved data directory for each trial, with temporary timers, on the 32-core machine. They are single
+trials on a noisy host: the unchanged code took 0.73 to 1.0 s from open to current, and once 2.0 s.
+
+### The sending budget was not the limit
+
+Wrong guess: the ramp. With the budget held at 1 GiB/s, a replica took 0.98 s against 1.00 s. The receiver's four cores are the limit.
+Its CPU time for 180 MB, from the last profile:
+
+| Part | ms |
+|---|--:|
+| The compilers | 870 |
+| First touches of about 100 huge pages for the backlog and the outcomes | About 740, estimated |
+| Decoding | 510 |
+| The shard's loop: receiving, accepting, and live messages | 460 |
+| Writing segments | 160 |
+
+The profiler shows only 200 ms for those page faults, probably because it gets no timer signals while the host maps a page. A script
+measured 3.7 ms per MB in huge pages, and 0.65 ms in small ones, which were probably still mapped by the host.
+
+| Change, in this order | Open to current, s | Its own effect | Kept |
+|---|--:|---|---|
+| Background threads sort mutations into 256 partitions instead of 1,024 on the loop; outcome buffers are reused; the class archive's training includes a repair | 0.75, 0.87 | Partitioning on the loop: from 110-180 to 45 ms, for 35 ms of sorting | Yes |
+| The arrays of ranges are reused. That needed no reference counts, because they become free in log order | 0.68, 0.81, 1.26 | Removes 40-90 ms of heap growth from the loop | Yes |
+| The dictionary of a packed entry is reused | 0.67, 0.75 | Building it had taken a tenth of a node's decoding | Yes |
+| One thread, not all, faults in a missing huge page | 0.78, 0.85 | None measured | Yes |
+| Windows of 32 to 64 requests | 0.78 to 1.04 | More threads meet cold code at once | No |
+| Chunks of 1 MiB | 0.80 | | No |
+| Decoding at normal priority; compilers at normal or lower priority; fewer compilers; the first tier only | 0.79 to 1.03 | | No |
+| Paced loops on the receiver, as on a busy node | 0.75, 0.93 | | No |
+| Small pages for all native memory | 0.63, 0.73 against 0.92, 0.89, alternating | | No: the delta reuses the backlog's blocks and needs huge pages, and the gain probably needs fragmented free memory |
+
+Small pages for the backlog alone are the most promising untried change. Faulting in memory before the replica opens was not built:
+it would mostly move the work out of the measured interval.
+
+### What delays live writes
+
+| Cause, from timers around file operations and loop cycles | Change |
+|---|---|
+| WAL writes of the other nodes took 1.2 ms behind each direct write of 2 MiB | 512 KiB. With 256 KiB no slow write remained in one trial, but the writer was busy for 480 instead of 390 ms |
+| Recovery read its uncached WAL with 8 MiB of read-ahead, which delayed their WAL writes by up to 4 ms | Direct reads of 256 KiB. They take 50 ms longer for a full WAL, so segments are now verified meanwhile |
+| Loop cycles of 2 to 5 ms on the other nodes, for 0.3 s after the follower returns | None |
+| A third WAL on the shared disk, which the baseline lacks | None |
+| The returning node's checkpoint, which starts when its backlog ends | None |
+
+### Results
+
+`raftgraph bench repair --nodes 3 --shards 1 --rate 1000 --consumers 5 --scenario replica --method peers,replay` on an otherwise idle 32-core
+machine, commits alternating; the earlier commit ran only `peers`. The later one also has a faster store. No run had a violation.
+
+| | Open to current, s | Launch to current, s | Then backlog, s | Write p99 before, ms | During, ms | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| ccd0378, all peers | 0.73, 0.71, 0.71 | 3.2, 3.1, 2.9 | 4.8, 5.1, 4.8 | 1.8, 2.7, 3.2 | 3.6, 3.7, 4.5 | 1.96, 1.41, 1.61 |
+| c04eb4b, all peers | 0.67, 1.15, 1.12 | 2.9, 2.2, 2.1 | 2.9, 1.7, 1.6 | 2.2, 2.2, 1.9 | 4.8, 4.5, 7.1 | 2.19, 2.03, 3.76 |
+| c04eb4b, replay | 2.30, 2.23, 2.48 | 3.8, 3.7, 3.9 | 0.6, 0.6, 0.5 | 1.8, 2.0, 2.0 | 3.8, 3.2, 4.2 | 2.07, 1.73, 2.28 |
+
+The ratio is the worse of writes and checks. Leaders sent 11 to 13% of the bytes.
+
+**Both targets are missed by more than before.** Repair is 3.4, 1.9 and 2.2 times faster than replay. Replay became faster too, and in the
+last two runs the replica opened after 1.0 instead of 2.3 s. Probably its smaller checkpoint had finished before the kill, so that
+it had no log of its own to warm up on. The p99 window is half as long, so each stall counts twice; whether that explains the
+whole rise was not determined. Copying from the leader only, and a rack, were not measured again.
+
+A run with six full replicas was stopped by a time limit before its report. By its log, they were repaired 5.0 s after the first
+opened. Six replicas of only 500,000 edges that missed 1.1 GB, at 5,000 payments/s and without checkpoints, took 5.1 s, and 6.3 s under a
+profiler, with p99 ratios of 1.34 and 1.32 against the 3 s before.
+
+### A saturated source
+
+Reads queue on a busy loop before commits do, so a source now also halves its rate while a loop uses over 85% of its CPU. That was not
+measured by itself. In one passing run of `bench payments --profile box --rate 80000 --scale 0.01 --duration 70s --warm-up 15s`, a
+source sent 236 MB in 5.6 s, with a limit mostly between 53 and 92 MiB/s. The rack was current after 8.7 s, but check p99.9 stayed at
+26 to 52 ms, against about 18 ms before, until 22 s after the restart. So the transfer does not explain the later part of that period.

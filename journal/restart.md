@@ -71,3 +71,16 @@ step, because a node should not start other listeners by itself. `bench payments
 | Six full replicas, with 973,000 entries after their snapshots | 5.1 |
 
 The target of 5 s is narrowly missed, in one run.
+
+## Reused memory
+
+The loader now [reuses the arrays of its ranges](repair.md#a-profile-of-the-third-design), segments are verified while the WAL is
+read, and the class archive's training restarts a node. These were not measured apart.
+
+| Replicas | Launch to current, s |
+|---|--:|
+| One full replica with 52,000 entries after its snapshot, ccd0378 | 2.5, 2.4, 2.3 |
+| The same with 84,000 entries, c04eb4b, alternating with the row above | 2.1, 2.4, 2.3 |
+| Six replicas with small snapshots and 1.1 GB of log after them: not in the page cache; cached, under a profiler | 4.1; 3.9 |
+
+Six full replicas were not measured again, so the target remains unconfirmed.

@@ -1,6 +1,7 @@
 package io.raftgraph.server;
 
 import com.google.common.reflect.ClassPath;
+import io.raftgraph.server.loop.ThreadScheduling;
 import java.io.IOException;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,8 @@ public final class ClassPreloader {
   private ClassPreloader() {}
 
   public static void startPreloading() {
-    ThreadScheduling.createLowPriorityBuilder().name("class-preloader")
+    ThreadScheduling.createLowPriorityBuilder()
+        .name("class-preloader")
         .start(ClassPreloader::initializeClasses);
   }
 

@@ -1,6 +1,7 @@
 package io.raftgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.raftgraph.server.loop.ThreadScheduling;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,8 @@ final class HeapWarmUp {
   private HeapWarmUp() {}
 
   static Thread start(BooleanSupplier isCatchingUp) {
-    return ThreadScheduling.createLowPriorityBuilder().name("heap-warm-up")
+    return ThreadScheduling.createLowPriorityBuilder()
+        .name("heap-warm-up")
         .start(() -> growHeap(isCatchingUp));
   }
 

@@ -20,6 +20,7 @@ import io.raftgraph.server.http.HttpServer;
 import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.metrics.ConsumerGroupMetrics;
 import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
@@ -175,7 +176,6 @@ public final class NodeServer {
    * compiler. Nodes that share their CPUs skip this. See journal/import.md.
    */
   private static void startWriteWarmUp() {
-    ThreadScheduling.createLowPriorityBuilder().name("write-warm-up")
-        .start(WriteWarmUp::runRounds);
+    ThreadScheduling.createLowPriorityBuilder().name("write-warm-up").start(WriteWarmUp::runRounds);
   }
 }

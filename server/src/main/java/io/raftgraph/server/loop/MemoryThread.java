@@ -14,7 +14,8 @@ public final class MemoryThread {
 
   public static void start() {
     Thread thread =
-        ThreadScheduling.createLowPriorityBuilder().name("memory")
+        ThreadScheduling.createLowPriorityBuilder()
+            .name("memory")
             .start(MemoryThread::maintainPool);
     BlockPool.SHARED.setSlabListener(() -> LockSupport.unpark(thread));
   }
