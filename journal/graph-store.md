@@ -5,7 +5,7 @@
 A replica must hold an edge (both halves) in 128 B, read a list of 20 edges in about 1 µs, change one
 edge of a vertex with 5M edges in O(log n), and write the same snapshot bytes as its peers.
 
-Later work is in [store-cpu.md](store-cpu.md) and [checkpoint-latency.md](checkpoint-latency.md).
+Later work is in [store-cpu.md](store-cpu.md), [replica-memory.md](replica-memory.md) and [checkpoint-latency.md](checkpoint-latency.md).
 
 Figures are from the former `GraphStoreBenchmark` (one thread, the benchmark's edge mix) on AMD EPYC VMs. The
 32-vCPU machine was shared, and repeated runs there differ by up to 50%.

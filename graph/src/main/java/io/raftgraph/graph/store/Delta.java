@@ -177,13 +177,13 @@ final class Delta {
     UnsafeApi.putLong(node + ROW_VERSION, version);
   }
 
-  /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}. */
-  void insertEdge(ListId list, long likelyNode, EdgeRecord record, CacheLineLoader loader) {
+  /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}, and {@code likelyBlock} is NULL or a block of that node. */
+  void insertEdge(ListId list, long likelyNode, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
     long node =
         likelyNode != NULL && list.hasName(likelyNode + LIST_NAME)
             ? likelyNode
             : findOrCreateList(list);
-    records.insert(node, record, loader);
+    records.insert(node, node == likelyNode ? likelyBlock : NULL, record, loader);
     edgeCountChanges[list.getDirectionOrdinal()]++;
   }
 
@@ -204,7 +204,7 @@ final class Delta {
       UnsafeApi.putInt(node + LIST_TOMBSTONES, nodes.allocateNode(RecordSets.SET_BYTES));
     }
     long set = getTombstoneSet(node);
-    tombstones.insert(set, position, loader);
+    tombstones.insert(set, NULL, position, loader);
     // The copy saves a read of the degree one cache miss.
     UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(set));
     edgeCountChanges[list.getDirectionOrdinal()]--;

@@ -42,7 +42,8 @@ public final class EdgeRun implements PropertySource {
 
   private int recordOffset;
   private int neighborKeyOffset;
-  private int keyOffset;
+  private int neighborKeyBytes;
+private int keyOffset;
   private int recordEnd;
   private long timestampMs;
   private long sum;
@@ -95,14 +96,14 @@ public final class EdgeRun implements PropertySource {
     neighborKeyOffset = neighborOffset;
     keyOffset = KeyCodec.skipKey(array, neighborOffset);
     recordEnd = offset + 1 + (byte) word;
-    timestampMs = EdgeRecord.decodeTimestamp(word);
+    neighborKeyBytes = keyBytes;
     return true;
   }
 
   /** Writes the encoded id of the neighbor after its length. */
   public int writeNeighbor(byte[] target, int offset) {
     Objects.checkIndex(offset, target.length - MAX_FIELD_BYTES);
-    int keyBytes = KeyCodec.getLength(array, neighborKeyOffset);
+    int keyBytes = neighborKeyBytes;
     int lengthOffset =
         ShortRanges.copyUnchecked(neighborPrefix, 0, neighborPrefixBytes, target, offset + 1);
     UnsafeApi.putByte(target, ARRAY_BASE + offset, (byte) (neighborPrefixBytes + 1 + keyBytes));
@@ -196,12 +197,12 @@ public final class EdgeRun implements PropertySource {
   }
 
   /**
-   * Returns -1 unless the record at {@code offset}, which starts with {@code word}, is in the run.
+   * Returns -1 unless the record at {@code offset}, which starts with {@code word}, is in the run. Sets {@link #timestampMs}.
    */
   private int findNeighborKey(int offset, long word) {
-    if (!EdgeRecord.hasShortHead(word)
-        || offset + (byte) word >= batchEnd
-        || EdgeRecord.decodeTimestamp(word) <= excludedMs) {
+    long nextMs = EdgeRecord.decodeTimestamp(word);
+timestampMs = nextMs;
+if (!EdgeRecord.hasShortHead(word) || offset + (byte) word >= batchEnd || nextMs <= excludedMs) {
       return -1;
     }
     int symbolOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);

@@ -21,7 +21,7 @@ import org.agrona.UnsafeApi;
  * Conversions work on words of eight characters, with the first in the low bits.
  */
 final class KeyCodec {
-  private static final int BYTES = 0;
+  // The high two bits of a header are its alphabet. Alphabet 0 has all bytes.
   private static final int HEXADECIMAL = 1;
   private static final int BASE64 = 2;
   private static final int ASCII = 3;
@@ -70,8 +70,8 @@ final class KeyCodec {
     int header = array[offset] & 0xFF;
     int alphabet = header >>> LENGTH_BITS;
     int length = getShortLength(header);
-    if (alphabet == BYTES || length > ShortRanges.MAX_BYTES) {
-      return decodeLongOrUnpackedKey(array, offset, target, targetOffset);
+    if (length > ShortRanges.MAX_BYTES) {
+      return decodeLongKey(array, offset, target, targetOffset);
     }
     unpackTwoWords(array, offset + 1, alphabet, target, targetOffset);
     return targetOffset + length;
@@ -116,7 +116,7 @@ final class KeyCodec {
     return Long.reverseBytes(unpackWord(word, alphabet) & getByteMask(remainingCount));
   }
 
-  private static int decodeLongOrUnpackedKey(
+  private static int decodeLongKey(
       byte[] array, int offset, byte[] target, int targetOffset) {
     int alphabet = (array[offset] & 0xFF) >>> LENGTH_BITS;
     int length = getLength(array, offset);

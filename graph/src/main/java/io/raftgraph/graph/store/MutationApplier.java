@@ -43,8 +43,7 @@ final class MutationApplier {
     while (offset < end) {
       int batchEnd = applier.prefetchBatch(store, array, offset, end);
       for (int edgeIndex = 0; offset < batchEnd; ) {
-        long node = array[offset] == SET_VERTEX ? NULL : applier.nodes[edgeIndex++];
-        offset = applier.applyMutation(store, array, offset, node);
+        offset = applier.applyMutation(store, array, offset, array[offset] == SET_VERTEX ? edgeIndex : edgeIndex++);
       }
     }
   }
@@ -82,27 +81,21 @@ final class MutationApplier {
   }
 
   private void loadBlocks(Delta delta, byte[] array, int edgeCount) {
-    int blockCount = 0;
     for (int index = 0; index < edgeCount; index++) {
-      if (nodes[index] == NULL) {
-        continue;
-      }
-      list.wrap(array, idOffsets[index]);
-      long block =
-          delta.records.addInsertionTargets(nodes[index], record.wrap(array, list.end()), loader);
-      if (block != NULL) {
-        blocks[blockCount++] = block;
-      }
-    }
+record.wrap(array, list.wrap(array, idOffsets[index]).end());
+blocks[index] = nodes[index] == NULL ? NULL : delta.records.addInsertionTargets(nodes[index], record, loader);
+}
     loader.loadAddresses();
-    for (int index = 0; index < blockCount; index++) {
-      RecordBlocks.addContent(blocks[index], RecordSets.MAX_BLOCK_BYTES, loader);
+    for (int index = 0; index < edgeCount; index++) {
+if (blocks[index] != NULL) {
+RecordBlocks.addContent(blocks[index], RecordSets.MAX_BLOCK_BYTES, loader);
+}
     }
     loader.loadAddresses();
   }
 
   /** Returns the offset of the next mutation. */
-  private int applyMutation(GraphStore store, byte[] array, int offset, long likelyNode) {
+  private int applyMutation(GraphStore store, byte[] array, int offset, int edgeIndex) {
     byte kind = array[offset];
     int bodyOffset = list.wrap(array, offset + 1).end();
     int end = Varints.skipDelimited(array, bodyOffset);
@@ -115,7 +108,7 @@ final class MutationApplier {
       removeExistingEdge(store);
     }
     if (kind != DELETE_EDGE) {
-      store.deltas[0].insertEdge(list, likelyNode, record, loader);
+      store.deltas[0].insertEdge(list, nodes[edgeIndex], blocks[edgeIndex], record, loader);
     }
     return end;
   }
