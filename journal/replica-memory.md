@@ -95,6 +95,22 @@ thousand payments. That gave the ratios below, two or three runs each, on a busy
 
 So a list that is read from the store costs about 6% more, and a tenth more if its keys cannot be packed. That is the price of the variable key layout.
 
+The cluster reads longer runs and applies smaller batches, and there the store became cheaper. These are percentages of server CPU, from async-profiler on all nodes of `box` for 7 s, at a steady
+70,000 payments/s and scale 0.01; one run each. At that scale nearly all edges are in deltas.
+
+| Part | Before | After |
+|---|--:|--:|
+| Applying mutations | 4.46 | 3.80 |
+| Encoding them | 1.35 | 1.41 |
+| Lookups of edges and endpoints | 1.31 | 1.16 |
+| Prefetching lists | 1.43 | 1.44 |
+| Sums over runs, now one loop | 0.37 | 0.25 |
+| Other decoding | 2.66 | 2.62 |
+| Total | 11.6 | 10.7 |
+
+Applying a backlog of 1.5M halves, as a restart does, took 337 to 542 ms before and 295 to 431 ms after, in twelve warm rounds each. A backlog arrives in hash order, which crowds the start of a
+sorted table, so a probe switches to binary search after 24 slots.
+
 These attempts were removed again:
 
 | Attempt | Result |

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.repair;
 
-import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;

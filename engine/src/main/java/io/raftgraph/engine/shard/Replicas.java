@@ -1,6 +1,5 @@
 package io.raftgraph.engine.shard;
 
-import static java.util.Objects.requireNonNull;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;

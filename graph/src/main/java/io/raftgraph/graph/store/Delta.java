@@ -177,8 +177,12 @@ final class Delta {
     UnsafeApi.putLong(node + ROW_VERSION, version);
   }
 
-  /** {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}, and {@code likelyBlock} is NULL or a block of that node. */
-  void insertEdge(ListId list, long likelyNode, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
+  /**
+   * {@code likelyNode} is an earlier result of {@link #addListNode} for {@code list}, and {@code
+   * likelyBlock} is NULL or a block of that node.
+   */
+  void insertEdge(
+      ListId list, long likelyNode, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
     long node =
         likelyNode != NULL && list.hasName(likelyNode + LIST_NAME)
             ? likelyNode

@@ -43,7 +43,7 @@ public final class EdgeRun implements PropertySource {
   private int recordOffset;
   private int neighborKeyOffset;
   private int neighborKeyBytes;
-private int keyOffset;
+  private int keyOffset;
   private int recordEnd;
   private long timestampMs;
   private long sum;
@@ -197,12 +197,15 @@ private int keyOffset;
   }
 
   /**
-   * Returns -1 unless the record at {@code offset}, which starts with {@code word}, is in the run. Sets {@link #timestampMs}.
+   * Returns -1 unless the record at {@code offset}, which starts with {@code word}, is in the run.
+   * Sets {@link #timestampMs}.
    */
   private int findNeighborKey(int offset, long word) {
     long nextMs = EdgeRecord.decodeTimestamp(word);
-timestampMs = nextMs;
-if (!EdgeRecord.hasShortHead(word) || offset + (byte) word >= batchEnd || nextMs <= excludedMs) {
+    timestampMs = nextMs;
+    if (!EdgeRecord.hasShortHead(word)
+        || offset + (byte) word >= batchEnd
+        || nextMs <= excludedMs) {
       return -1;
     }
     int symbolOffset = offset + 1 + Varints.getLength(word >>> Byte.SIZE);

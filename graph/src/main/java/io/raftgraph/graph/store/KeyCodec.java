@@ -116,8 +116,7 @@ final class KeyCodec {
     return Long.reverseBytes(unpackWord(word, alphabet) & getByteMask(remainingCount));
   }
 
-  private static int decodeLongKey(
-      byte[] array, int offset, byte[] target, int targetOffset) {
+  private static int decodeLongKey(byte[] array, int offset, byte[] target, int targetOffset) {
     int alphabet = (array[offset] & 0xFF) >>> LENGTH_BITS;
     int length = getLength(array, offset);
     int sourceOffset = getContentOffset(array, offset);

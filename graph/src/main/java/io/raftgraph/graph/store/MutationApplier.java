@@ -43,7 +43,9 @@ final class MutationApplier {
     while (offset < end) {
       int batchEnd = applier.prefetchBatch(store, array, offset, end);
       for (int edgeIndex = 0; offset < batchEnd; ) {
-        offset = applier.applyMutation(store, array, offset, array[offset] == SET_VERTEX ? edgeIndex : edgeIndex++);
+        offset =
+            applier.applyMutation(
+                store, array, offset, array[offset] == SET_VERTEX ? edgeIndex : edgeIndex++);
       }
     }
   }
@@ -82,14 +84,17 @@ final class MutationApplier {
 
   private void loadBlocks(Delta delta, byte[] array, int edgeCount) {
     for (int index = 0; index < edgeCount; index++) {
-record.wrap(array, list.wrap(array, idOffsets[index]).end());
-blocks[index] = nodes[index] == NULL ? NULL : delta.records.addInsertionTargets(nodes[index], record, loader);
-}
+      record.wrap(array, list.wrap(array, idOffsets[index]).end());
+      blocks[index] =
+          nodes[index] == NULL
+              ? NULL
+              : delta.records.addInsertionTargets(nodes[index], record, loader);
+    }
     loader.loadAddresses();
     for (int index = 0; index < edgeCount; index++) {
-if (blocks[index] != NULL) {
-RecordBlocks.addContent(blocks[index], RecordSets.MAX_BLOCK_BYTES, loader);
-}
+      if (blocks[index] != NULL) {
+        RecordBlocks.addContent(blocks[index], RecordSets.MAX_BLOCK_BYTES, loader);
+      }
     }
     loader.loadAddresses();
   }

@@ -141,17 +141,20 @@ final class RecordSets {
     return NULL;
   }
 
-  /** {@code likelyBlock} is NULL, or an earlier result of {@link #addInsertionTargets} for {@code set}. */
-void insert(long set, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
+  /**
+   * {@code likelyBlock} is NULL, or an earlier result of {@link #addInsertionTargets} for {@code
+   * set}.
+   */
+  void insert(long set, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
     boolean isFirst = precedesAll(set, record);
     while (true) {
       long block = likelyBlock;
-int offset = block == NULL ? 0 : findInsertionOffset(block, record);
-// Only an offset between two records shows that the block is still the right one.
-if (offset == 0 || offset == RecordBlocks.getSize(block)) {
-  block = isFirst ? set : findBlock(set, record);
-  offset = isFirst ? 0 : findInsertionOffset(block, record);
-}
+      int offset = block == NULL ? 0 : findInsertionOffset(block, record);
+      // Only an offset between two records shows that the block is still the right one.
+      if (offset == 0 || offset == RecordBlocks.getSize(block)) {
+        block = isFirst ? set : findBlock(set, record);
+        offset = isFirst ? 0 : findInsertionOffset(block, record);
+      }
       int size = RecordBlocks.getSize(block);
       if (size == 0 || size + record.length() <= MAX_BLOCK_BYTES) {
         RecordBlocks.insertBytes(arena, block, offset, record.array, record.start, record.length());
