@@ -13,7 +13,7 @@ It was the fifth bug of this protocol, each fixed by its own condition. So this 
 
 ## What broke them
 
-All but the first were found by reading the code against the rules.
+All but the first and the last were found by reading the code against the rules.
 
 | Rule | Bug | Fix | Scripted test |
 |---|---|---|---|
@@ -27,6 +27,7 @@ All but the first were found by reading the code against the rules.
 | | A term query could finish on the voters from before the override | It needs a configuration of the present epoch | `OverrideTest` |
 | | After an override of the metadata group, a returning node kept a map of the old history with an equal or higher version | Map versions carry the epoch | `OverrideFailureTest` |
 | | The operator got success before the override was durable | Reply when its entry is applied | `OverrideDurabilityTest` |
+| | During a move, the leaving replica stayed a learner until the move ended (found by the simulator) | Promote it while it may not be removed | `OverrideFailureTest` |
 
 ## Options for rule 4
 

@@ -67,6 +67,29 @@ class OverrideFailureTest {
     shard.healAndCheck();
   }
 
+  @Test
+  void leavingReplicaVotesAgainWhileItsMoveIsBlocked() {
+    ScriptedShard shard = new ScriptedShard(SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      Machine survivor = cluster.getMachine(2);
+      ScriptedShard.callSuccessfully(
+          cluster,
+          survivor,
+          MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build());
+      shard.stopNode(cluster.getMachine(4));
+      ScriptedShard.callSuccessfully(
+          cluster, survivor, MembershipChange.newBuilder().setDrainNode(1).build());
+      shard.runUntil(() -> survivor.process.getTopology().getPlacement(0).getLeavingNode() == 1);
+
+      shard.simulation.faults.injectFault(Fault.ISOLATION, survivor, 3 * SECOND_NS);
+      shard.forceLeader(survivor, 0);
+      shard.scheduler.runFor(10 * SECOND_NS);
+
+      assertThat(shard.getReplica(survivor).getRaft().configuration().voters())
+          .containsOnly(1, 2, 3);
+    }
+  }
+
   private static void interruptDiscard(SimulatedCluster cluster, long powerLossDelayNs) {
     Scheduler scheduler = cluster.scheduler;
     Clients clients = new Clients(cluster);
