@@ -36,7 +36,8 @@ These were measured one minute after the start of an empty cluster, while other 
 | The disk sample is a repeating timer | `io` | 0.27 to 0.03 | 10 to 1 |
 | The floor is searched once a minute while only age can expire entries | `maintenance` | 0.17 to 0 | 13 to 0 |
 
-Nodes on different machines gain from the alignment only as far as their clocks agree.
+Nodes on different machines gain from the alignment only as far as their clocks agree. After `SIGSTOP` of a quiescent leader,
+a write took 1.03 s in one trial.
 
 ## Options that were not built
 

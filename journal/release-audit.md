@@ -49,3 +49,9 @@ number, the isolation of a simulated machine, the cluster of three write tests, 
 | Five `ReadOptions.from` methods, two `StartPosition.applyTo` | The generated request classes share no interface |
 | `PaymentRun.growHeap` and `HeapWarmUp` | They share only the allocation of arrays, and `bench` may not import `server` |
 | The binary searches of `Segment` and `PositionArray` | One is generic; the other reads a `long[]` on the hot path |
+
+## Commands of the documentation
+
+They ran again from a fresh clone, as `nobody`, on other ports. `bin/package` printed a path that was wrong outside the
+checkout. The example of `admin force-leader` had no `--address`, so it could name a dead node. The JVM's `[error][cds]`
+lines at a start with the class archive were not documented.
