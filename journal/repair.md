@@ -323,6 +323,14 @@ last two runs the replica opened after 1.0 instead of 2.3 s. Probably its smalle
 it had no log of its own to warm up on. The p99 window is half as long, so each stall counts twice; whether that explains the
 whole rise was not determined. Copying from the leader only, and a rack, were not measured again.
 
+One more run with timers, on the other machine, had a ratio of 2.12: write p99 rose from 1.4 to 2.9 ms. In its window of 4 s, 40 slow
+writes decide that. Of those above 1.5 times the baseline, 13 came with the first repair requests, only a few during the transfer, and 28
+between 0.2 and 0.4 s after the follower rejoined. Checks and another node's loop cycles were slow at those moments too, so the disk is not
+the cause. Probably the other JVMs recompile for the third replica; replay shows similar ratios.
+
+Wrong guess: that a starting node's deletion of a superseded snapshot delays the WAL. With 100 ms between the truncations, which that run
+had too, the ratios were 1.62 and 1.52, and without 1.57 and 1.36, alternating. The pause was not kept. Direct writes of 256 KiB gave 1.42 and 1.64.
+
 A run with six full replicas was stopped by a time limit before its report. By its log, they were repaired 5.0 s after the first
 opened. Six replicas of only 500,000 edges that missed 1.1 GB, at 5,000 payments/s and without checkpoints, took 5.1 s, and 6.3 s under a
 profiler, with p99 ratios of 1.34 and 1.32 against the 3 s before.
@@ -333,3 +341,12 @@ Reads queue on a busy loop before commits do, so a source now also halves its ra
 measured by itself. In one passing run of `bench payments --profile box --rate 80000 --scale 0.01 --duration 70s --warm-up 15s`, a
 source sent 236 MB in 5.6 s, with a limit mostly between 53 and 92 MiB/s. The rack was current after 8.7 s, but check p99.9 stayed at
 26 to 52 ms, against about 18 ms before, until 22 s after the restart. So the transfer does not explain the later part of that period.
+
+| That source, CPU seconds in 5 s | Loops | Reading for the repair | `io` threads |
+|---|--:|--:|--:|
+| Rack down | 14.4 | 0.02 | 0.24 |
+| During the transfer | 15.6 | 0.43 | 0.24 |
+| 5 s after its end | 15.4 | 0.05 | 0.51 |
+
+Most of the loops' rise stays after the transfer, so it belongs to the returned replicas. Sending costs under 3% of the node, and
+sending files without copies was therefore not built.
