@@ -2,6 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,12 @@ final class Checkpointer {
 
   /** Bulk writes that have ended get a checkpoint at this fraction of the usual threshold. */
   private static final int BULK_THRESHOLD_DIVISOR = 4;
+
+  /**
+   * The threshold grows by this factor while the node has the load of a failed one, and so the
+   * least CPU to spare.
+   */
+  private static final int FAILOVER_THRESHOLD_FACTOR = 2;
 
   private final Replica replica;
   private final EngineLoop loop;
@@ -125,7 +133,19 @@ final class Checkpointer {
             minLogBytes, replica.getState().getGraph().getSnapshotBytes() / SNAPSHOT_TO_LOG_RATIO);
     return isMostlyDeleted()
         || haveBulkWritesEnded(thresholdBytes / BULK_THRESHOLD_DIVISOR)
-        || logBytes > thresholdFactor * thresholdBytes;
+        || logBytes > thresholdFactor * thresholdBytes * FAILOVER_THRESHOLD_FACTOR
+        || (logBytes > thresholdFactor * thresholdBytes && !hasFailoverLoad());
+  }
+
+  /** Returns whether the node is busy and leads a shard that another node should lead. */
+  private boolean hasFailoverLoad() {
+    Topology topology = loop.getTopology();
+    return platform.isBusy()
+        && IntStream.range(0, topology.getShardCount())
+            .anyMatch(
+                shard ->
+                    topology.getLeader(shard) == loop.getNodeId()
+                        && topology.getPreferredLeader(shard) != loop.getNodeId());
   }
 
   /** The rest of an import would otherwise stay in the delta, and be replayed by every restart. */
