@@ -123,6 +123,49 @@ fault tests and simulator checks through `0272a4db` keep them as strict as befor
   directories, and it needs only the removal of the source.
 - One assertion of `QueryLimitsTest` no longer requires that any read times out. Two new tests require each timeout code.
 
+## Changes after `ccd03781`
+
+A third model, which wrote none of the code either, extended both checks.
+
+| Feature | Check |
+|---|---|
+| Packed keys | The load uses 13 key forms: hexadecimal of both cases and odd length, digits, UUIDs, mixed case, Unicode, and up to 162 bytes. Five more vertices get up to 3,000 changes per list and round, with random keys and three timestamps. Their pages, heads, sums and single edges must equal a model on every node, in UTF-8 order |
+| Snapshot format 7 | `ccd03781` runs first, until all nodes are killed. In one run a node is also 8 s behind, and three old snapshots are damaged |
+| Overrides | No in half may repeat. In a second run only one shard of a six-node cluster is overridden, and the other shards must have the in half of each surviving put |
+| Quiescence | The load pauses until all replicas report quiescence. Then one or two nodes are paused, or one is killed or wiped. After writes through the others, a paused node finds reads and stream requests in its sockets |
+| Repair | A node misses up to 14 s of writes with 4 KB properties, and copies them in chunks of 16 KiB. It is killed after each start, or a second node is |
+| Busy nodes, batched reads | 600 concurrent reads from the Java client run beside the recorded load, on one or two loops per node |
+| Findings 13 to 19 | Each symptom is provoked or searched for in the logs; 2,508 versions of stepwise deletes are compared with the stream |
+
+| Build | Clusters | Scenarios | Acknowledged writes | Checked reads | Multi-hop and cycle searches | Changes | Violations |
+|---|--:|--:|--:|--:|--:|--:|---|
+| `49a1eafa` | 12 | 71 | 162,133 | 850,738 | 162,115 | 1,344,645 | none; one false report |
+| `1826ce69` | 2 | 14 | 39,550 | 180,114 | 30,898 | 343,113 | none |
+
+In the false report, a consumer had only a correct prefix of a shard's stream when the recorder stopped the cluster. The
+recorder now waits while consumers advance, and fails after 10 s without progress. When that run was repeated on `1826ce69`,
+the consumer with 20 KB of credit advanced throughout, and needed over 60 s, where the recorder had waited for 30 s.
+
+After the override of one shard, `verify` failed, as the documents allow: 202 in halves belonged to lost writes, and the
+overridden shard had lost 183. After SIGSTOP of a quiescent node, writes resumed within 1.0 s, and after SIGKILL within 67 ms.
+The first follower reads of quiescent groups reported a `lag_ms` of at most 6.
+
+The Java check now also reads from followers, within their `lag_ms` or with a bookmark. On `49a1eafa`, 6,965,374 leader traversals,
+4,644,913 follower traversals and 230,481 cycle searches beside 50,761 writes gave no wrong answer and no error.
+
+Two controls show that the load reaches the new code. On `ccd03781`, the override run reports 160 repeated in halves. A build that
+logs one in 500 postponed applies logged 19 in a short busy run, and 228 in the Java check; in two runs after an override it logged only 2 and 0.
+
+Network cuts, power loss, full disks (finding 20), TLS, consumer groups, TTLs, import, backup, snapshot formats 1 and 2, a crash
+during a conversion, and repeated overrides were not tested. No graph had more than 180,000 vertices.
+
+Reading the changes to Raft, queries, mirrors, repair and the store through `1826ce69` found no race. The changes to existing fault
+tests and checkers keep them as strict as before, and those of deletes and overrides are stricter. Three changes affect coverage:
+
+- The simulator draws one more setting, so each seed names a different run than before.
+- `RandomizedClusterTest` and the other Raft tests with small options now always run with a quiescence delay of 0.
+- The simulator never calls `SpareTimeTasks.runNextTask`, so a postponed task there always waits for its deadline.
+
 ## Fixed findings
 
 | | Symptom | Cause |
