@@ -335,6 +335,10 @@ A run with six full replicas was stopped by a time limit before its report. By i
 opened. Six replicas of only 500,000 edges that missed 1.1 GB, at 5,000 payments/s and without checkpoints, took 5.1 s, and 6.3 s under a
 profiler, with p99 ratios of 1.34 and 1.32 against the 3 s before.
 
+A second run with six full replicas, on b46ab5e with `--idle-time 15s`, took 7.6 s from the first open and 11.2 s from the launch, with a p99
+ratio of 1.66. That is slower than the 6.3 and 8.5 s of the third design, which had twice the pause for checkpoints before the kill. The
+time limit ended this run during the comparison of digests, so it has no count of violations and no restart time.
+
 ### A saturated source
 
 Reads queue on a busy loop before commits do, so a source now also halves its rate while a loop uses over 85% of its CPU. That was not
