@@ -72,3 +72,10 @@ Steal time of 3 to 6 cores once began and ended with a series of checkpoints. A 
 fresh memory at that rate, beside 16 paced threads, and had none. Later runs with checkpoints had little, so it was probably other guests.
 
 Hosts differ more than most changes do. Steady searches gave 58,423 payments/s for `1ed8b31` on one, and 72,000 for `a5360a3`, whose code is nearly the same, on another.
+
+The generator's CPU time per payment shows the host's speed, because its work is the same. Within three hours on one machine it ranged from 31 to 44 µs without
+overload. At 34 to 36 µs, a build close to `89a5c29` served 90,000 payments/s at full scale through a 54 s outage, with 0.24% of the checks late in 168 s, three quarters
+of them at the kill. At 44 µs, `1826ce6` barely passed 72,000/s. Part of that difference is the better batching at higher rates.
+
+So the attempts since `ccd0378` saved 5 to 7% of the CPU in the two alternating pairs on a quiet host, and did not raise the rated load. The failed run at 80,000/s
+lost only 127 ms' worth of checks at the kill. It lost the other 900 in about twenty scattered stalls, while its loops were under 85% busy and steal was at most 2%. Their cause is not known.
