@@ -9,8 +9,6 @@ import java.util.List;
 final class BlockTree {
   private static final int MAX_LEAF_ENTRIES = 128;
 
-  private final SymbolTable labels;
-
   /** Holds the bounds that precede all entries of {@link #root}. */
   private final PositionArray firstLeaf = new PositionArray();
 
@@ -19,18 +17,14 @@ final class BlockTree {
 
   private final List<PositionArray> otherLeaves = new ArrayList<>();
 
-  BlockTree(SymbolTable labels) {
-    this.labels = labels;
-  }
-
   /** Returns the block with the last bound that is not after {@code position}, or NULL. */
-  long findFloor(EdgeRecord position) {
+  long findFloor(EdgeRecord position, SymbolTable labels) {
     PositionArray leaf = getLeaf(root.findFloor(position, labels));
     int index = leaf.findFloor(position, labels);
     return index < 0 ? NULL : leaf.getValue(index);
   }
 
-  void addBlock(EdgeRecord lowerBound, long block) {
+  void addBlock(EdgeRecord lowerBound, long block, SymbolTable labels) {
     int rootIndex = root.findFloor(lowerBound, labels);
     PositionArray leaf = getLeaf(rootIndex);
     leaf.insertEntry(leaf.findFloor(lowerBound, labels) + 1, lowerBound.copySortKey(), block);
@@ -42,7 +36,7 @@ final class BlockTree {
   }
 
   /** Removes the block that {@link #findFloor} returns, which must exist. */
-  void removeFloor(EdgeRecord position) {
+  void removeFloor(EdgeRecord position, SymbolTable labels) {
     int rootIndex = root.findFloor(position, labels);
     PositionArray leaf = getLeaf(rootIndex);
     int index = leaf.findFloor(position, labels);

@@ -1,9 +1,9 @@
 package io.raftgraph.graph.store;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * By list, ranges of positions in which every record beneath one delta is deleted. Scans find them,
@@ -11,29 +11,28 @@ import java.util.TreeMap;
  * valid as long as the delta exists. Thread-safe.
  */
 final class DeletedRanges {
-  private final SymbolTable labels;
+  /** By list: the first and the last position of each range, in order. The ranges are disjoint. */
+  private final Map<Slice, Ranges> rangesByList = new HashMap<>();
 
-  /** The last position of each range, by its first. The ranges of a list are disjoint. */
-  private final Map<Slice, NavigableMap<EdgeRecord, EdgeRecord>> rangesByList = new HashMap<>();
-
-  DeletedRanges(SymbolTable labels) {
-    this.labels = labels;
-  }
+  private record Ranges(PositionArray firstPositions, List<EdgeRecord> lastPositions) {}
 
   /** Keeps both positions, and returns the last one of the range that now contains them. */
-  synchronized EdgeRecord addRange(ListId list, EdgeRecord first, EdgeRecord last) {
-    NavigableMap<EdgeRecord, EdgeRecord> ranges =
+  synchronized EdgeRecord addRange(
+      ListId list, EdgeRecord first, EdgeRecord last, SymbolTable labels) {
+    Ranges ranges =
         rangesByList.computeIfAbsent(
             new Slice().wrap(list.array, list.nameOffset, list.nameBytes).copy(),
-            _ -> new TreeMap<>((left, right) -> left.compare(right, labels)));
-    Map.Entry<EdgeRecord, EdgeRecord> other = ranges.floorEntry(last);
-    while (other != null && other.getValue().compare(first, labels) >= 0) {
-      ranges.remove(other.getKey());
-      first = other.getKey().compare(first, labels) < 0 ? other.getKey() : first;
-      last = other.getValue().compare(last, labels) > 0 ? other.getValue() : last;
-      other = ranges.floorEntry(last);
+            _ -> new Ranges(new PositionArray(), new ArrayList<>()));
+    int index = ranges.firstPositions.findFloor(last, labels);
+    for (; index >= 0 && ranges.lastPositions.get(index).compare(first, labels) >= 0; index--) {
+      EdgeRecord otherFirst = ranges.firstPositions.getPosition(index);
+      EdgeRecord otherLast = ranges.lastPositions.remove(index);
+      ranges.firstPositions.removeEntry(index);
+      first = otherFirst.compare(first, labels) < 0 ? otherFirst : first;
+      last = otherLast.compare(last, labels) > 0 ? otherLast : last;
     }
-    ranges.put(first, last);
+    ranges.firstPositions.insertEntry(index + 1, first, 0);
+    ranges.lastPositions.add(index + 1, last);
     return last;
   }
 }

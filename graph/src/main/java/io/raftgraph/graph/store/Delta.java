@@ -15,6 +15,9 @@ import org.agrona.UnsafeApi;
  * <p>One table holds all nodes by {@link ListId#tableKey}, so the slots of a vertex are adjacent,
  * with its row first. A node ends with the name of its {@link ListId}.
  *
+ * <p>A delta has no dictionary. A position may name a label that is newer than the delta, so every
+ * comparison takes the {@code labels} of the caller's view, which cover all of its layers.
+ *
  * <p>One thread mutates a delta. Once it is frozen, any thread may read it.
  */
 final class Delta {
@@ -32,7 +35,7 @@ final class Delta {
 
   final RecordSets records;
   final RecordSets tombstones;
-  final DeletedRanges deletedRanges;
+  final DeletedRanges deletedRanges = new DeletedRanges();
   final ReferenceCount references = new ReferenceCount(this::free);
 
   /** The net change of the number of edge halves, by direction. */
@@ -45,10 +48,9 @@ final class Delta {
   private final OffHeapHashTable table = new OffHeapHashTable();
   private final OffHeapHashTable identities = new OffHeapHashTable();
 
-  Delta(SymbolTable labels) {
-    records = new RecordSets(arena, nodes, labels, identities);
-    deletedRanges = new DeletedRanges(labels);
-    tombstones = new RecordSets(arena, nodes, labels, null);
+  Delta() {
+    records = new RecordSets(arena, nodes, identities);
+    tombstones = new RecordSets(arena, nodes, null);
   }
 
   /** Returns 0 if the row is deleted. */
@@ -182,19 +184,24 @@ final class Delta {
    * likelyBlock} is NULL or a block of that node.
    */
   void insertEdge(
-      ListId list, long likelyNode, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
+      ListId list,
+      long likelyNode,
+      long likelyBlock,
+      EdgeRecord record,
+      SymbolTable labels,
+      CacheLineLoader loader) {
     long node =
         likelyNode != NULL && list.hasName(likelyNode + LIST_NAME)
             ? likelyNode
             : findOrCreateList(list);
-    records.insert(node, node == likelyNode ? likelyBlock : NULL, record, loader);
+    records.insert(node, node == likelyNode ? likelyBlock : NULL, record, labels, loader);
     edgeCountChanges[list.getDirectionOrdinal()]++;
   }
 
   /** Returns false if this layer has no record with the identity of {@code position}. */
-  boolean removeRecord(ListId list, EdgeRecord position) {
+  boolean removeRecord(ListId list, EdgeRecord position, SymbolTable labels) {
     long node = findList(list);
-    if (node == NULL || !records.removeIdentity(node, position)) {
+    if (node == NULL || !records.removeIdentity(node, position, labels)) {
       return false;
     }
     edgeCountChanges[list.getDirectionOrdinal()]--;
@@ -202,13 +209,14 @@ final class Delta {
   }
 
   /** Cancels the record of an older layer at {@code position}. */
-  void insertTombstone(ListId list, EdgeRecord position, CacheLineLoader loader) {
+  void insertTombstone(
+      ListId list, EdgeRecord position, SymbolTable labels, CacheLineLoader loader) {
     long node = findOrCreateList(list);
     if (getTombstoneSet(node) == NULL) {
       UnsafeApi.putInt(node + LIST_TOMBSTONES, nodes.allocateNode(RecordSets.SET_BYTES));
     }
     long set = getTombstoneSet(node);
-    tombstones.insert(set, NULL, position, loader);
+    tombstones.insert(set, NULL, position, labels, loader);
     // The copy saves a read of the degree one cache miss.
     UnsafeApi.putInt(node + LIST_TOMBSTONE_COUNT, RecordSets.getRecordCount(set));
     edgeCountChanges[list.getDirectionOrdinal()]--;

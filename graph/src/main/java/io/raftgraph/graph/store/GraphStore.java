@@ -43,7 +43,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     super(new Delta[1], snapshot.labels.copy(), snapshot.propertyPrefixes.copy());
     this.snapshot = snapshot.retain();
     resetSnapshotCaches();
-    deltas[0] = new Delta(labels);
+    deltas[0] = new Delta();
     queue = new MutationQueue(this);
   }
 
@@ -178,7 +178,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     labels = labels.copy();
     propertyPrefixes = propertyPrefixes.copy();
     deltas = new Delta[frozenDeltas.length + 1];
-    deltas[0] = new Delta(labels);
+    deltas[0] = new Delta();
     queue.labels = labels;
     queue.propertyPrefixes = propertyPrefixes;
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);

@@ -222,7 +222,7 @@ final class MergedListReader {
     EdgeRecord last =
         runPosition == null
             ? position
-            : deltas[0].deletedRanges.addRange(list, runPosition, position);
+            : deltas[0].deletedRanges.addRange(list, runPosition, position, view.labels);
     if (last == position) {
       skipDeletedRecords(reader);
       return last;
@@ -260,7 +260,7 @@ final class MergedListReader {
     for (int layer = 0; layer < source.layer; layer++) {
       long set = view.deltas[layer].getTombstoneSet(listNodes[layer]);
       if (view.deltas[layer].tombstones.findPosition(
-          set, source.record, deltaReaders[2 * layer + 1])) {
+          set, source.record, view.labels, deltaReaders[2 * layer + 1])) {
         return true;
       }
     }
@@ -314,7 +314,10 @@ final class MergedListReader {
     reader.hasRecord =
         RecordSets.getRecordCount(set) > 0
             && reader
-                .open(sets.findBlock(set, position), 0, RecordSets.estimateBytes(set, batchCount))
+                .open(
+                    sets.findBlock(set, position, view.labels),
+                    0,
+                    RecordSets.estimateBytes(set, batchCount))
                 .advancePast(position, view.labels);
   }
 

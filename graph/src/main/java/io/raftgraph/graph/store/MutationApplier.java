@@ -70,7 +70,7 @@ final class MutationApplier {
     }
     loader.loadAddresses();
     loadNodes(delta, array, edgeCount);
-    loadBlocks(delta, array, edgeCount);
+    loadBlocks(delta, store.labels, array, edgeCount);
     lookupPrefetcher.loadLists();
     return offset;
   }
@@ -82,13 +82,13 @@ final class MutationApplier {
     loader.loadAddresses();
   }
 
-  private void loadBlocks(Delta delta, byte[] array, int edgeCount) {
+  private void loadBlocks(Delta delta, SymbolTable labels, byte[] array, int edgeCount) {
     for (int index = 0; index < edgeCount; index++) {
       record.wrap(array, list.wrap(array, idOffsets[index]).end());
       blocks[index] =
           nodes[index] == NULL
               ? NULL
-              : delta.records.addInsertionTargets(nodes[index], record, loader);
+              : delta.records.addInsertionTargets(nodes[index], record, labels, loader);
     }
     loader.loadAddresses();
     for (int index = 0; index < edgeCount; index++) {
@@ -113,7 +113,8 @@ final class MutationApplier {
       removeExistingEdge(store);
     }
     if (kind != DELETE_EDGE) {
-      store.deltas[0].insertEdge(list, nodes[edgeIndex], blocks[edgeIndex], record, loader);
+      store.deltas[0].insertEdge(
+          list, nodes[edgeIndex], blocks[edgeIndex], record, store.labels, loader);
     }
     return end;
   }
@@ -129,14 +130,15 @@ final class MutationApplier {
 
   private void removeExistingEdge(GraphStore store) {
     EdgeRecord identity = encodePosition(0);
-    if (store.deltas[0].removeRecord(list, identity)) {
+    if (store.deltas[0].removeRecord(list, identity, store.labels)) {
       return;
     }
     listReader.locate(store, list);
     EdgeRecord existing = listReader.findIdentity(identity);
     if (existing != null) {
       listReader.markDeleted(existing);
-      store.deltas[0].insertTombstone(list, encodePosition(existing.timestampMs), loader);
+      store.deltas[0].insertTombstone(
+          list, encodePosition(existing.timestampMs), store.labels, loader);
     }
   }
 

@@ -33,7 +33,7 @@ final class RecordSets {
 
   private final OffHeapArena arena;
   private final NodeArena nodes;
-  private final SymbolTable labels;
+
   private final @Nullable OffHeapHashTable identityIndex;
 
   private final List<BlockTree> trees = new ArrayList<>();
@@ -44,14 +44,10 @@ final class RecordSets {
   private final DeltaRecordReader mutationReader = new DeltaRecordReader();
   private final LongArrayList identityKeys = new LongArrayList();
 
-  RecordSets(
-      OffHeapArena arena,
-      NodeArena nodes,
-      SymbolTable labels,
-      @Nullable OffHeapHashTable identityIndex) {
+  RecordSets(OffHeapArena arena, NodeArena nodes, @Nullable OffHeapHashTable identityIndex) {
     this.arena = arena;
     this.nodes = nodes;
-    this.labels = labels;
+
     this.identityIndex = identityIndex;
   }
 
@@ -73,19 +69,21 @@ final class RecordSets {
   }
 
   /** Returns the block whose range contains {@code position}, or the first one if it is null. */
-  long findBlock(long set, @Nullable EdgeRecord position) {
+  long findBlock(long set, @Nullable EdgeRecord position, SymbolTable labels) {
     if (position == null
         || !hasTree(set)
         || position.timestampMs > maxKeyTimestamps.getLong(getTreeIndex(set))) {
       return set;
     }
-    long block = getTree(set).findFloor(position);
+    long block = getTree(set).findFloor(position, labels);
     return block == NULL ? set : block;
   }
 
   /** Moves {@code reader} to the record at {@code position}, if there is one. */
-  boolean findPosition(long set, EdgeRecord position, DeltaRecordReader reader) {
-    return !precedesAll(set, position) && findInBlock(findBlock(set, position), position, reader);
+  boolean findPosition(
+      long set, EdgeRecord position, SymbolTable labels, DeltaRecordReader reader) {
+    return !precedesAll(set, position)
+        && findInBlock(findBlock(set, position, labels), position, labels, reader);
   }
 
   /** Moves {@code reader} to the record with the identity of {@code position}, if there is one. */
@@ -119,12 +117,13 @@ final class RecordSets {
    * Adds the memory that {@link #insert} touches first. Returns the block that it will search, or
    * NULL.
    */
-  long addInsertionTargets(long set, EdgeRecord record, CacheLineLoader loader) {
+  long addInsertionTargets(
+      long set, EdgeRecord record, SymbolTable labels, CacheLineLoader loader) {
     if (hasTree(set)) {
       addIdentityTargets(set, record.hashIdentity(), loader);
     }
     boolean isFirst = precedesAll(set, record);
-    long block = isFirst ? set : findBlock(set, record);
+    long block = isFirst ? set : findBlock(set, record, labels);
     if (block != set) {
       loader.addRange(block, RecordBlocks.DESCRIPTOR_BYTES);
       return block;
@@ -145,15 +144,16 @@ final class RecordSets {
    * {@code likelyBlock} is NULL, or an earlier result of {@link #addInsertionTargets} for {@code
    * set}.
    */
-  void insert(long set, long likelyBlock, EdgeRecord record, CacheLineLoader loader) {
+  void insert(
+      long set, long likelyBlock, EdgeRecord record, SymbolTable labels, CacheLineLoader loader) {
     boolean isFirst = precedesAll(set, record);
     while (true) {
       long block = likelyBlock;
-      int offset = block == NULL ? 0 : findInsertionOffset(block, record);
+      int offset = block == NULL ? 0 : findInsertionOffset(block, record, labels);
       // Only an offset between two records shows that the block is still the right one.
       if (offset == 0 || offset == RecordBlocks.getSize(block)) {
-        block = isFirst ? set : findBlock(set, record);
-        offset = isFirst ? 0 : findInsertionOffset(block, record);
+        block = isFirst ? set : findBlock(set, record, labels);
+        offset = isFirst ? 0 : findInsertionOffset(block, record, labels);
       }
       int size = RecordBlocks.getSize(block);
       if (size == 0 || size + record.length() <= MAX_BLOCK_BYTES) {
@@ -167,7 +167,7 @@ final class RecordSets {
       if (!hasTree(set)) {
         createTree(set, loader);
       }
-      splitBlock(set, block, offset, record, loader);
+      splitBlock(set, block, offset, record, labels, loader);
     }
     if (isFirst) {
       UnsafeApi.putLong(set + MAX_TIMESTAMP, record.timestampMs);
@@ -177,7 +177,7 @@ final class RecordSets {
   }
 
   /** Removes the record with the identity of {@code position}; returns whether there was one. */
-  boolean removeIdentity(long set, EdgeRecord position) {
+  boolean removeIdentity(long set, EdgeRecord position, SymbolTable labels) {
     if (!findIdentity(set, position, mutationReader)) {
       return false;
     }
@@ -189,8 +189,8 @@ final class RecordSets {
       identityIndex.remove(getIdentityKey(set, record.hashIdentity()), RecordBlocks.getId(block));
     }
     if (block != set && RecordBlocks.getSize(block) == 0) {
-      getTree(set).removeFloor(record);
-      RecordBlocks.setNext(findBlock(set, record), RecordBlocks.getNext(block));
+      getTree(set).removeFloor(record, labels);
+      RecordBlocks.setNext(findBlock(set, record, labels), RecordBlocks.getNext(block));
       RecordBlocks.recycleBuffer(arena, block);
     }
     return true;
@@ -200,21 +200,23 @@ final class RecordSets {
     return !reachesTime(set, position.timestampMs);
   }
 
-  private boolean findInBlock(long block, EdgeRecord position, DeltaRecordReader reader) {
-    return findOffset(block, position, reader) < RecordBlocks.getSize(block)
+  private boolean findInBlock(
+      long block, EdgeRecord position, SymbolTable labels, DeltaRecordReader reader) {
+    return findOffset(block, position, labels, reader) < RecordBlocks.getSize(block)
         && reader.record.compare(position, labels) == 0;
   }
 
   /** Like {@link #findOffset}, but copies no record if the timestamps decide. */
-  private int findInsertionOffset(long block, EdgeRecord record) {
+  private int findInsertionOffset(long block, EdgeRecord record, SymbolTable labels) {
     int offset = RecordBlocks.skipNewerRecords(block, record.timestampMs);
     return RecordBlocks.isEndOrOlder(block, offset, record.timestampMs)
         ? offset
-        : findOffset(block, record, mutationReader);
+        : findOffset(block, record, labels, mutationReader);
   }
 
   /** Returns the offset of the first record at or after {@code position}, or the block's size. */
-  private int findOffset(long block, EdgeRecord position, DeltaRecordReader reader) {
+  private int findOffset(
+      long block, EdgeRecord position, SymbolTable labels, DeltaRecordReader reader) {
     int size = RecordBlocks.getSize(block);
     int offset = RecordBlocks.skipNewerRecords(block, position.timestampMs);
     reader.open(block, offset, SEARCH_BATCH_BYTES);
@@ -228,7 +230,12 @@ final class RecordSets {
 
   /** Moves a suffix of {@code block} to a new block, to make room at {@code insertOffset}. */
   private void splitBlock(
-      long set, long block, int insertOffset, EdgeRecord inserted, CacheLineLoader loader) {
+      long set,
+      long block,
+      int insertOffset,
+      EdgeRecord inserted,
+      SymbolTable labels,
+      CacheLineLoader loader) {
     int size = RecordBlocks.getSize(block);
     EdgeRecord boundary =
         mutationReader.open(block, 0, block == set && insertOffset == 0 ? SEARCH_BATCH_BYTES : size)
@@ -236,7 +243,7 @@ final class RecordSets {
     mutationReader.next();
     // Splitting at the insertion point keeps blocks full when records arrive in sorted order.
     if (insertOffset == size && (RecordBlocks.getNext(block) == NULL || boundary.end == size)) {
-      addBlock(block, allocateDescriptor(), inserted);
+      addBlock(block, allocateDescriptor(), inserted, labels);
       return;
     }
     int minPrefixBytes = block == set ? Math.min(insertOffset, size / 2) : size / 2;
@@ -247,13 +254,13 @@ final class RecordSets {
     int oldId = RecordBlocks.getId(block);
     if (block == set) {
       // The suffix is the larger part, so it keeps the buffer and the id.
-      long newBlock = addBlock(set, oldId, boundary);
+      long newBlock = addBlock(set, oldId, boundary, labels);
       RecordBlocks.moveSuffix(arena, set, prefixBytes, newBlock, MAX_BLOCK_BYTES);
       RecordBlocks.setIds(set, allocateDescriptor(), RecordBlocks.getTreeNumber(set));
       RecordBlocks.insertBytes(arena, set, 0, boundary.array, 0, prefixBytes);
       indexBlock(set, oldId, loader);
     } else {
-      long newBlock = addBlock(block, allocateDescriptor(), boundary);
+      long newBlock = addBlock(block, allocateDescriptor(), boundary, labels);
       RecordBlocks.insertBytes(arena, newBlock, 0, boundary.array, prefixBytes, size - prefixBytes);
       RecordBlocks.removeBytes(block, prefixBytes, size - prefixBytes);
       indexBlock(newBlock, oldId, loader);
@@ -263,12 +270,12 @@ final class RecordSets {
   /**
    * Links the unused descriptor {@code blockId} after {@code previous}, and returns its address.
    */
-  private long addBlock(long previous, int blockId, EdgeRecord lowerBound) {
+  private long addBlock(long previous, int blockId, EdgeRecord lowerBound, SymbolTable labels) {
     long block = nodes.getAddress(blockId);
     RecordBlocks.setIds(block, blockId, RecordBlocks.getTreeNumber(previous));
     RecordBlocks.setNext(block, RecordBlocks.getNext(previous));
     RecordBlocks.setNext(previous, block);
-    getTree(block).addBlock(lowerBound, block);
+    getTree(block).addBlock(lowerBound, block, labels);
     int treeIndex = getTreeIndex(block);
     maxKeyTimestamps.setLong(
         treeIndex, Math.max(maxKeyTimestamps.getLong(treeIndex), lowerBound.timestampMs));
@@ -280,7 +287,7 @@ final class RecordSets {
   }
 
   private void createTree(long set, CacheLineLoader loader) {
-    trees.add(new BlockTree(labels));
+    trees.add(new BlockTree());
     maxKeyTimestamps.addLong(Long.MIN_VALUE);
     RecordBlocks.setIds(set, allocateDescriptor(), trees.size());
     indexBlock(set, NO_BLOCK_ID, loader);

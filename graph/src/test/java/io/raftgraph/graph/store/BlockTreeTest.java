@@ -19,7 +19,7 @@ class BlockTreeTest {
     GraphGenerator generator = new GraphGenerator(random, timestampMode);
     PositionEncoder encoder = new PositionEncoder();
     try (GraphStore store = new GraphStore()) {
-      BlockTree tree = new BlockTree(store.labels);
+      BlockTree tree = new BlockTree();
       NavigableMap<EdgeRecord, Long> expected =
           new TreeMap<>((left, right) -> left.compare(right, store.labels));
       List<EdgeRecord> positions = new ArrayList<>();
@@ -32,13 +32,13 @@ class BlockTreeTest {
                 .copySortKey());
         EdgeRecord probe = generator.pickElement(positions);
         Map.Entry<EdgeRecord, Long> floor = expected.floorEntry(probe);
-        assertThat(tree.findFloor(probe))
+        assertThat(tree.findFloor(probe, store.labels))
             .isEqualTo(floor == null ? OffHeapArena.NULL : floor.getValue());
         if (random.nextInt(100) < (step / 3000 % 2 == 0 ? 85 : 5)) {
-          tree.addBlock(positions.getLast(), step);
+          tree.addBlock(positions.getLast(), step, store.labels);
           expected.put(positions.getLast(), step);
         } else if (floor != null) {
-          tree.removeFloor(probe);
+          tree.removeFloor(probe, store.labels);
           expected.remove(floor.getKey());
         }
       }
