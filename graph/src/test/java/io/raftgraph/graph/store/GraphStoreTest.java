@@ -207,6 +207,44 @@ class GraphStoreTest {
     assertThat(edges.neighbor()).isEqualTo(TARGET);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"card", "merchant"})
+  void seekFindsAPositionWhoseLabelIsNewerThanAFrozenDelta(String newLabel) {
+    int edgeCount = 2000;
+    for (int index = 0; index < 2 * edgeCount; index++) {
+      putEdgeTo("device", index);
+    }
+    takeCheckpoint(store);
+    // The frozen delta gets several blocks of records and of tombstones.
+    for (int index = 0; index < edgeCount; index++) {
+      putEdgeTo("device", index);
+    }
+    store.freeze().close();
+    for (int index = 0; index < edgeCount; index++) {
+      putEdgeTo(newLabel, index);
+    }
+
+    edges.openAfter(
+        store, SOURCE, OUT, LABEL, Long.MIN_VALUE, 0, encodeNeighbor(newLabel, 999), EMPTY);
+    int followingCount = 0;
+    while (edges.next()) {
+      followingCount++;
+    }
+
+    assertThat(followingCount).isEqualTo(newLabel.equals("card") ? 5000 : 1000);
+  }
+
+  private void putEdgeTo(String neighborLabel, int index) {
+    store
+        .getMutations()
+        .putEdge(SOURCE, OUT, LABEL, encodeNeighbor(neighborLabel, index), EMPTY, 0, 1, EMPTY);
+  }
+
+  private static Slice encodeNeighbor(String label, int index) {
+    return StoreFixtures.encodeMessage(
+        StoreFixtures.createVertexId(label, "%04d".formatted(index)));
+  }
+
   @Test
   void deletedKeysAndValuesAreAbsentFromTheNextSnapshot() {
     Slice vertex = encodeAccount("secret");
