@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,14 @@ public final class Messenger {
   /** No request waits for a returning node, and the others still carry its load. */
   private static final long RETURNING_NODE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /** Bounds the messages that wait for a stalled loop. Further ones are lost, as on a network. */
+  static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  /** The heap that a queued batch takes besides its messages. */
+  private static final int QUEUED_BATCH_OVERHEAD_BYTES = 96;
+
   private final EngineLoop loop;
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final SharedBatches sharedBatches;
   private final Node node;
   private final int nodeId;
@@ -46,6 +54,7 @@ public final class Messenger {
   private final Counter messageCounter;
   private final Counter batchCounter;
   private final Counter byteCounter;
+  private final Counter dropCounter;
   private int uncountedMessages;
 
   Messenger(EngineLoop loop) {
@@ -59,6 +68,7 @@ public final class Messenger {
     this.messageCounter = registry.counter("raftgraph.peer.messages");
     this.batchCounter = registry.counter("raftgraph.peer.batches");
     this.byteCounter = registry.counter("raftgraph.peer.bytes");
+    this.dropCounter = registry.counter("raftgraph.peer.dropped.batches");
   }
 
   public void register(MessageType type, MessageHandler handler) {
@@ -184,9 +194,7 @@ public final class Messenger {
 
   private void transmit(MessageBatch batch) {
     if (batch.loopIndex >= 0) {
-      byte[] bytes = batch.takeBytes();
-      EngineLoop target = node.getLoops().get(batch.loopIndex);
-      target.execute(() -> target.getMessenger().dispatch(batch.nodeId, bytes, 0, bytes.length));
+      node.getLoops().get(batch.loopIndex).getMessenger().enqueue(batch.nodeId, batch.takeBytes());
     } else if (batch.isBulk || !sharedBatches.isEnabled()) {
       WireWriter bytes = batch.finish();
       writeToPeer(batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
@@ -196,6 +204,21 @@ public final class Messenger {
       EngineLoop writer = node.getLoops().get((nodeId + batch.nodeId) % node.getLoops().size());
       writer.getMessenger().sharedBatches.addBatch(batch);
     }
+  }
+
+  /** Passes {@code batch} to this loop, unless its queue is full. Thread-safe. */
+  private void enqueue(int senderNode, byte[] batch) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      dropCounter.increment();
+      return;
+    }
+    long heapBytes = (long) batch.length + QUEUED_BATCH_OVERHEAD_BYTES;
+    queuedBytes.addAndGet(heapBytes);
+    loop.execute(
+        () -> {
+          queuedBytes.addAndGet(-heapBytes);
+          dispatch(senderNode, batch, 0, batch.length);
+        });
   }
 
   void writeToPeer(int peerId, boolean isBulk, byte[] batch, int length) {

@@ -75,6 +75,10 @@ final class SharedBatches {
   private synchronized boolean appendMessages(int peerId, WireWriter messages) {
     MessageBatch shared = batchesByPeer.get(peerId);
     if (shared == null || shared.size() >= MessageBatch.TARGET_BYTES) {
+      if ((pendingBatches.size() - batchesByPeer.size()) * (long) MessageBatch.TARGET_BYTES
+          >= Messenger.MAX_QUEUED_BYTES) {
+        return false;
+      }
       shared = new MessageBatch(peerId, -1, false);
       batchesByPeer.put(peerId, shared);
     }
