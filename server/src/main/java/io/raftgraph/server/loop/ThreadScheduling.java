@@ -53,19 +53,21 @@ public final class ThreadScheduling {
 
   /**
    * Shortens the calling thread's time slice, so that on waking it preempts threads with longer
-   * ones. Kernels before 6.12 ignore this.
+   * ones. Kernels before 6.12 ignore this. The thread gets the policy and the nice value of the
+   * process, which the JVM has replaced by its own.
    */
   public static void setTimeSlice(long sliceUs) {
     Long systemCall = SCHED_SETATTR_NUMBERS.get(SYSTEM);
-    if (systemCall != null) {
+    ThreadStat process = ThreadStat.read((int) ProcessHandle.current().pid());
+    if (systemCall != null && process != null) {
       try (Arena arena = Arena.ofConfined()) {
         // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
         MemorySegment attributes =
             arena.allocateFrom(
                 ValueLayout.JAVA_LONG,
-                6 * Long.BYTES,
+                6 * Long.BYTES | ((long) process.policy() << Integer.SIZE),
                 0,
-                0,
+                Integer.toUnsignedLong(process.nice()),
                 TimeUnit.MICROSECONDS.toNanos(sliceUs),
                 0,
                 0);
