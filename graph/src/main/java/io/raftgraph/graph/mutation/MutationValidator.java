@@ -136,9 +136,10 @@ public final class MutationValidator {
     target.finishId(view.target);
     checkSize("key", view.key.length(), Limits.MAX_KEY_BYTES);
     if (PutEdge.TimestampMerge.forNumber(timestampMerge) == null) {
-      throw createInvalidError("timestamp_merge", "must be REPLACE or MAX");
+      throw createInvalidError("timestamp_merge", "must be REPLACE, MAX or KEEP");
     }
     view.keepsLaterTimestamp = timestampMerge == PutEdge.TimestampMerge.MAX_VALUE;
+view.keepsTimestamp = timestampMerge == PutEdge.TimestampMerge.KEEP_VALUE;
     // Windows exclude their upper bound, so no window could select this timestamp.
     if (view.timestampMs == Long.MAX_VALUE) {
       throw createInvalidError("timestamp_ms", "must be less than " + Long.MAX_VALUE);

@@ -194,7 +194,7 @@ class ShardStateModelTest {
                 " increments {name: 'a' double_value: 0.5}");
     String timestamp =
         chooseText(random, "", " timestamp_ms: " + random.nextInt(-1, 3))
-            + chooseText(random, "", " timestamp_merge: MAX");
+            + chooseText(random, "", " timestamp_merge: MAX", " timestamp_merge: KEEP");
     String putEdge = "put_edge {" + edge + options + timestamp + "}";
     return TestMutations.parseMutation(
         chooseText(

@@ -80,7 +80,7 @@ class ProtoJsonTest {
       {'mutations':{}}                                       | must be an array
       {'mutations':[null]}                                   | /mutations/0 must be an object
       {'mutations':[{'put_vertex':{},'put_edge':{}}]}        | cannot be combined with put_vertex
-      {'mutations':[{'put_edge':{'timestamp_merge':'secret'}}]} | one of [REPLACE, MAX]
+      {'mutations':[{'put_edge':{'timestamp_merge':'secret'}}]} | one of [REPLACE, MAX, KEEP]
       {'mutations':[{'put_edge':{'properties':{'a':9223372036854775808}}}]} | signed 64-bit
       {'mutations':[{'put_edge':{'properties':{'a':1e999}}}]}  | range of a double
       {'mutations':[{'put_edge':{'properties':{'a':[[1]]}}}]}  | flat list
