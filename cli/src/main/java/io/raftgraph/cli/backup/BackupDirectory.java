@@ -13,16 +13,17 @@ import io.raftgraph.cli.CommandException;
 import io.raftgraph.cli.ParallelTasks;
 import io.raftgraph.cli.backup.Manifest.ShardFile;
 import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -44,14 +45,16 @@ record BackupDirectory(Path path) {
         throw new CommandException(path + " is not empty; give each backup a new directory");
       }
     }
-    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    PrivateFiles.restrictAccess(path);
     return new BackupDirectory(path);
   }
 
   OutputStream createShardFile(int shard) throws IOException {
     return new BufferedOutputStream(
         new ZstdOutputStream(
-            Files.newOutputStream(getShardPath(shard), StandardOpenOption.CREATE_NEW)),
+            Channels.newOutputStream(
+                PrivateFiles.openFile(
+                    getShardPath(shard), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE))),
         BUFFER_BYTES);
   }
 
@@ -63,9 +66,10 @@ record BackupDirectory(Path path) {
 
   void writeManifest(Manifest manifest) throws IOException {
     Path file = path.resolve(MANIFEST);
-    syncFile(
-        Files.write(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest)));
-    syncFile(Files.writeString(path.resolve(MANIFEST_CHECKSUM), computeChecksum(file)));
+    PrivateFiles.replaceFile(
+        file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
+    PrivateFiles.replaceFile(
+        path.resolve(MANIFEST_CHECKSUM), computeChecksum(file).getBytes(UTF_8));
     syncFile(path);
     syncFile(path.resolve(".."));
   }

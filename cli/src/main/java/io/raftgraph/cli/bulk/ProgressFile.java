@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.hash.Hashing;
 import io.raftgraph.cli.CommandException;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 
@@ -64,13 +64,13 @@ final class ProgressFile {
 
   /** A failure is only a warning, because an import can always be repeated from the start. */
   void saveProgress(ImportTotals totals, long rejectsBytes) {
-    Path temporaryPath = Path.of(path + ".tmp");
+
     try {
-      Files.write(
-          temporaryPath,
+      PrivateFiles.replaceFile(
+          path,
           JsonLinesTable.MAPPER.writeValueAsBytes(
               new SavedProgress(FORMAT_VERSION, fingerprint, totals, rejectsBytes)));
-      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+
     } catch (IOException e) {
       if (!hasWarned) {
         errorOutput.println("warning: cannot save progress; choose another --progress-file: " + e);

@@ -2,6 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,8 +52,9 @@ final class RejectsFile implements Closeable {
     try {
       if (channel == null) {
         channel =
-            FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
+            PrivateFiles.openFile(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)
                 .truncate(sizeBytes);
+        PrivateFiles.restrictAccess(path);
         output = new BufferedOutputStream(Channels.newOutputStream(channel));
       }
       output.write(JsonLinesTable.MAPPER.writeValueAsBytes(row));

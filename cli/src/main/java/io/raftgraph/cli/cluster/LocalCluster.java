@@ -9,6 +9,7 @@ import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -269,7 +270,7 @@ public final class LocalCluster {
       int nodeId, Map<String, String> settings, String cpuList) {
     registerNode(nodeId, settings, cpuList);
     try {
-      Files.createDirectories(NodeProcess.getNodeDirectory(directory, nodeId));
+      PrivateFiles.createDirectories(NodeProcess.getNodeDirectory(directory, nodeId));
       ConfigFile.write(getConfigFile(nodeId), settings);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

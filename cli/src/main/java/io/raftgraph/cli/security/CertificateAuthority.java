@@ -1,5 +1,8 @@
 package io.raftgraph.cli.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -111,8 +114,9 @@ final class CertificateAuthority {
       String signed =
           encodePem(
               certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signingKey)));
-      SecretFiles.writeSecret(
-          getKeyFile(name), encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+      PrivateFiles.replaceFile(
+          getKeyFile(name),
+          encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)).getBytes(UTF_8));
       Files.writeString(getCertificateFile(name), signed);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);

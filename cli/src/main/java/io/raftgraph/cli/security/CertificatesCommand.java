@@ -1,7 +1,10 @@
 package io.raftgraph.cli.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.server.security.AccessTokens;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -65,8 +68,9 @@ public final class CertificatesCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     if (!Files.exists(authorityFile)
         && !Files.exists(authority.getKeyFile(CertificateAuthority.AUTHORITY_NAME))) {
-      SecretFiles.writeSecret(
-          directory.resolve(ROOT_TOKEN_FILE), AccessTokens.generateToken() + "\n");
+      PrivateFiles.replaceFile(
+          directory.resolve(ROOT_TOKEN_FILE),
+          (AccessTokens.generateToken() + "\n").getBytes(UTF_8));
       authority.createAuthority();
       output.printf("Created the authority. Keep ca.key and %s off the nodes.%n", ROOT_TOKEN_FILE);
     }

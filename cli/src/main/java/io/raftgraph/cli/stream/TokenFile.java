@@ -4,11 +4,10 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.raftgraph.cli.CommandException;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -36,14 +35,8 @@ record TokenFile(int version, Map<Integer, String> tokens) {
 
   /** Replaces {@code file} atomically, so a crash leaves either the old or the new tokens. */
   static synchronized void saveTokens(Path file, Map<Integer, String> tokens) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
-    Files.write(
-        temporaryFile,
-        MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.DSYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.replaceFile(
+        file, MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))));
   }
 
   private static CommandException createFormatError(Path file) {

@@ -139,7 +139,7 @@ public final class MutationValidator {
       throw createInvalidError("timestamp_merge", "must be REPLACE, MAX or KEEP");
     }
     view.keepsLaterTimestamp = timestampMerge == PutEdge.TimestampMerge.MAX_VALUE;
-view.keepsTimestamp = timestampMerge == PutEdge.TimestampMerge.KEEP_VALUE;
+    view.keepsTimestamp = timestampMerge == PutEdge.TimestampMerge.KEEP_VALUE;
     // Windows exclude their upper bound, so no window could select this timestamp.
     if (view.timestampMs == Long.MAX_VALUE) {
       throw createInvalidError("timestamp_ms", "must be less than " + Long.MAX_VALUE);

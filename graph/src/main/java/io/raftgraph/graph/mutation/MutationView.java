@@ -17,7 +17,7 @@ public final class MutationView {
   private static final int KEEPS_LATER_TIMESTAMP = 4;
   private static final int CONDITIONAL = 8;
   private static final int CAUSE_SHIFT = 4;
-private static final int KEEPS_TIMESTAMP = 128;
+  private static final int KEEPS_TIMESTAMP = 128;
   private static final byte[] EMPTY = new byte[0];
 
   /** The encoded id of the deciding vertex: the vertex itself, or the edge's source. */
@@ -41,7 +41,7 @@ private static final int KEEPS_TIMESTAMP = 128;
   public boolean isReplace;
   public boolean hasTimestamp;
   public boolean keepsLaterTimestamp;
-public boolean keepsTimestamp;
+  public boolean keepsTimestamp;
   public boolean isConditional;
   public long timestampMs;
   public long expectedVersion;
@@ -69,7 +69,8 @@ public boolean keepsTimestamp;
         (isReplace ? REPLACE : 0)
             | (hasTimestamp ? HAS_TIMESTAMP : 0)
             | (keepsLaterTimestamp ? KEEPS_LATER_TIMESTAMP : 0)
-            | (keepsTimestamp ? KEEPS_TIMESTAMP : 0) | (isConditional ? CONDITIONAL : 0)
+            | (keepsTimestamp ? KEEPS_TIMESTAMP : 0)
+            | (isConditional ? CONDITIONAL : 0)
             | (cause.getNumber() << CAUSE_SHIFT));
     vertex.writeDelimited(output);
     if (isEdge()) {
@@ -117,6 +118,6 @@ public boolean keepsTimestamp;
     keepsLaterTimestamp = (flags & KEEPS_LATER_TIMESTAMP) != 0;
     isConditional = (flags & CONDITIONAL) != 0;
     keepsTimestamp = (flags & KEEPS_TIMESTAMP) != 0;
-cause = Cause.forNumber((flags & ~KEEPS_TIMESTAMP) >>> CAUSE_SHIFT);
+    cause = Cause.forNumber((flags & ~KEEPS_TIMESTAMP) >>> CAUSE_SHIFT);
   }
 }

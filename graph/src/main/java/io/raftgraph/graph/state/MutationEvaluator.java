@@ -106,7 +106,9 @@ final class MutationEvaluator {
       return;
     }
     boolean keepsTimestamp =
-        !put.hasTimestamp || put.keepsTimestamp || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
+        !put.hasTimestamp
+            || put.keepsTimestamp
+            || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
     if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
       results.addResult(Outcome.UNCHANGED, edge.version);

@@ -61,7 +61,8 @@ final class GraphModel {
         mergeProperties(
             put.getReplace() ? null : old, put.getPropertiesList(), put.getIncrementsList());
     long timestampMs = old == null ? timeMs : old.timestampMs;
-    if (put.hasTimestampMs() && (old == null || put.getTimestampMerge() != PutEdge.TimestampMerge.KEEP)) {
+    if (put.hasTimestampMs()
+        && (old == null || put.getTimestampMerge() != PutEdge.TimestampMerge.KEEP)) {
       boolean isMax = old != null && put.getTimestampMerge() == PutEdge.TimestampMerge.MAX;
       timestampMs = isMax ? Math.max(timestampMs, put.getTimestampMs()) : put.getTimestampMs();
     }

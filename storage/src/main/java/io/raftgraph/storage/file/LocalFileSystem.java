@@ -51,7 +51,7 @@ public final class LocalFileSystem implements FileSystem {
     FileChannel channel =
         switch (mode) {
           case READ -> execute(path, () -> FileChannel.open(file, READ));
-          case WRITE -> allocate(path, () -> FileChannel.open(file, READ, WRITE, CREATE));
+          case WRITE -> allocate(path, () -> PrivateFiles.openFile(file, READ, WRITE, CREATE));
           case DIRECT_WRITE -> allocate(path, () -> openDirect(file));
         };
     return new LocalFile(this, path, channel, mode == OpenMode.DIRECT_WRITE);
@@ -63,12 +63,12 @@ public final class LocalFileSystem implements FileSystem {
             requireNonNull(file.getParent()), LocalFileSystem::findDirectOption);
     try {
       if (option.isPresent()) {
-        return FileChannel.open(file, READ, WRITE, CREATE, option.get());
+        return PrivateFiles.openFile(file, READ, WRITE, CREATE, option.get());
       }
     } catch (IOException | UnsupportedOperationException e) {
       LOG.debug("Direct I/O is not available for {}", file, e);
     }
-    return FileChannel.open(file, READ, WRITE, CREATE);
+    return PrivateFiles.openFile(file, READ, WRITE, CREATE);
   }
 
   private static Optional<OpenOption> findDirectOption(Path directory) {
@@ -107,12 +107,24 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public void createDirectories(String directory) {
     allocate(directory, () -> createDurably(root.resolve(directory)));
+    // The root may be a mount point that others share, so it keeps its permissions.
+    if (!directory.isEmpty()) {
+      restrictAccess(root.resolve(Path.of(directory).getName(0)));
+    }
+  }
+
+  private static void restrictAccess(Path directory) {
+    try {
+      PrivateFiles.restrictAccess(directory);
+    } catch (IOException e) {
+      LOG.warn("Cannot set the mode of {} to 0700: {}", directory, e.toString());
+    }
   }
 
   private static Path createDurably(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = createDurably(requireNonNull(directory.getParent()));
-      Files.createDirectories(directory);
+      PrivateFiles.createDirectories(directory);
       forceDirectory(parent);
     }
     return directory;
@@ -145,7 +157,8 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public FileSystem.Lock lock(String path) {
-    FileChannel channel = allocate(path, () -> FileChannel.open(root.resolve(path), WRITE, CREATE));
+    FileChannel channel =
+        allocate(path, () -> PrivateFiles.openFile(root.resolve(path), WRITE, CREATE));
     LocalFile file = new LocalFile(this, path, channel, false);
     if (!execute(path, () -> tryLock(channel))) {
       file.close();

@@ -2,8 +2,12 @@ package io.raftgraph.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +28,23 @@ class LocalFileTest {
         assertThat(file.getSize()).isEqualTo(size);
         assertThat(file.readBuffer(0, size)).isEqualTo(ByteBuffer.wrap(expected, 0, size));
       }
+    }
+  }
+
+  @Test
+  void filesArePrivateInADirectoryThatOthersCanRead(@TempDir Path root) throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createDirectory(root.resolve("shards")),
+        PosixFilePermissions.fromString("rwxr-xr-x"));
+    LocalFileSystem fileSystem = new LocalFileSystem(root);
+    fileSystem.createDirectories("shards/1");
+    fileSystem.open("buffered", FileSystem.OpenMode.WRITE).close();
+    fileSystem.open("direct", FileSystem.OpenMode.DIRECT_WRITE).close();
+
+    for (String path : List.of("shards", "shards/1", "buffered", "direct")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(path))))
+          .as(path)
+          .endsWith("------");
     }
   }
 }

@@ -1,0 +1,58 @@
+package io.raftgraph.storage.file;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+
+/** Creates files and directories that only their owner can access, whatever the umask. */
+public final class PrivateFiles {
+  private static final FileAttribute<Set<PosixFilePermission>> FILE_MODE = toAttribute("rw-------");
+  private static final FileAttribute<Set<PosixFilePermission>> DIRECTORY_MODE =
+      toAttribute("rwx------");
+
+  private PrivateFiles() {}
+
+  /** Like {@link FileChannel#open}. An existing {@code file} keeps its permissions. */
+  public static FileChannel openFile(Path file, OpenOption... options) throws IOException {
+    return FileChannel.open(file, Set.of(options), FILE_MODE);
+  }
+
+  /** Like {@link Files#createDirectories}. An existing directory keeps its permissions. */
+  public static Path createDirectories(Path directory) throws IOException {
+    return Files.createDirectories(directory, DIRECTORY_MODE);
+  }
+
+  /** Makes an existing regular file or directory private. Ignores devices and pipes. */
+  public static void restrictAccess(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      Files.setPosixFilePermissions(path, DIRECTORY_MODE.value());
+    } else if (Files.isRegularFile(path)) {
+      Files.setPosixFilePermissions(path, FILE_MODE.value());
+    }
+  }
+
+  /** Creates or atomically replaces {@code file}, so a crash leaves the old or the new content. */
+  public static void replaceFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile =
+        Files.createTempFile(
+            file.toAbsolutePath().getParent(), "." + file.getFileName(), ".new", FILE_MODE);
+    try {
+      Files.write(temporaryFile, content, StandardOpenOption.DSYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private static FileAttribute<Set<PosixFilePermission>> toAttribute(String mode) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
+}
