@@ -1,7 +1,9 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.graph.state.PreparedEntries;
 import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Snapshot;
 import io.raftgraph.graph.store.SnapshotConverter;
 import io.raftgraph.raft.Configuration;
@@ -20,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link ShardState} and its position in the log. A background thread may build it and hand it to
  * a loop.
+ *
+ * <p>Every entry and range is applied in one {@link GraphStore#runUpdate}. After {@link
+ * #startSharing}, any thread may therefore read the graph and its position between {@link
+ * #tryBeginRead} and {@link #endRead}.
  */
 public final class AppliedState implements AutoCloseable {
   private static final SnapshotId NO_SNAPSHOT = new SnapshotId(0, 0);
@@ -31,12 +37,17 @@ public final class AppliedState implements AutoCloseable {
   private Configuration configuration;
   private @Nullable Checkpoint pendingCheckpoint;
 
+  // The position at the end of the last update, written under the lock of the graph.
+  private volatile long sharedIndex;
+  private long sharedTerm;
+
   private AppliedState(ShardState state, SnapshotId snapshotId, Configuration configuration) {
     this.state = state;
     this.snapshotId = snapshotId;
     this.index = snapshotId.index();
     this.term = snapshotId.term();
     this.configuration = configuration;
+    publishPosition();
     state.addSystemValueListener(
         (_, key, _) -> {
           if (key.equals(Checkpoint.MARKER_KEY)) {
@@ -139,8 +150,43 @@ public final class AppliedState implements AutoCloseable {
     return snapshotId;
   }
 
+  /** Admits the reads of other threads. May raise {@link CorruptFileException}. */
+  public void startSharing() {
+    state.getGraph().startSharing();
+  }
+
+  /** Refuses further reads of other threads, and waits for those in progress. */
+  public void stopSharing() {
+    state.getGraph().stopSharing();
+  }
+
+  /** See {@link GraphStore#tryBeginSharedRead}. */
+  public boolean tryBeginRead() {
+    return state.getGraph().tryBeginSharedRead();
+  }
+
+  public void endRead() {
+    state.getGraph().endSharedRead();
+  }
+
+  /**
+   * Returns the index that the graph reflects during a read, or else a lower bound. Thread-safe.
+   */
+  public long getSharedIndex() {
+    return sharedIndex;
+  }
+
+  /** Returns the term of {@link #getSharedIndex}. Only during a read. */
+  public long getSharedTerm() {
+    return sharedTerm;
+  }
+
   /** Applies the next committed entry. */
   public void apply(LogEntry entry) {
+    state.getGraph().runUpdate(() -> applyEntry(entry));
+  }
+
+  private void applyEntry(LogEntry entry) {
     index = entry.index();
     term = entry.term();
     if (entry.type() == Entry.COMMAND) {
@@ -148,17 +194,29 @@ public final class AppliedState implements AutoCloseable {
     } else if (entry.type() == Entry.CONFIGURATION) {
       configuration = Configuration.decode(entry.payload());
     }
+    publishPosition();
+  }
+
+  private void applyRun(PreparedRange.Run run, PreparedEntries prepared) {
+    index = run.lastIndex();
+    term = run.lastTerm();
+    state.applyPrepared(index, prepared);
+    publishPosition();
+  }
+
+  private void publishPosition() {
+    sharedTerm = term;
+    sharedIndex = index;
   }
 
   /** Applies the next committed entries. Their mutations join the graph's backlog. */
   void applyRange(PreparedRange range, Consumer<PreparedRange.Run> onRunApplied) {
     for (PreparedRange.Run run : range.runs()) {
-      if (run.prepared() == null) {
+      PreparedEntries prepared = run.prepared();
+      if (prepared == null) {
         range.decodeEntries(run).forEach(this::apply);
       } else {
-        index = run.lastIndex();
-        term = run.lastTerm();
-        state.applyPrepared(index, run.prepared());
+        state.getGraph().runUpdate(() -> applyRun(run, prepared));
       }
       onRunApplied.accept(run);
     }

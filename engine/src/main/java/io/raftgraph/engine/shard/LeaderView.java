@@ -6,7 +6,6 @@ import io.raftgraph.graph.traversal.ListHeads;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
-import io.raftgraph.storage.segment.LogEntry;
 
 /**
  * What any loop of a node may read of a replica that leads, within one term and one configuration.
@@ -15,20 +14,19 @@ import io.raftgraph.storage.segment.LogEntry;
  * the view has every write that anybody can have seen.
  */
 public final class LeaderView {
+  private final AppliedState applied;
   private final GraphStore graph;
   private final byte[] claim;
 
   private final ListHeads listHeads;
 
-  // Written under the lock of the graph.
-  private volatile long appliedIndex;
-  private boolean isRevoked;
+  private volatile boolean isRevoked;
 
   LeaderView(Replica replica, OffHeapCache listCache) {
+    this.applied = replica.getAppliedState();
     this.graph = replica.getState().getGraph();
     this.claim = encodeClaim(replica);
     this.listHeads = new ListHeads(graph, listCache);
-    this.appliedIndex = replica.getAppliedIndex();
   }
 
   /**
@@ -72,7 +70,7 @@ public final class LeaderView {
 
   /** Returns the index that the graph and the cached list heads reflect. */
   public long getAppliedIndex() {
-    return appliedIndex;
+    return applied.getSharedIndex();
   }
 
   /**
@@ -83,25 +81,9 @@ public final class LeaderView {
     return claim;
   }
 
-  /** Applies {@code entry} to {@code applied}, atomically for the readers. */
-  void applyEntry(AppliedState applied, LogEntry entry) {
-    graph.beginUpdate();
-    try {
-      // A failure leaves a part of the entry applied.
-      isRevoked = true;
-      applied.apply(entry);
-      graph.applyQueue();
-      appliedIndex = entry.index();
-      isRevoked = false;
-    } finally {
-      graph.endUpdate();
-    }
-  }
-
   void revoke() {
-    graph.beginUpdate();
     isRevoked = true;
-    graph.endUpdate();
+    applied.stopSharing();
     listHeads.close();
   }
 

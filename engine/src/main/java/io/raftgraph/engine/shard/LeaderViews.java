@@ -40,7 +40,7 @@ public final class LeaderViews {
   void publish(Replica replica) {
     if (get(replica.getShard()) == null
         && LeaderView.canClaimLeadership(replica)
-        && replica.runOrQuarantine(replica.getState().getGraph()::applyQueue)) {
+        && replica.runOrQuarantine(replica.getAppliedState()::startSharing)) {
       views.set(replica.getShard(), new LeaderView(replica, listCache));
     }
   }

@@ -311,6 +311,7 @@ public final class Replica {
   public void replaceState(AppliedState replacement) {
     backlogWaiters.abortAll();
     AppliedState previous = applied;
+    previous.stopSharing();
     applied = replacement;
     replicas.notifyListeners(listener -> listener.onStateReplaced(this));
     checkpointer.cancel(() -> closeInBackground(previous));
@@ -395,12 +396,7 @@ public final class Replica {
     }
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
-      LeaderView view = getLeaderView();
-      if (view == null) {
-        applied.apply(logEntry);
-      } else {
-        view.applyEntry(applied, logEntry);
-      }
+      applied.apply(logEntry);
       log.commitEntry(logEntry, getState().getLoggedTimeMs());
       replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
     } catch (CorruptFileException e) {
@@ -441,6 +437,7 @@ public final class Replica {
     appliedWaiters.abortAll();
     backlogWaiters.abortAll();
     replicas.notifyListeners(listener -> listener.onClosed(this));
+    applied.stopSharing();
     closeInBackground(applied);
     checkpointer.cancel(() -> fileTasks.close(onStopped));
   }

@@ -11,7 +11,7 @@ public final class FrozenGraph extends GraphView implements AutoCloseable {
   private final Snapshot snapshot;
 
   FrozenGraph(GraphStore store, Delta[] frozenDeltas, long generation) {
-    super(frozenDeltas, store.labels, store.propertyPrefixes);
+    super(frozenDeltas, store.labels.copy(), store.propertyPrefixes.copy());
     this.generation = generation;
     snapshot = store.getSnapshot().retain();
     for (Delta delta : frozenDeltas) {

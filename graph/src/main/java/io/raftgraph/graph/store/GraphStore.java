@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Mutations are queued and applied in batches. A read of a vertex with a queued mutation applies
  * the queue first, so callers cannot observe it.
  *
- * <p>Any read or mutation may raise {@link io.raftgraph.storage.file.CorruptFileException}. The
- * store may then lack mutations, and the owner must close it.
+ * <p>After {@link #startSharing}, other threads may read the store too. This class owns the lock
+ * that excludes them, and every change of the layers and dictionaries runs in {@link #runUpdate}.
+ *
+ * <p>Any read or mutation may raise {@link CorruptFileException}. After a failed update, every read
+ * and mutation fails, and the owner must close the store.
  */
 public final class GraphStore extends GraphView implements AutoCloseable {
   /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
@@ -31,6 +35,10 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private volatile @Nullable MutationBacklog backlog;
 
   private Snapshot snapshot;
+
+  /** Guarded by {@link #lock}. While it is set, the queue is empty between updates. */
+  private boolean isShared;
+
   private long frozenGeneration;
   private long installedGeneration;
 
@@ -72,32 +80,60 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     return rowFinder.containsEndpoint(this, vertex, hash);
   }
 
-  /** Returns the receiver of this store's mutations, which is valid until the store is closed. */
+  /** Returns the receiver of mutations. A shared store accepts them only in {@link #runUpdate}. */
   public GraphMutations getMutations() {
     return queue;
   }
 
-  /**
-   * Excludes the reads of other threads until {@link #endUpdate}. Reentrant. If other threads read,
-   * the owner must enclose its mutations, followed by {@link #applyQueue}, in an update.
-   */
-  public void beginUpdate() {
+  /** Runs {@code update} atomically for the readers of other threads. Reentrant. */
+  public void runUpdate(Runnable update) {
+    checkOpen();
     lock.lockWrite();
+    try {
+      update.run();
+      if (isShared && lock.getWriteDepth() == 1) {
+        applyQueue();
+      }
+    } catch (RuntimeException | Error e) {
+      updateFailure =
+          e instanceof CorruptFileException corruption
+              ? corruption
+              : new IllegalStateException("an earlier update of the store failed", e);
+      throw e;
+    } finally {
+      lock.unlockWrite();
+    }
   }
 
-  public void endUpdate() {
-    lock.unlockWrite();
+  /** Admits {@link #tryBeginSharedRead}. Mutations are then batched only within one update. */
+  public void startSharing() {
+    runUpdate(() -> isShared = true);
+  }
+
+  /** Refuses further shared reads, and waits for those in progress. */
+  public void stopSharing() {
+    if (isShared) {
+      lock.lockWrite();
+      isShared = false;
+      lock.unlockWrite();
+    }
+  }
+
+  /** Returns whether an update runs or waits for shared reads to end. Thread-safe. */
+  public boolean hasPendingUpdate() {
+    return lock.hasWriter();
   }
 
   /**
    * Lets the calling thread read with cursors of its own until {@link #endSharedRead}. Returns
-   * false if the store is closed, has a backlog or is in a long update. Thread-safe.
+   * false if the store is not shared, is closed, has failed, has a backlog or is in a long update.
+   * Thread-safe, but not reentrant.
    */
   public boolean tryBeginSharedRead() {
     if (!lock.tryLockRead()) {
       return false;
     }
-    if (isClosed || backlog != null) {
+    if (!isShared || isClosed || updateFailure != null || backlog != null) {
       lock.unlockRead();
       return false;
     }
@@ -124,6 +160,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     if (!mutations.batch.isValidFor(this) || !edgeListeners.isEmpty()) {
       return false;
     }
+    runUpdate(() -> extendBacklog(mutations));
+    return true;
+  }
+
+  private void extendBacklog(PartitionedMutations mutations) {
     beginChange();
     applyQueue();
     MutationBacklog current = backlog;
@@ -133,15 +174,13 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     }
     current.addMutations(mutations);
     applyBacklog(current.getSizeBytes() - MAX_BACKLOG_BYTES);
-    return true;
   }
 
   /** Applies at least {@code byteCount} bytes of the backlog, or all of it. */
   public void applyBacklog(long byteCount) {
     MutationBacklog current = backlog;
     if (current != null) {
-      current.applyBytes(byteCount);
-      discardEmptyBacklog();
+      updateBacklog(() -> current.applyBytes(byteCount));
     }
   }
 
@@ -161,28 +200,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /** Like {@link #freeze}, but the result must not be read until the backlog has been applied. */
   public FrozenGraph freezeBehindBacklog() {
-    beginUpdate();
-    try {
-      return freezeDelta();
-    } finally {
-      endUpdate();
-    }
-  }
-
-  private FrozenGraph freezeDelta() {
-    beginChange();
     applyQueue();
     int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
     Delta[] frozenDeltas = Arrays.copyOfRange(deltas, firstFrozen, deltas.length);
-    FrozenGraph frozen = new FrozenGraph(this, frozenDeltas, ++frozenGeneration);
-    labels = labels.copy();
-    propertyPrefixes = propertyPrefixes.copy();
+    runUpdate(() -> startDelta(frozenDeltas));
+    return new FrozenGraph(this, frozenDeltas, ++frozenGeneration);
+  }
+
+  private void startDelta(Delta[] frozenDeltas) {
+    beginChange();
     deltas = new Delta[frozenDeltas.length + 1];
     deltas[0] = new Delta();
-    queue.labels = labels;
-    queue.propertyPrefixes = propertyPrefixes;
     System.arraycopy(frozenDeltas, 0, deltas, 1, frozenDeltas.length);
-    return frozen;
   }
 
   /**
@@ -190,12 +219,14 @@ public final class GraphStore extends GraphView implements AutoCloseable {
    * takes a reference of its own to that. Does nothing if a later state is already installed.
    */
   public void install(FrozenGraph frozen, Snapshot merged) {
-    beginChange();
-    if (frozen.generation <= installedGeneration) {
-      return;
+    if (frozen.generation > installedGeneration) {
+      runUpdate(() -> replaceLayers(frozen, merged));
     }
+  }
+
+  private void replaceLayers(FrozenGraph frozen, Snapshot merged) {
+    beginChange();
     installedGeneration = frozen.generation;
-    beginUpdate();
     List<Delta> mergedDeltas = List.of(frozen.deltas);
     List<Delta> remainingDeltas = new ArrayList<>();
     for (Delta delta : deltas) {
@@ -209,7 +240,6 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     snapshot.release();
     snapshot = merged.retain();
     resetSnapshotCaches();
-    endUpdate();
   }
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
@@ -232,9 +262,12 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   @Override
   public void close() {
-    beginUpdate();
-    releaseLayers();
-    endUpdate();
+    lock.lockWrite();
+    try {
+      releaseLayers();
+    } finally {
+      lock.unlockWrite();
+    }
     freeLocationCache();
     MutationBacklog current = backlog;
     backlog = null;
@@ -243,17 +276,20 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     }
   }
 
-  /** Applies queued mutations. Until the next mutation, several threads may then read the store. */
   @Override
   public void applyQueue() {
     if (queue.getSizeBytes() > 0) {
-      beginChange();
-      if (locationCache != null && locationCache.needsWideEntries()) {
-        locationCache.free();
-        locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
-      }
-      queue.applyMutations();
+      runUpdate(this::drainQueue);
     }
+  }
+
+  private void drainQueue() {
+    beginChange();
+    if (locationCache != null && locationCache.needsWideEntries()) {
+      locationCache.free();
+      locationCache = new ListLocationCache(snapshot.getSizeBytes(), true);
+    }
+    queue.applyMutations();
   }
 
   /**
@@ -279,10 +315,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   @Override
   boolean applyBacklogFor(int firstHash, int lastHash) {
     MutationBacklog current = backlog;
-    if (current == null || !current.applyPartition(firstHash, lastHash)) {
+    int partition = current == null ? -1 : current.findPartition(firstHash, lastHash);
+    if (current == null || partition < 0) {
       return false;
     }
-    discardEmptyBacklog();
+    updateBacklog(() -> current.applyPartition(partition));
     return true;
   }
 
@@ -309,9 +346,17 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     }
   }
 
-  private void discardEmptyBacklog() {
+  private void updateBacklog(Runnable update) {
+    runUpdate(update);
     if (getBacklogBytes() == 0) {
       backlog = null;
+    }
+  }
+
+  /** Must precede the encoding of a mutation, which may add to the dictionaries. */
+  void checkMutable() {
+    if (isShared && lock.getWriteDepth() == 0) {
+      throw new IllegalStateException("a shared store accepts mutations only in runUpdate");
     }
   }
 

@@ -7,8 +7,8 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   /** Newest first. */
   Delta[] deltas;
 
-  SymbolTable labels;
-  SymbolTable propertyPrefixes;
+  final SymbolTable labels;
+  final SymbolTable propertyPrefixes;
 
   /** Changes whenever a cursor's addresses and offsets may have become invalid. */
   long modificationCount;
@@ -19,6 +19,9 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   @Nullable DeletedPages deletedPages;
 
   boolean isClosed;
+
+  /** Why an update did not complete. The view may then lack mutations, so every use throws it. */
+  @Nullable RuntimeException updateFailure;
 
   GraphView(Delta[] deltas, SymbolTable labels, SymbolTable propertyPrefixes) {
     this.deltas = deltas;
@@ -69,6 +72,9 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   final void checkOpen() {
     if (isClosed) {
       throw new IllegalStateException(getClass().getSimpleName() + " is closed");
+    }
+    if (updateFailure != null) {
+      throw updateFailure;
     }
   }
 

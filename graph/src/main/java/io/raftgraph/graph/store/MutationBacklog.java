@@ -117,16 +117,16 @@ final class MutationBacklog {
     }
   }
 
-  /** Applies the first non-empty partition in a range of hashes. Returns false if there is none. */
-  boolean applyPartition(int firstHash, int lastHash) {
+  /** Returns the first non-empty partition in a range of hashes, or -1. */
+  int findPartition(int firstHash, int lastHash) {
     int partition = usedPartitions.nextSetBit(getPartition(firstHash));
-    if (partition < 0 || partition > getPartition(lastHash)) {
-      return false;
-    }
+    return partition > getPartition(lastHash) ? -1 : partition;
+  }
+
+  void applyPartition(int partition) {
     while (heads[partition] != null) {
       applyFirstBlock(partition);
     }
-    return true;
   }
 
   void free() {

@@ -23,8 +23,8 @@ abstract sealed class MutationEncoder implements GraphMutations
   private static final Slice NO_PROPERTIES = new Slice();
 
   WireWriter output = new WireWriter(0);
-  SymbolTable labels;
-  SymbolTable propertyPrefixes;
+  final SymbolTable labels;
+  final SymbolTable propertyPrefixes;
 
   private final Slice neighborLabel = new Slice();
   private int idOffset;
@@ -111,6 +111,9 @@ abstract sealed class MutationEncoder implements GraphMutations
   void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
 
+  /** Runs before a mutation of a row is encoded. */
+  void beforeVertexChange() {}
+
   /** Runs after each mutation is appended to {@link #output}. */
   abstract void finishMutation(byte kind, int vertexHash);
 
@@ -120,6 +123,7 @@ abstract sealed class MutationEncoder implements GraphMutations
   }
 
   private void beginVertex(Slice vertex) {
+    beforeVertexChange();
     idOffset = ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX));
     bodyOffset = output.beginDelimited();
   }

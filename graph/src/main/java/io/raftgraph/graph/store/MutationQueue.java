@@ -21,7 +21,13 @@ final class MutationQueue extends MutationEncoder {
   @Override
   void beforeEdgeChange(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
+    store.checkMutable();
     store.notifyListeners(vertex, direction, label, neighbor, key);
+  }
+
+  @Override
+  void beforeVertexChange() {
+    store.checkMutable();
   }
 
   @Override

@@ -3,7 +3,10 @@ package io.raftgraph.graph.store;
 import java.util.concurrent.locks.StampedLock;
 import org.agrona.concurrent.BusySpinIdleStrategy;
 
-/** Excludes the readers of other threads while the owner of a {@link GraphStore} changes it. */
+/**
+ * Excludes the readers of other threads while the owner of a {@link GraphStore} changes it. A
+ * waiting writer has preference, so the read lock is not reentrant.
+ */
 final class StoreLock {
   /** About 30 µs, which exceeds a usual critical section and the cost of parking a thread. */
   private static final int MAX_SPIN_COUNT = 1500;
@@ -11,18 +14,26 @@ final class StoreLock {
   private final StampedLock lock = new StampedLock();
   private int writeDepth;
 
+  /** {@link StampedLock#tryReadLock} ignores a waiting writer, so readers test this first. */
+  private volatile boolean isWriterWaiting;
+
   /** Called by the owner. Reentrant. */
   void lockWrite() {
-    if (writeDepth++ > 0) {
-      return;
+    if (writeDepth++ == 0 && lock.tryWriteLock() == 0) {
+      isWriterWaiting = true;
+      awaitWriteLock();
+      isWriterWaiting = false;
     }
-    for (int spinCount = 0; spinCount < MAX_SPIN_COUNT; spinCount++) {
-      if (!lock.isReadLocked() && lock.tryWriteLock() != 0) {
-        return;
-      }
-      BusySpinIdleStrategy.INSTANCE.idle();
-    }
-    lock.writeLock();
+  }
+
+  /** Called by the owner. Returns 0 if it does not hold the lock. */
+  int getWriteDepth() {
+    return writeDepth;
+  }
+
+  /** Returns whether the owner holds the lock or waits for it. */
+  boolean hasWriter() {
+    return isWriterWaiting || lock.isWriteLocked();
   }
 
   void unlockWrite() {
@@ -31,10 +42,10 @@ final class StoreLock {
     }
   }
 
-  /** Returns false if the owner holds the lock for long. Never parks. */
+  /** Returns false if the wait and the update of the owner together take long. Never parks. */
   boolean tryLockRead() {
-    for (int spinCount = 0; lock.tryReadLock() == 0; spinCount++) {
-      if (spinCount == MAX_SPIN_COUNT) {
+    for (int spinCount = 0; isWriterWaiting || lock.tryReadLock() == 0; spinCount++) {
+      if (spinCount == 2 * MAX_SPIN_COUNT) {
         return false;
       }
       BusySpinIdleStrategy.INSTANCE.idle();
@@ -44,5 +55,15 @@ final class StoreLock {
 
   void unlockRead() {
     lock.tryUnlockRead();
+  }
+
+  private void awaitWriteLock() {
+    for (int spinCount = 0; spinCount < MAX_SPIN_COUNT; spinCount++) {
+      if (lock.tryWriteLock() != 0) {
+        return;
+      }
+      BusySpinIdleStrategy.INSTANCE.idle();
+    }
+    lock.writeLock();
   }
 }

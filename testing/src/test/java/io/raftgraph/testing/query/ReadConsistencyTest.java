@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -141,7 +142,8 @@ final class ReadConsistencyTest {
       cluster.runUntil(() -> follower.getRaft().leaderId() == leader && follower.getLagMs() < 50);
 
       // Only this replica lacks the marker, which shows who answers.
-      follower.getState().getGraph().getMutations().deleteVertex(Slice.of(marker.toByteArray()));
+      GraphStore graph = follower.getState().getGraph();
+      graph.runUpdate(() -> graph.getMutations().deleteVertex(Slice.of(marker.toByteArray())));
       GetRequest markerRead = GetRequest.newBuilder().setVertex(marker).build();
       assertThat(cluster.call(preferred, markerRead, GetResponse.parser()).getFound()).isFalse();
       for (int risk = 0; risk < 10; risk++) {
