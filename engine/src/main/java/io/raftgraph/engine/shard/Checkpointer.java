@@ -57,7 +57,7 @@ final class Checkpointer {
   /** Spreads the checkpoints of equally loaded shards over time. */
   private double thresholdFactor;
 
-  private long sampledSavingBytes;
+  private long sampledBulkBytes;
   private long lastBulkWriteNs;
   private boolean isQueued;
   private @Nullable Checkpoint failedCheckpoint;
@@ -150,13 +150,12 @@ final class Checkpointer {
 
   /** The rest of an import would otherwise stay in the delta, and be replayed by every restart. */
   private boolean haveBulkWritesEnded(long minBytes) {
-    // Only bulk writes are compressed.
-    long savingBytes = replica.getState().getCompressionSavingBytes();
-    if (savingBytes != sampledSavingBytes) {
-      sampledSavingBytes = savingBytes;
+    long bulkBytes = replica.getState().getBulkBytes();
+    if (bulkBytes != sampledBulkBytes) {
+      sampledBulkBytes = bulkBytes;
       lastBulkWriteNs = loop.getNowNs();
     }
-    return savingBytes > minBytes && loop.getNowNs() - lastBulkWriteNs > BULK_IDLE_NS;
+    return bulkBytes > minBytes && loop.getNowNs() - lastBulkWriteNs > BULK_IDLE_NS;
   }
 
   /** Only a checkpoint frees deleted edges, and a shard that stops growing would take none. */

@@ -75,6 +75,15 @@ public final class EntryCompression {
         : payload.length();
   }
 
+  /** Returns the plain length of {@code payload} if {@link #compress} shortened it, or else 0. */
+  public static int getBulkLength(Slice payload) {
+    int version = getVersion(payload);
+    return version == EntryFormat.COMPRESSED_VERSION
+            || version == EntryFormat.COMPRESSED_PACKED_VERSION
+        ? readPlainLength(payload)
+        : 0;
+  }
+
   /** Returns a data entry's {@code payload}, or a plain copy if it is not plain. */
   public static byte[] toPlainPayload(byte[] payload) {
     return EntryFormat.isShortened(payload[0]) ? copyPlainPayload(Slice.of(payload)) : payload;

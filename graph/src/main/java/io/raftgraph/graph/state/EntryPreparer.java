@@ -40,6 +40,7 @@ public final class EntryPreparer {
   private List<LinkSummary> links = new ArrayList<>();
   private List<PreparedEntries.Effect> effects = new ArrayList<>();
   private long savingBytes;
+  private long bulkBytes;
 
   /** The start of the latest outcomes, which are of one group and become one effect. */
   private int outcomesOffset;
@@ -65,6 +66,7 @@ public final class EntryPreparer {
     }
     payloads.add(payload);
     savingBytes += EntryCompression.getExpandedLength(payload) - payload.length();
+    bulkBytes += EntryCompression.getBulkLength(payload);
     if (OutcomeTable.getGroupNumber(header.loggedTimeMs())
         != OutcomeTable.getGroupNumber(lastOutcomeTimeMs)) {
       flushOutcomes();
@@ -87,12 +89,14 @@ public final class EntryPreparer {
   public PreparedEntries takeEntries() {
     flushOutcomes();
     PreparedEntries entries =
-        new PreparedEntries(payloads, savingBytes, mutations.takeMutations(), links, effects);
+        new PreparedEntries(
+            payloads, savingBytes, bulkBytes, mutations.takeMutations(), links, effects);
     payloads = new ArrayList<>();
     links = new ArrayList<>();
     effects = new ArrayList<>();
     Arrays.fill(linksByShard, null);
     savingBytes = 0;
+    bulkBytes = 0;
     // Takes the backlog's page faults off the thread that owns the state.
     BlockPool.SHARED.extendReserve();
     return entries;

@@ -21,6 +21,9 @@ public final class PreparedEntries {
   /** By how much the payloads are shorter than their plain form. */
   final long savingBytes;
 
+  /** The plain length of the payloads of bulk writes. */
+  final long bulkBytes;
+
   final PartitionedMutations mutations;
   final List<LinkSummary> links;
   final List<Effect> effects;
@@ -28,11 +31,13 @@ public final class PreparedEntries {
   PreparedEntries(
       List<Slice> payloads,
       long savingBytes,
+      long bulkBytes,
       PartitionedMutations mutations,
       List<LinkSummary> links,
       List<Effect> effects) {
     this.payloads = payloads;
     this.savingBytes = savingBytes;
+    this.bulkBytes = bulkBytes;
     this.mutations = mutations;
 
     this.links = links;

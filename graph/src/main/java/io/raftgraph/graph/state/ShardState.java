@@ -51,6 +51,7 @@ public final class ShardState implements AutoCloseable {
   private long nextSequence = 1;
   private long loggedTimeMs;
   private long compressionSavingBytes;
+  private long bulkBytes;
   private long deleteCount;
   private long outcomesExpiredThroughMs;
 
@@ -100,6 +101,7 @@ public final class ShardState implements AutoCloseable {
     links.finishEntry(payload);
     nextSequence = entry.nextSequence();
     compressionSavingBytes += plainLength - payload.length;
+    bulkBytes += EntryCompression.getBulkLength(Slice.of(payload));
     if (evaluator != null) {
       evaluator.onEntryApplied(plainLength);
     }
@@ -124,6 +126,7 @@ public final class ShardState implements AutoCloseable {
     loggedTimeMs = entry.wrap(last.array(), last.offset(), last.length()).loggedTimeMs();
     nextSequence = entry.nextSequence();
     compressionSavingBytes += prepared.savingBytes;
+    bulkBytes += prepared.bulkBytes;
     for (LinkSummary link : prepared.links) {
       link.applyTo(links);
     }
@@ -213,6 +216,11 @@ public final class ShardState implements AutoCloseable {
     return compressionSavingBytes;
   }
 
+  /** Returns the plain length of the bulk entries applied since the last {@link #freeze}. */
+  public long getBulkBytes() {
+    return bulkBytes;
+  }
+
   /**
    * Returns the number of edge halves that were deleted since the last {@link #freeze}, without
    * those of prepared entries.
@@ -285,6 +293,7 @@ public final class ShardState implements AutoCloseable {
 
   private FrozenState captureState(FrozenGraph frozenGraph) {
     compressionSavingBytes = 0;
+    bulkBytes = 0;
     deleteCount = 0;
     WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
