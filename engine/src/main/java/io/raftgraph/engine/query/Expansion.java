@@ -4,6 +4,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
+import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** The operator that applies one step to a table of vertices. Immutable. */
 final class Expansion {
   static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** The cost estimate of a hop assumes at most this many edges per vertex. */
+  private static final int MAX_EXPECTED_DEGREE = 64;
 
   /**
    * A class instead of a capturing lambda, whose allocation is a native call with the node's JVM
@@ -122,6 +126,13 @@ final class Expansion {
   }
 
   private void startScatter(QueryExecution execution, HopBuilder builder) {
+    long expectedEdgeCount = Math.min(limit, MAX_EXPECTED_DEGREE);
+    if (execution
+        .getBudget()
+        .needsPermit(builder.vertices.size() * (LocalRead.ITEM_COST + expectedEdgeCount))) {
+      execution.runAsLargeRead(() -> startScatter(execution, builder));
+      return;
+    }
     new Scatter(execution, builder.vertices, hasLowerBounds, parameters, builder)
         .start(Scatter.SHARD_OF_ITEM);
   }

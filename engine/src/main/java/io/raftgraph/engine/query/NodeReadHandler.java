@@ -35,6 +35,9 @@ final class NodeReadHandler {
 
   static final int DECLINED = 2;
 
+  /** The item exceeds two slices or the size limit. */
+  static final int TOO_LARGE = 3;
+
   /** The work of one call is at most this many slices. */
   private static final int MAX_SLICE_COUNT = 3;
 
@@ -190,7 +193,8 @@ final class NodeReadHandler {
       int shard, LeaderView view, long argument, int maxReplySize, WireWriter reply) {
     int statusOffset = reply.size();
     int cost = read.readsListHeads() ? readCache(view, argument, reply) : -1;
-    if (cost < 0 && prefetcher.tryBeginRead(shard, view)) {
+    boolean isBusy = cost < 0 && !prefetcher.tryBeginRead(shard, view);
+    if (cost < 0 && !isBusy) {
       reply.truncate(statusOffset);
       cost = readStore(view, argument, maxReplySize, reply);
     }
@@ -198,7 +202,7 @@ final class NodeReadHandler {
       return cost;
     }
     reply.truncate(statusOffset);
-    reply.writeByte(DECLINED);
+    reply.writeByte(isBusy ? DECLINED : TOO_LARGE);
     return sliceCost;
   }
 
@@ -215,7 +219,7 @@ final class NodeReadHandler {
       writeAnswerHeader(view, reply);
       return read.readsListHeads()
           ? heads.loadItem(view.getListHeads(), item, itemHash, argument, reply)
-          : read.readItem(view.getGraph(), item, argument, sliceCost, maxReplySize, reply);
+          : read.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
     } catch (RaftGraphException | CorruptFileException _) {
       // The call to the shard meets the same failure, and handles it on the owning loop.
       return -1;

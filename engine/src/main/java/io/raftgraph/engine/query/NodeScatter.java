@@ -102,6 +102,7 @@ final class NodeScatter implements Runnable {
   private int pendingCallCount;
   private boolean lacksLeader;
   private boolean isRetryDue;
+  private boolean hasLargeItem;
 
   NodeScatter(Scatter scatter, QueryExecution execution, SliceTable items) {
     this.scatter = scatter;
@@ -198,6 +199,8 @@ final class NodeScatter implements Runnable {
     if (lacksLeader && resources.loop.getNowNs() - startNs < timeoutNs) {
       isRetryDue = true;
       resources.loop.schedule(RETRY_DELAY_NS, this);
+    } else if (hasLargeItem) {
+      execution.runAsLargeRead(() -> scatter.callShards(Scatter.SHARD_OF_ITEM));
     } else {
       scatter.callShards(Scatter.SHARD_OF_ITEM);
     }
@@ -214,6 +217,8 @@ final class NodeScatter implements Runnable {
         budget.addExaminedEdges(reply.readInt());
         int length = reply.readInt();
         records.set(item, reply.array(), reply.skip(length), length, budget);
+      } else if (status == NodeReadHandler.TOO_LARGE) {
+        hasLargeItem = true;
       } else if (status == NodeReadHandler.NOT_LEADER) {
         lacksLeader = true;
         resources.loop.getTopology().readLeader(getShard(item), reply);

@@ -17,6 +17,7 @@ final class QueryBudget {
   private final List<SliceTable> tables = new ArrayList<>(2);
   private @Nullable SliceTable resultTable;
   private @Nullable WireWriter response;
+  private LargeReadAdmission.@Nullable Permit permit;
   private long edgeCount;
   private long otherBytes;
   private long reservedBytes;
@@ -71,6 +72,30 @@ final class QueryBudget {
   void releaseAll() {
     releaseScratchBuffers();
     reservedBytes = resources.memory.resizeReservation(reservedBytes, 0);
+    if (permit != null) {
+      permit.release();
+      permit = null;
+    }
+  }
+
+  boolean hasPermit() {
+    return permit != null;
+  }
+
+  /** Holds {@code grantedPermit} until {@link #releaseAll}. */
+  void setPermit(LargeReadAdmission.Permit grantedPermit) {
+    permit = grantedPermit;
+  }
+
+  /** Returns whether the request needs a permit for further work of {@code cost} edges. */
+  boolean needsPermit(long cost) {
+    return permit == null
+        && (edgeCount + cost > resources.smallReadEdgeCount
+            || !resources.memory.isSmallRead(reservedBytes));
+  }
+
+  long getReservedBytes() {
+    return reservedBytes;
   }
 
   long getExaminedEdgeCount() {
@@ -106,6 +131,9 @@ final class QueryBudget {
     }
     if (usedBytes > resources.maxQueryBytes) {
       throw createMemoryLimitError();
+    }
+    if (permit != null) {
+      permit.recordProgress(usedBytes);
     }
     reservedBytes = resources.memory.resizeReservation(reservedBytes, usedBytes);
     return (int) (resources.maxQueryBytes - usedBytes);

@@ -240,6 +240,28 @@ final class QueryExecution {
     }
   }
 
+  /**
+   * Runs {@code part} once the request has a permit of {@link LargeReadAdmission}, or fails the
+   * request.
+   */
+  void runAsLargeRead(Runnable part) {
+    if (budget.hasPermit()) {
+      part.run();
+      return;
+    }
+    resources.admission.requestPermit(
+        deadlineNs,
+        budget.getReservedBytes(),
+        permit -> {
+          if (permit == null) {
+            fail(LargeReadAdmission.REFUSAL);
+          } else {
+            budget.setPermit(permit);
+            run(part);
+          }
+        });
+  }
+
   static void checkDeadline(EngineLoop loop, long deadlineNs) {
     if (loop.getNowNs() > deadlineNs) {
       throw new RaftGraphException(TIMEOUT);
@@ -254,7 +276,9 @@ final class QueryExecution {
   private void runSlices(SlicedWork work, int maxCost, Runnable next) {
     boolean hasMore = work.runSlice(maxCost);
     budget.checkMemory();
-    if (hasMore) {
+    if (hasMore && budget.needsPermit(0)) {
+      runAsLargeRead(() -> runSlices(work, 0, next));
+    } else if (hasMore) {
       resources.scheduler.scheduleSlice(
           () ->
               run(

@@ -18,6 +18,10 @@ final class QueryMemory {
     this.maxBytes = maxBytes;
   }
 
+  boolean isSmallRead(long byteCount) {
+    return byteCount <= maxBytes / SMALL_READ_DIVISOR;
+  }
+
   /**
    * Changes one read's reservation from {@code oldBytes} to {@code newBytes}, and returns the
    * latter.
@@ -26,8 +30,7 @@ final class QueryMemory {
    */
   long resizeReservation(long oldBytes, long newBytes) {
     long newUsedBytes = usedBytes - oldBytes + newBytes;
-    long allowedBytes =
-        newBytes <= maxBytes / SMALL_READ_DIVISOR ? maxBytes : maxBytes - maxBytes / 4;
+    long allowedBytes = isSmallRead(newBytes) ? maxBytes : maxBytes - maxBytes / 4;
     if (newBytes > oldBytes && newUsedBytes > allowedBytes) {
       throw new RaftGraphException(
           ErrorCode.OVERLOADED,

@@ -12,13 +12,23 @@ final class QueryResources {
   /** Buffers are indexed by int. */
   private static final long MAX_QUERY_BYTES = 512 << 20;
 
+  private static final long SMALL_READ_SLICE_COUNT = 4;
+
   final EngineLoop loop;
   final long defaultTimeoutNs;
   final int maxEdgeCount;
   final int maxQueryBytes;
   final int sliceEdgeCount;
+
+  /** More work than this needs a permit of {@link LargeReadAdmission}. */
+  final long smallReadEdgeCount;
+
   final QueryMemory memory;
   final SliceScheduler scheduler;
+
+  /** Admits the reads that this loop coordinates. */
+  final LargeReadAdmission admission;
+
   final ScratchBuffers scratch = new ScratchBuffers();
 
   /** Scratch space of {@link Scatter}. */
@@ -45,11 +55,13 @@ final class QueryResources {
     this.defaultTimeoutNs = settings.get(Queries.TIMEOUT).toNanos();
     this.maxEdgeCount = settings.get(Queries.MAX_EDGES_EXAMINED);
     this.sliceEdgeCount = settings.get(Queries.SLICE_EDGES);
+    this.smallReadEdgeCount = SMALL_READ_SLICE_COUNT * sliceEdgeCount;
     long loopBytes = settings.get(Queries.LOOP_MEMORY);
     // A read that runs alone must reach its own limit first, so that its error is not retried.
     this.maxQueryBytes =
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
+    this.admission = new LargeReadAdmission(loop, loopBytes);
     this.nodeReads = new NodeReadHandler(loop, sliceEdgeCount);
     this.nodeReadBatcher = new NodeReadBatcher(loop);
     this.scheduler = new SliceScheduler(loop);

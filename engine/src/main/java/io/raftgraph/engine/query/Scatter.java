@@ -166,7 +166,9 @@ final class Scatter {
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {
-    if (fixedShard == SHARD_OF_ITEM
+    if (execution.getBudget().needsPermit((long) items.size() * LocalRead.ITEM_COST)) {
+      execution.runAsLargeRead(() -> start(fixedShard));
+    } else if (fixedShard == SHARD_OF_ITEM
         && execution.acceptsClaims()
         && items.size() <= NodeScatter.MAX_ITEM_COUNT) {
       new NodeScatter(this, execution, items).sendCalls();
@@ -252,6 +254,9 @@ final class Scatter {
   private void sendPartitions(MessageType type, int count) {
     maxItemsPerCall = Math.ceilDiv(MAX_ITEMS_IN_FLIGHT, count);
     maxEdgesPerCall = execution.getBudget().getRemainingEdgeCount() / count;
+    if (!execution.getBudget().hasPermit()) {
+      maxEdgesPerCall = Math.min(maxEdgesPerCall, execution.getResources().sliceEdgeCount - 1);
+    }
     for (pendingCallCount = count; sentCount < readCount + count; sentCount++) {
       Partition partition = partitions.get(sentCount);
       execution.callShard(partition.shard, type, partition);
@@ -272,13 +277,16 @@ final class Scatter {
     QueryBudget budget = execution.getBudget();
     budget.addMemory(-chargedBytes);
     chargedBytes = 0;
-    boolean hadWholeEdgeBudget = sentCount - readCount == 1;
+    boolean hadWholeEdgeBudget = sentCount - readCount == 1 && budget.hasPermit();
     while (readCount < sentCount) {
       readReply(partitions.get(readCount++), getRecords(), hadWholeEdgeBudget);
     }
     int remainingBytes = budget.checkMemory();
     if (sentCount == partitions.size()) {
       onComplete.accept(getRecords());
+    } else if (!budget.hasPermit()) {
+      execution.runAsLargeRead(
+          () -> sendInParallel(ShardReadHandler.READ, partitions.size() - sentCount));
     } else if (partitions.get(sentCount).isParallel) {
       sendInParallel(
           ShardReadHandler.BULK_READ,
@@ -323,7 +331,8 @@ final class Scatter {
   }
 
   int getParallelBytes() {
-    return execution.getResources().maxQueryBytes / PARALLEL_BUDGET_DIVISOR;
+    int maxBytes = execution.getResources().maxQueryBytes / PARALLEL_BUDGET_DIVISOR;
+    return execution.getBudget().hasPermit() ? maxBytes : Math.min(maxBytes, CONTINUATION_BYTES);
   }
 
   private void cancelCalls() {

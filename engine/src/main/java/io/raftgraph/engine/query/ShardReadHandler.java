@@ -65,6 +65,8 @@ final class ShardReadHandler {
 
     private long reservedBytes;
 
+    private LargeReadAdmission.@Nullable Permit permit;
+
     Task(Replica replica, Caller caller, long deadlineNs, long maxLagMs, WireReader request) {
       this.replica = replica;
       this.caller = caller;
@@ -163,6 +165,7 @@ final class ShardReadHandler {
 
     private void beginRead() {
       if (!canAnswer()) {
+        releasePermit();
         caller.redirect();
         return;
       }
@@ -183,6 +186,19 @@ final class ShardReadHandler {
         QueryExecution.checkDeadline(loop, deadlineNs);
         if (!read.runSlice(store, maxCost)) {
           batchCost += maxCost;
+
+          if (permit == null) {
+            permit = admission.tryAcquirePermit(deadlineNs);
+            if (permit == null) {
+              // The read starts again with its permit, so that it holds no cursor while it waits.
+              closeRead(read);
+              admission.requestPermit(deadlineNs, request.length, this::onAdmissionDecision);
+              return;
+            }
+          }
+          if (permit != null) {
+            permit.recordProgress(request.length + read.getMemoryBytes());
+          }
           reservedBytes =
               resources.memory.resizeReservation(
                   reservedBytes, request.length + read.getMemoryBytes());
@@ -200,6 +216,22 @@ final class ShardReadHandler {
         caller.redirect();
       }
       closeRead(read);
+    }
+
+    private void onAdmissionDecision(LargeReadAdmission.@Nullable Permit grantedPermit) {
+      permit = grantedPermit;
+      if (grantedPermit == null) {
+        caller.fail(LargeReadAdmission.REFUSAL);
+      } else {
+        beginRead();
+      }
+    }
+
+    private void releasePermit() {
+      if (permit != null) {
+        permit.release();
+        permit = null;
+      }
     }
 
     private void resumeRead(LocalRead read, GraphStore store) {
@@ -227,6 +259,7 @@ final class ShardReadHandler {
 
     private void closeRead(LocalRead read) {
       reservedBytes = resources.memory.resizeReservation(reservedBytes, 0);
+      releasePermit();
       read.close();
       idleRead = read;
     }
@@ -242,6 +275,9 @@ final class ShardReadHandler {
   /** The reads that may start. They run in batches, so that their cache misses overlap. */
   private final List<Task> readyTasks = new ArrayList<>();
 
+  /** Admits the long scans. Separate from the coordinators', which wait for them. */
+  private final LargeReadAdmission admission;
+
   private final ReadPrefetcher prefetcher = new ReadPrefetcher();
 
   /** Reused by all reads that finish in one slice. */
@@ -254,6 +290,7 @@ final class ShardReadHandler {
     this.resources = resources;
     this.loop = resources.loop;
     this.replyMemory = new QueryMemory(loop.getSettings().get(Queries.LOOP_MEMORY));
+    this.admission = new LargeReadAdmission(loop, loop.getSettings().get(Queries.LOOP_MEMORY));
     this.replicas = loop.getServices().get(Replicas.class);
   }
 

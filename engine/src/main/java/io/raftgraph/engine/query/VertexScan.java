@@ -40,7 +40,7 @@ final class VertexScan {
 
   static void start(QueryExecution execution, ScanVerticesRequest request) {
     QueryValidator.validate(request);
-    new VertexScan(execution, request).readFirstPart();
+    execution.runAsLargeRead(new VertexScan(execution, request)::readFirstPart);
   }
 
   private void readFirstPart() {

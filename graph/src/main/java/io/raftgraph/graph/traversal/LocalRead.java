@@ -17,7 +17,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  */
 public final class LocalRead {
   /** The estimated cost of finding a vertex, in units of reading one edge. */
-  private static final int ITEM_COST = 16;
+  public static final int ITEM_COST = 16;
 
   /** The estimated heap size of an instance with its cursors. */
   private static final int CURSOR_BYTES = 64 << 10;

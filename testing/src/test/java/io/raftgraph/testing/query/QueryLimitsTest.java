@@ -160,18 +160,31 @@ final class QueryLimitsTest {
 
   @Test
   void timeoutAfterMuchWorkIsLimitExceeded() {
-    // The second of the 64 steps passes 2% of query.max_edges_examined.
-    TraverseRequest request =
-        parseTraversal("'steps': [{}, {}" + ", {'limit': 10}".repeat(62) + "]");
-    EngineLoop loop = CLUSTER.getReplica(1, 0).getLoop();
-    long startNs = loop.getNowNs();
-    CLUSTER.traverse(request);
-    int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) / 2;
+    // The slices of the enumeration take far longer than any delay of the simulated network.
+    try (BlockingCluster cluster =
+        new BlockingCluster(
+            1, Map.of("query.max_edges_examined", "50000", "query.slice_edges", "2"))) {
+      cluster.write(
+          IntStream.range(0, 20)
+              .mapToObj(
+                  key ->
+                      Mutations.putEdge(
+                          createAccount(0), "transfer", createAccount(0), "k" + key, Map.of()))
+              .toList());
+      TraverseRequest request =
+          parseTraversal(
+              "'steps': [{}, {}, {}, {}, {'labels': ['none']}], 'result': 'PATHS', 'timeout_ms': 60000");
+      EngineLoop loop = cluster.getReplica(1, 0).getLoop();
+      long startNs = loop.getNowNs();
+      assertFails(
+          () -> cluster.traverse(request), ErrorCode.LIMIT_EXCEEDED, "query.max_edges_examined");
+      int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs) / 2;
 
-    assertFails(
-        () -> CLUSTER.traverse(request.toBuilder().setTimeoutMs(timeoutMs).build()),
-        ErrorCode.LIMIT_EXCEEDED,
-        "timeout_ms");
+      assertFails(
+          () -> cluster.traverse(request.toBuilder().setTimeoutMs(timeoutMs).build()),
+          ErrorCode.LIMIT_EXCEEDED,
+          "timeout_ms");
+    }
   }
 
   @Test
