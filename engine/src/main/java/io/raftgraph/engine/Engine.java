@@ -61,14 +61,15 @@ public final class Engine implements AutoCloseable {
       replicas.recordFounding();
       image.store(platform.getFileSystem(), config.nodeId());
     }
+    ClusterClock clock = ClusterClock.install(node, isNewCluster);
     ControlPlane.install(node, image);
     RepairService.install(node);
     RetentionService.install(node);
     Queries.install(node);
     for (EngineLoop loop : node.getLoops()) {
-      ClusterClock.install(loop);
-      Writes.install(loop);
-      EdgeExpiry.install(loop);
+
+      Writes.install(loop, clock);
+      EdgeExpiry.install(loop, clock);
       Verification.install(loop);
       MembershipService.install(loop);
       StreamService.install(loop);

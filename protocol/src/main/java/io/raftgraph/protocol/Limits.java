@@ -15,6 +15,9 @@ public final class Limits {
   /** One encoded {@code delete_edges} mutation, which bounds its list of labels. */
   public static final int MAX_DELETE_EDGES_BYTES = 8 << 10;
 
+  /** The end of the year 9999. A time after 1978 in microseconds exceeds it. */
+  public static final long MAX_TIMESTAMP_MS = 253_402_300_799_999L;
+
   public static final int MAX_MUTATION_COUNT = 10_000;
 
   /** An encoded request: 4 MiB, plus 256 KiB for framing. */

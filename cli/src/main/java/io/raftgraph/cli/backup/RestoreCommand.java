@@ -63,7 +63,11 @@ public final class RestoreCommand implements Callable<Integer> {
               (label, ttlMs) ->
                   client.call(
                       MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
-                      EdgeTtl.newBuilder().setLabel(label).setTtlMs(ttlMs).build()));
+                      EdgeTtl.newBuilder()
+                          .setLabel(label)
+                          .setTtlMs(ttlMs)
+                          .setConfirmDeletes(true)
+                          .build()));
     }
     manifest.printSummary("Restored", output);
     return 0;

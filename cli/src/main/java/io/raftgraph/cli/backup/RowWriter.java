@@ -15,7 +15,8 @@ final class RowWriter {
   private static final int TIMEOUT_MS = 120_000;
 
   private final RaftGraphClient client;
-  private final WriteRequest.Builder batch = WriteRequest.newBuilder().setTimeoutMs(TIMEOUT_MS);
+  private final WriteRequest.Builder batch =
+      WriteRequest.newBuilder().setTimeoutMs(TIMEOUT_MS).setAllowLargeTimestamps(true);
   private int byteCount;
 
   RowWriter(RaftGraphClient client) {

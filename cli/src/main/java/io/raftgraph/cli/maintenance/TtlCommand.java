@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code raftgraph admin ttl}. */
@@ -26,13 +27,24 @@ public final class TtlCommand {
       @Parameters(paramLabel = "LABEL", description = "The edge label.") String label,
       @Parameters(paramLabel = "TTL", description = "At least 1s; for example 12h or 30d.")
           Duration ttl,
+      @Option(
+              names = "--confirm-deletes",
+              description =
+                  "Set the TTL even if stored edges already exceed it, which deletes them.")
+          boolean confirmsDeletes,
       @Mixin ClientOptions connection,
       @Mixin OutputOptions output) {
     if (ttl.toSeconds() < 1) {
       throw output.createUsageError("TTL must be at least 1s; `ttl remove` ends expiry");
     }
     sendTtl(
-        EdgeTtl.newBuilder().setLabel(label).setTtlMs(ttl.toMillis()).build(), connection, output);
+        EdgeTtl.newBuilder()
+            .setLabel(label)
+            .setTtlMs(ttl.toMillis())
+            .setConfirmDeletes(confirmsDeletes)
+            .build(),
+        connection,
+        output);
   }
 
   @Command(name = "remove", description = "Stop deleting the edges of LABEL.")

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.lifecycle;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
@@ -9,8 +10,10 @@ import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
@@ -21,6 +24,8 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** TTL policies by edge label, which the metadata group stores, and their endpoints. */
 public final class EdgeExpiry {
@@ -32,6 +37,7 @@ public final class EdgeExpiry {
 
   public static final List<Setting<?>> SETTINGS = List.of(LOOP_RATE);
 
+  private static final Logger LOG = LoggerFactory.getLogger(EdgeExpiry.class);
   private static final String KEY_PREFIX = "edge-ttl/";
   private static final long MIN_TTL_MS = 1000;
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -39,10 +45,14 @@ public final class EdgeExpiry {
   private EdgeExpiry() {}
 
   /** Requires {@link Mirrors}. */
-  public static void install(EngineLoop loop) {
+  public static void install(EngineLoop loop, ClusterClock clock) {
     ExpiryPacer pacer = new ExpiryPacer(loop);
-    var _ = new LeaderScope<>(loop, leader -> ExpirySweep.start(leader, pacer), ExpirySweep::close);
-    loop.getEndpoints().register(EdgeTtl.class, (ttl, context) -> setTtl(loop, ttl, context));
+    var _ =
+        new LeaderScope<>(
+            loop, leader -> ExpirySweep.start(leader, clock, pacer), ExpirySweep::close);
+    ExpiredEdgeCount.install(loop);
+    loop.getEndpoints()
+        .register(EdgeTtl.class, (ttl, context) -> setTtl(loop, clock, ttl, context));
     loop.getEndpoints()
         .register(ListEdgeTtlsRequest.class, (_, context) -> listTtls(loop, context));
   }
@@ -71,11 +81,65 @@ public final class EdgeExpiry {
         context::fail);
   }
 
-  private static void setTtl(EngineLoop loop, EdgeTtl ttl, RequestContext context) {
+  private static void setTtl(
+      EngineLoop loop, ClusterClock clock, EdgeTtl ttl, RequestContext context) {
     FieldChecks.checkRequiredText("label", Slice.of(ttl.getLabel()), Limits.MAX_LABEL_BYTES);
     if (ttl.getTtlMs() != 0 && ttl.getTtlMs() < MIN_TTL_MS) {
       throw FieldChecks.createInvalidError("ttl_ms", "must be 0 or at least " + MIN_TTL_MS);
     }
+    if (ttl.getTtlMs() == 0 || ttl.getConfirmDeletes()) {
+      storeTtl(loop, ttl, context);
+      return;
+    }
+    readTtls(
+        loop,
+        ttls -> {
+          if (ttls.stream()
+              .anyMatch(
+                  stored ->
+                      stored.getLabel().equals(ttl.getLabel())
+                          && stored.getTtlMs() <= ttl.getTtlMs())) {
+            storeTtl(loop, ttl, context);
+          } else {
+            storeTtlUnlessEdgesExceedIt(loop, clock.getTimeMs(), ttl, context);
+          }
+        },
+        context::fail);
+  }
+
+  private static void storeTtlUnlessEdgesExceedIt(
+      EngineLoop loop, long nowMs, EdgeTtl ttl, RequestContext context) {
+    ExpiredEdgeCount.Listener listener =
+        (edgeCount, isExact) -> {
+          if (edgeCount == 0) {
+            storeTtl(loop, ttl, context);
+            return;
+          }
+          context.fail(
+              Errors.createDetail(
+                  ErrorCode.CONDITION_FAILED,
+                  "ttl_ms %d (%s) would delete %s%d stored %s at once, so the TTL was not set; check its unit and the edges' timestamp_ms, or repeat with confirm_deletes (--confirm-deletes)"
+                      .formatted(
+                          ttl.getTtlMs(),
+                          Setting.formatDuration(ttl.getTtlMs()),
+                          isExact ? "" : "at least ",
+                          edgeCount,
+                          edgeCount == 1 ? "edge" : "edges")));
+        };
+    new ExpiredEdgeCount(loop, ttl, nowMs, context, listener).start();
+  }
+
+  private static void storeTtl(EngineLoop loop, EdgeTtl ttl, RequestContext context) {
+    Runnable onCommitted =
+        () -> {
+          LOG.info(
+              "Set the TTL of edge label '{}': ttl_ms={}, confirm_deletes={}, principal='{}'",
+              ttl.getLabel(),
+              ttl.getTtlMs(),
+              ttl.getConfirmDeletes(),
+              context.getPrincipal());
+          context.respond(ttl.toBuilder().clearConfirmDeletes().build());
+        };
     byte[] value =
         ttl.getTtlMs() == 0 ? null : new WireWriter().writeLong(ttl.getTtlMs()).toByteArray();
     loop.getServices()
@@ -84,7 +148,7 @@ public final class EdgeExpiry {
             KEY_PREFIX + ttl.getLabel(),
             SystemValueCalls.ANY_VERSION,
             value,
-            () -> context.respond(ttl),
+            onCommitted,
             context::fail);
   }
 

@@ -8,6 +8,7 @@ import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a shard's vertices for out halves past their TTL. Lists are sorted by timestamp, so
@@ -30,11 +31,12 @@ final class ExpiryScan {
 
   private boolean isComplete;
 
-  ExpiryScan(GraphView graph, List<EdgeTtl> ttls) {
+  /** Starts after the vertex {@code afterId}, or at the first if it is null. */
+  ExpiryScan(GraphView graph, List<EdgeTtl> ttls, @Nullable Slice afterId) {
     this.graph = graph;
     this.ttls = ttls;
     labels = ttls.stream().map(ttl -> Slice.of(ttl.getLabel())).toList();
-    vertices.openScan(graph, null);
+    vertices.openScan(graph, afterId);
   }
 
   List<EdgeTtl> getTtls() {
@@ -67,6 +69,27 @@ final class ExpiryScan {
       }
     }
     return edgeCount;
+  }
+
+  /** Like {@link #scanSlice}, but only counts the edges. */
+  int countSlice(long nowMs) {
+    int edgeCount = 0;
+    for (int step = 0; !isComplete; step++) {
+      boolean hasEdge = policyIndex >= 0 && edges.next();
+      edgeCount += hasEdge ? 1 : 0;
+      if (step == MAX_SLICE_STEPS) {
+        break;
+      }
+      if (!hasEdge) {
+        openNextList(nowMs);
+      }
+    }
+    return edgeCount;
+  }
+
+  /** Returns the last vertex that {@link #countSlice} has visited. */
+  Slice getVertex() {
+    return vertices.id();
   }
 
   private void openNextList(long nowMs) {

@@ -30,15 +30,15 @@ final class ExpirySweep {
   private long nextPassNs;
   private boolean isClosed;
 
-  private ExpirySweep(Replica leader, ExpiryPacer pacer) {
+  private ExpirySweep(Replica leader, ClusterClock clock, ExpiryPacer pacer) {
     this.leader = leader;
     loop = leader.getLoop();
-    clock = loop.getServices().get(ClusterClock.class);
+    this.clock = clock;
     this.pacer = pacer;
   }
 
-  static ExpirySweep start(Replica leader, ExpiryPacer pacer) {
-    ExpirySweep sweep = new ExpirySweep(leader, pacer);
+  static ExpirySweep start(Replica leader, ClusterClock clock, ExpiryPacer pacer) {
+    ExpirySweep sweep = new ExpirySweep(leader, clock, pacer);
     sweep.schedulePoll();
     return sweep;
   }
@@ -57,7 +57,7 @@ final class ExpirySweep {
     }
     List<EdgeTtl> ttls = EdgeExpiry.getCachedTtls(loop);
     boolean isDue = loop.getNowNs() >= nextPassNs || !ttls.equals(lastPassTtls);
-    if (ttls.isEmpty() || !isDue || !clock.isConfirmed()) {
+    if (ttls.isEmpty() || !isDue) {
       schedulePoll();
     } else {
       // A delete is irreversible, and the cache of a restarted node may hold a removed policy.
@@ -73,7 +73,7 @@ final class ExpirySweep {
     long minTtlMs = ttls.stream().mapToLong(EdgeTtl::getTtlMs).min().orElseThrow();
     long intervalMs = Math.min(minTtlMs / PASSES_PER_TTL, MAX_PASS_INTERVAL_MS);
     nextPassNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
-    ExpiryScan scan = new ExpiryScan(leader.getState().getGraph(), ttls);
+    ExpiryScan scan = new ExpiryScan(leader.getState().getGraph(), ttls, null);
     loop.schedule(
         pacer.reserveSlice(ExpiryScan.MAX_SLICE_EDGES) - loop.getNowNs(), () -> runSlice(scan));
   }
@@ -103,7 +103,7 @@ final class ExpirySweep {
     EdgeDeleteBatch batch = new EdgeDeleteBatch(Change.Cause.EXPIRY);
     int edgeCount =
         scan.scanSlice(
-            clock.getTimeMs(),
+            clock.getExpiryTimeMs(),
             target ->
                 sender.getBacklogBytes(leader.getState().getShardOf(target)) < MAX_BACKLOG_BYTES,
             batch);

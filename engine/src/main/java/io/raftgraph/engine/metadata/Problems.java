@@ -1,5 +1,6 @@
 package io.raftgraph.engine.metadata;
 
+import io.raftgraph.engine.clock.ClockProblems;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.Problem;
@@ -66,6 +67,7 @@ final class Problems {
         shard -> topology.getPlacement(shard.getShard()).getJoiningNode() != Topology.NO_NODE,
         "a replica is moving to another node",
         "Wait. A move resumes by itself after a failure.");
+    problems.addAll(ClockProblems.findProblems(status));
     return problems;
   }
 

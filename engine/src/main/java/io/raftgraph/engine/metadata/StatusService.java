@@ -39,10 +39,12 @@ public final class StatusService {
 
   private final EngineLoop loop;
   private final Topology topology;
+  private final ClusterClock clock;
 
   StatusService(EngineLoop loop) {
     this.loop = loop;
     this.topology = loop.getTopology();
+    this.clock = loop.getServices().get(ClusterClock.class);
     loop.getEndpoints()
         .register(RoutingRequest.class, (_, context) -> context.respond(getRouting()));
     loop.getEndpoints()
@@ -94,7 +96,7 @@ public final class StatusService {
         RoutingResponse.newBuilder()
             .setClusterMap(topology.getClusterMap())
             .setRoutingVersion(topology.getRoutingVersion())
-            .setClusterTimeMs(loop.getServices().get(ClusterClock.class).getTimeMs());
+            .setClusterTimeMs(clock.getSynchronizedTimeMs());
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       routing.addLeaders(topology.getLeader(shard));
     }
@@ -174,16 +176,21 @@ public final class StatusService {
                 default -> {}
               }
             });
-    return NodeStatus.newBuilder().setReachable(true).putAllCounters(counters).build();
+    return NodeStatus.newBuilder()
+        .setReachable(true)
+        .setClockErrorMs(clock.getWallClockErrorMs())
+        .putAllCounters(counters)
+        .build();
   }
 
-  private static ReplicaStatus describeReplica(Replica replica) {
+  private ReplicaStatus describeReplica(Replica replica) {
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
             .setShard(replica.getShard())
             .setNode(replica.getLoop().getNodeId())
             .setRole(ReplicaStatus.Role.valueOf(replica.getRaft().role().name()))
             .setTerm(replica.getTerm())
+            .setLogTimeAheadMs(Math.max(0, replica.getLog().getEnd().timeMs() - clock.getTimeMs()))
             .setAppliedIndex(replica.getAppliedIndex())
             .setSequence(replica.getState().getNextSequence() - 1)
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());

@@ -71,7 +71,7 @@ public final class RetentionService implements ReplicaListener {
     ClusterClock clock = loop.getServices().get(ClusterClock.class);
     RepairSource repairSource = loop.getServices().get(RepairSource.class);
     RetentionPolicy policy = policies.getPolicy();
-    long timeMs = clock.getTimeMs();
+    long timeMs = clock.getExpiryTimeMs();
     long checkpointBytes = 0;
     for (ReplicaRetention retention : retentionByShard.values()) {
       Replica replica = retention.replica();
@@ -81,7 +81,7 @@ public final class RetentionService implements ReplicaListener {
           retention
               .autoSize()
               .updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
-      if (replica.isLeader() && clock.isConfirmed() && policies.isLoaded()) {
+      if (replica.isLeader() && policies.isLoaded()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
         retention.advancer().advance(timeMs, policy.getTimeMs(), sizeBytes);

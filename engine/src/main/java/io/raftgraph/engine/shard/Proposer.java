@@ -41,7 +41,7 @@ final class Proposer {
           replica
               .getState()
               .beginLeading(
-                  replica.getLoop().getServices().get(ClusterClock.class)::getTimeMs,
+                  replica.getLoop().getServices().get(ClusterClock.class)::getSynchronizedTimeMs,
                   replica::requestFlush);
     }
     while (!raft.isLeader() && !writableWaiters.isEmpty()) {

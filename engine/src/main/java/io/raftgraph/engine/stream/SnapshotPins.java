@@ -27,13 +27,13 @@ final class SnapshotPins {
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final EngineLoop loop;
+  private final ClusterClock clock;
   private final SnapshotViews views;
   private final long leaseMs;
   private final long maxTimeMs;
 
   private SnapshotPins(EngineLoop loop, SnapshotViews views) {
-    this.loop = loop;
+    this.clock = loop.getServices().get(ClusterClock.class);
     this.views = views;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
@@ -71,7 +71,7 @@ final class SnapshotPins {
     if (pins.size() >= MAX_PIN_COUNT) {
       throw createOverloadedError(replica);
     }
-    long nowMs = getClusterTimeMs();
+    long nowMs = clock.getTimeMs();
     SnapshotPin current =
         pins.values().stream()
             .filter(pin -> countLaterChanges(replica, pin) == 0)
@@ -107,7 +107,7 @@ final class SnapshotPins {
         replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
     return pin.isActive()
         && countLaterChanges(replica, pin) <= retainedChangeCount
-        && getClusterTimeMs() - pin.createdMs() < maxTimeMs / MAX_VIEW_COUNT;
+        && clock.getTimeMs() - pin.createdMs() < maxTimeMs / MAX_VIEW_COUNT;
   }
 
   /** Deletes the pins of the oldest view whose bootstraps have all finished. */
@@ -140,7 +140,7 @@ final class SnapshotPins {
     SystemValue value = replica.getEvaluator().getSystemValue(key);
     if (value != null) {
       SnapshotPin pin = SnapshotPin.decode(value);
-      long expiryMs = Math.min(getClusterTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
+      long expiryMs = Math.min(clock.getTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
       replica
           .getEvaluator()
           .setSystemValue(
@@ -153,7 +153,8 @@ final class SnapshotPins {
         && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
       replica.awaitWritable(
           Waiter.of(
-              () -> deletePins(replica, pin -> pin.expiryMs() < getClusterTimeMs()), () -> {}));
+              () -> deletePins(replica, pin -> pin.expiryMs() < clock.getExpiryTimeMs()),
+              () -> {}));
     }
   }
 
@@ -177,10 +178,6 @@ final class SnapshotPins {
       }
     }
     return pins;
-  }
-
-  private long getClusterTimeMs() {
-    return loop.getServices().get(ClusterClock.class).getTimeMs();
   }
 
   private static RaftGraphException createOverloadedError(Replica replica) {

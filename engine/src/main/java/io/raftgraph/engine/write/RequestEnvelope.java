@@ -19,6 +19,7 @@ final class RequestEnvelope {
   long firstAttemptTimeMs;
   boolean allowsPartial;
   boolean isIdUnique;
+  boolean allowsLargeTimestamps;
 
   private final FieldCursor fields = new FieldCursor(WriteRequest.getDescriptor());
 
@@ -64,6 +65,7 @@ final class RequestEnvelope {
     firstAttemptTimeMs = 0;
     allowsPartial = false;
     isIdUnique = false;
+    allowsLargeTimestamps = false;
     fields.wrap(request);
     while (fields.next()) {
       switch (fields.fieldNumber()) {
@@ -75,6 +77,8 @@ final class RequestEnvelope {
         case WriteRequest.FIRST_ATTEMPT_TIME_MS_FIELD_NUMBER ->
             firstAttemptTimeMs = fields.number();
         case WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER -> isIdUnique = fields.number() != 0;
+        case WriteRequest.ALLOW_LARGE_TIMESTAMPS_FIELD_NUMBER ->
+            allowsLargeTimestamps = fields.number() != 0;
         default ->
             throw new IllegalStateException(
                 "field number " + fields.fieldNumber() + " is not decoded");

@@ -20,14 +20,18 @@ final class ShardWriteHandler {
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;
+  private final ClusterClock clock;
   private final Mirrors mirrors;
+  private final DeduplicationWindow window;
   private final WriteAdmission admission;
   private final Counter duplicateCounter;
   private final MutationView mutation = new MutationView();
   private final WireReader mutations = new WireReader();
 
-  ShardWriteHandler(EngineLoop loop) {
+  ShardWriteHandler(EngineLoop loop, ClusterClock clock) {
     this.loop = loop;
+    this.clock = clock;
+    window = new DeduplicationWindow(clock, loop.getSettings().get(Writes.DEDUPLICATION_WINDOW));
     mirrors = loop.getServices().get(Mirrors.class);
     admission = new WriteAdmission(loop);
     duplicateCounter = loop.getMeterRegistry().counter("raftgraph.write.duplicates");
@@ -35,6 +39,10 @@ final class ShardWriteHandler {
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
+    if (!clock.isSynchronized()) {
+      caller.redirect();
+      return;
+    }
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isIdReused = request.readBoolean();
     long firstAttemptTimeMs = request.readVarint();
@@ -51,7 +59,8 @@ final class ShardWriteHandler {
       PendingReply.refuseReusedId(caller);
       return;
     } else {
-      admission.checkRetryAge(leader.getState(), firstAttemptTimeMs);
+      window.resetFutureTimes(leader);
+      window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
       admission.checkCapacity(leader, sender, summary);
       outcome = leader.getEvaluator().evaluate(identity, request);
     }
@@ -64,15 +73,10 @@ final class ShardWriteHandler {
   }
 
   private void expireOutcomes() {
-    ClusterClock clock = loop.getServices().get(ClusterClock.class);
-    if (!clock.isConfirmed()) {
-      return;
-    }
-    long timeMs =
-        clock.getTimeMs() - loop.getSettings().get(Writes.DEDUPLICATION_WINDOW).toMillis();
+
     for (Replica replica : loop.getServices().get(Replicas.class).getAll()) {
       if (replica.isWritable()) {
-        replica.getEvaluator().expireOutcomes(timeMs);
+        window.expireOutcomes(replica);
       }
     }
   }

@@ -1,13 +1,11 @@
 package io.raftgraph.engine.write;
 
-import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MutationSummary;
-import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -17,34 +15,21 @@ import java.util.BitSet;
 final class WriteAdmission {
   private static final long MAX_DELETION_BYTES = 4 << 20;
 
-  private final ClusterClock clock;
-
   private final ClusterCapacity capacity;
-  private final long windowMs;
+
   private final long maxOutcomeBytes;
   private final long maxUncommittedBytes;
   private final long maxOutboxBytes;
 
   WriteAdmission(EngineLoop loop) {
     Settings settings = loop.getSettings();
-    clock = loop.getServices().get(ClusterClock.class);
+
     capacity = loop.getServices().get(ClusterCapacity.class);
     capacity.setMemoryCheck(MemoryLimit.install(loop)::isExceeded);
-    windowMs = settings.get(Writes.DEDUPLICATION_WINDOW).toMillis();
+
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);
     maxOutboxBytes = settings.get(Writes.OUTBOX_SIZE);
-  }
-
-  /** Refuses a retry whose first attempt's outcome may have expired. */
-  void checkRetryAge(ShardState state, long firstAttemptTimeMs) {
-    if (firstAttemptTimeMs
-        <= Math.max(clock.getTimeMs() - windowMs, state.getOutcomesExpiredThroughMs())) {
-      throw new RaftGraphException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
-              + " refused; read the data to learn whether an earlier attempt was applied");
-    }
   }
 
   void checkCapacity(Replica leader, MirrorSender sender, MutationSummary summary) {

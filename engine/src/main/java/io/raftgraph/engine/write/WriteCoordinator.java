@@ -42,10 +42,10 @@ final class WriteCoordinator {
 
   private long inFlightBytes;
 
-  WriteCoordinator(EngineLoop loop) {
+  WriteCoordinator(EngineLoop loop, ClusterClock clock) {
     this.loop = loop;
     claims = new RequestIdClaims(loop);
-    clock = loop.getServices().get(ClusterClock.class);
+    this.clock = clock;
     defaultTimeoutMs = loop.getSettings().get(Writes.DEFAULT_TIMEOUT).toMillis();
     maxInFlightBytes = loop.getSettings().get(Writes.IN_FLIGHT_SIZE);
     mutationCounter = loop.getMeterRegistry().counter("raftgraph.write.mutations");
@@ -66,10 +66,8 @@ final class WriteCoordinator {
 
     long timeoutMs =
         request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);
-    long firstAttemptTimeMs = clock.getTimeMs();
-    if (request.firstAttemptTimeMs != 0) {
-      firstAttemptTimeMs = Math.min(firstAttemptTimeMs, request.firstAttemptTimeMs);
-    }
+    long firstAttemptTimeMs = getFirstAttemptTimeMs();
+
     inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
     mutationCounter.increment(request.mutationCount);
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
@@ -91,11 +89,19 @@ final class WriteCoordinator {
   }
 
   long getClusterTimeMs() {
-    return clock.getTimeMs();
+    return clock.getSynchronizedTimeMs();
   }
 
   void onCompleted(WriteOperation operation) {
     inFlightBytes -= operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
+  }
+
+  /** Returns 0 if neither the client nor this node knows cluster time. */
+  private long getFirstAttemptTimeMs() {
+    long nowMs = clock.getSynchronizedTimeMs();
+    return nowMs == 0 || request.firstAttemptTimeMs == 0
+        ? Math.max(nowMs, request.firstAttemptTimeMs)
+        : clock.convertPastTime(request.firstAttemptTimeMs, nowMs);
   }
 
   private RequestKey createKey(RequestContext context) {
@@ -109,9 +115,11 @@ final class WriteCoordinator {
   private int splitMutations(WriteOperation operation) {
     RequestRules rules = request.mutationCount > 1 ? new RequestRules(request.allowsPartial) : null;
     int bodyHash = 0;
+    validator.setAllowsLargeTimestamps(request.allowsLargeTimestamps);
     try {
       for (int index = 0; index < request.mutationCount; index++) {
         MutationView mutation = validator.validate(request.readMutation(), index);
+
         if (rules != null) {
           rules.checkMutation(mutation, index);
         }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -62,17 +63,16 @@ public final class Writes {
 
   private Writes() {}
 
-  /** Requires {@link ClusterClock}. */
-  public static void install(EngineLoop loop) {
+  public static void install(EngineLoop loop, ClusterClock clock) {
     EntryCompression.loadLibrary();
     Mirrors.install(loop);
     Deletions.install(loop);
-    WriteCoordinator coordinator = new WriteCoordinator(loop);
+    WriteCoordinator coordinator = new WriteCoordinator(loop, clock);
     loop.getEndpoints()
         .registerEncoded(
             WriteRequest.class,
             (bytes, offset, length, _, context) ->
                 coordinator.handleRequest(bytes, offset, length, context));
-    LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop)::handleCall);
+    LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop, clock)::handleCall);
   }
 }

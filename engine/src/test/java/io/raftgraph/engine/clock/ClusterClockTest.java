@@ -3,40 +3,100 @@ package io.raftgraph.engine.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
-  private long wallTimeMs;
-  private long monotonicTimeNs;
-  private final ClusterClock clock = new ClusterClock(() -> wallTimeMs, () -> monotonicTimeNs);
+  private static final long START_MS = 1_700_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
+
+  private long elapsedMs;
+  private long wallErrorMs;
 
   @Test
-  void localClockThatIsAheadIsBoundedByOnePeer() {
-    wallTimeMs = 9_000_000;
-    assertThat(clock.isConfirmed()).isFalse();
+  void restartedNodeInheritsBothTimesWhateverTheWallClocksShow() {
+    wallErrorMs = HOUR_MS;
+    ClusterClock clock = createClock(0, false);
+    assertThat(clock.getSynchronizedTimeMs()).isZero();
+    clock.addSample(2, new ClockSample(0, 0, START_MS + HOUR_MS, true, START_MS, START_MS));
+    assertThat(clock.getSynchronizedTimeMs()).isEqualTo(START_MS);
+    assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS);
+    assertThat(clock.getWallClockErrorMs()).isEqualTo(HOUR_MS);
+  }
 
-    clock.addSample(2, 5_000);
-    monotonicTimeNs += 300_000_000;
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void majorityOverridesOneWrongClockInANewCluster(long errorMs) {
+    for (int wrongNode = 1; wrongNode <= 3; wrongNode++) {
+      wallErrorMs = wrongNode == 1 ? errorMs : 0;
+      ClusterClock clock = createClock(0, true);
+      clock.addSample(2, createStartingPeerSample(wrongNode == 2 ? errorMs : 0));
+      assertThat(clock.getTimeMs()).isLessThanOrEqualTo(START_MS);
+      clock.addSample(3, createStartingPeerSample(wrongNode == 3 ? errorMs : 0));
+      assertThat(clock.getTimeMs()).isEqualTo(START_MS);
+      assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS);
+    }
+  }
 
-    assertThat(clock.isConfirmed()).isTrue();
-    assertThat(clock.getTimeMs()).isEqualTo(5_300);
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, HOUR_MS})
+  void storedTimeDecidesBetweenTwoClocks(long errorMs) {
+    ClusterClock clock = createClock(START_MS - 60_000, false);
+    clock.addSample(2, createStartingPeerSample(errorMs));
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS);
+    assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS - 60_000);
   }
 
   @Test
-  void localClockThatIsBehindFollowsTheMajority() {
-    clock.addSample(2, 5_000);
-    clock.addSample(3, 5_010);
-
-    assertThat(clock.getTimeMs()).isEqualTo(5_000);
+  void nodeWhoseClocksWereSuspendedFollowsItsPeerAtOnce() {
+    ClusterClock clock = createClock(0, true);
+    clock.addSample(2, createStartingPeerSample(0));
+    long laterMs = START_MS + HOUR_MS;
+    clock.addSample(2, new ClockSample(0, 0, laterMs, true, laterMs, laterMs));
+    assertThat(clock.getTimeMs()).isEqualTo(laterMs);
   }
 
   @Test
-  void onePeerWithAWrongClockHasNoEffect() {
-    wallTimeMs = 5_000;
-    clock.addSample(2, 5_000);
+  void smallErrorIsSlewed() {
+    ClusterClock clock = createClock(0, true);
+    clock.updateOffsets();
+    wallErrorMs = 500;
+    runAlone(clock, 10_000);
+    assertThat(clock.getWallClockErrorMs()).isEqualTo(400);
+    runAlone(clock, 50_000);
+    assertThat(clock.getWallClockErrorMs()).isZero();
+  }
 
-    for (long wrongTimeMs : new long[] {0, 9_000_000}) {
-      clock.addSample(3, wrongTimeMs);
-      assertThat(clock.getTimeMs()).isEqualTo(5_000);
+  @Test
+  void lastingErrorMovesClusterTimeAndThenExpiryTime() {
+    ClusterClock clock = createClock(0, true);
+    clock.updateOffsets();
+    wallErrorMs = HOUR_MS;
+    runAlone(clock, ClusterClock.STEP_DELAY_MS - 1000);
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS + elapsedMs);
+    runAlone(clock, ClusterClock.EXPIRY_DELAY_MS);
+    assertThat(clock.getWallClockErrorMs()).isZero();
+    assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS + elapsedMs);
+    runAlone(clock, 1000);
+    assertThat(clock.getExpiryTimeMs()).isEqualTo(clock.getTimeMs());
+  }
+
+  private ClusterClock createClock(long storedExpiryTimeMs, boolean isNewCluster) {
+    return new ClusterClock(
+        () -> START_MS + elapsedMs + wallErrorMs,
+        () -> elapsedMs * 1_000_000,
+        storedExpiryTimeMs,
+        isNewCluster);
+  }
+
+  private ClockSample createStartingPeerSample(long errorMs) {
+    return new ClockSample(elapsedMs, 0, START_MS + errorMs, false, START_MS + errorMs, 0);
+  }
+
+  private void runAlone(ClusterClock clock, long durationMs) {
+    for (long endMs = elapsedMs + durationMs; elapsedMs < endMs; ) {
+      elapsedMs += 1000;
+      clock.updateOffsets();
     }
   }
 }

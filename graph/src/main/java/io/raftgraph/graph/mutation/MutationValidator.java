@@ -36,6 +36,12 @@ public final class MutationValidator {
   private final PropertyEncoder increments = new PropertyEncoder("increments", true);
   private int timestampMerge;
   private int kindBytes;
+  private boolean allowsLargeTimestamps;
+
+  /** Sets {@code WriteRequest.allow_large_timestamps} for the following mutations. */
+  public void setAllowsLargeTimestamps(boolean allowsLargeTimestamps) {
+    this.allowsLargeTimestamps = allowsLargeTimestamps;
+  }
 
   /**
    * Returns the canonical form of the encoded {@link Mutation}. It refers to {@code mutation}, and
@@ -140,6 +146,9 @@ public final class MutationValidator {
     }
     view.keepsLaterTimestamp = timestampMerge == PutEdge.TimestampMerge.MAX_VALUE;
     view.keepsTimestamp = timestampMerge == PutEdge.TimestampMerge.KEEP_VALUE;
+    if (view.timestampMs > Limits.MAX_TIMESTAMP_MS && !allowsLargeTimestamps) {
+      throw FieldChecks.createTimeUnitError("timestamp_ms");
+    }
     // Windows exclude their upper bound, so no window could select this timestamp.
     if (view.timestampMs == Long.MAX_VALUE) {
       throw createInvalidError("timestamp_ms", "must be less than " + Long.MAX_VALUE);
@@ -154,6 +163,9 @@ public final class MutationValidator {
     }
     if (delete.hasFromMs() && delete.hasToMs() && delete.getFromMs() > delete.getToMs()) {
       throw createInvalidError("from_ms", "must not exceed to_ms");
+    }
+    if (delete.getToMs() > Limits.MAX_TIMESTAMP_MS && delete.getToMs() != Long.MAX_VALUE) {
+      throw FieldChecks.createTimeUnitError("to_ms");
     }
     for (String label : delete.getLabelsList()) {
       checkRequiredText("an element of labels", Slice.of(label), Limits.MAX_LABEL_BYTES);

@@ -205,9 +205,10 @@ public final class OutcomeTable implements AutoCloseable {
     }
   }
 
+  /** After a reset of logged time, the groups with later times join the new one. */
   private void extendLastGroup(long loggedTimeMs) {
-    Group last = groups.peekLast();
-    if (last != null && getGroupNumber(last.lastTimeMs) == getGroupNumber(loggedTimeMs)) {
+    while (!groups.isEmpty()
+        && getGroupNumber(groups.getLast().lastTimeMs) >= getGroupNumber(loggedTimeMs)) {
       groups.removeLast();
     }
     groups.addLast(new Group(loggedTimeMs, records.getTail()));

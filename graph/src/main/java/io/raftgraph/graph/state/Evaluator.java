@@ -149,11 +149,23 @@ public final class Evaluator {
     return outcome;
   }
 
+  /**
+   * Moves logged time back to cluster time if it is more than {@code maxSkewMs} ahead, and with it
+   * the time through which outcomes have expired.
+   */
+  public void resetFutureTimes(long maxSkewMs) {
+    if (hasOpenEntry() || loggedTimeMs - clusterTimeMs.getAsLong() <= maxSkewMs) {
+      return;
+    }
+    loggedTimeMs = 0;
+    openEntry();
+    logOutcomeExpiry(Math.min(state.getOutcomesExpiredThroughMs(), loggedTimeMs - maxSkewMs));
+  }
+
   /** Logs the expiry of the outcomes that were logged through {@code timeMs}, if there are any. */
   public void expireOutcomes(long timeMs) {
     if (state.getOutcomes().canExpireThrough(timeMs)) {
-      beginRecord(HiddenRecord.OUTCOME_EXPIRY).writeLong(timeMs);
-      entry.endRecord();
+      logOutcomeExpiry(timeMs);
     }
   }
 
@@ -272,6 +284,11 @@ public final class Evaluator {
     if (pending != null && pending.version() == update.version()) {
       pendingSystemValues.remove(update.key());
     }
+  }
+
+  private void logOutcomeExpiry(long timeMs) {
+    beginRecord(HiddenRecord.OUTCOME_EXPIRY).writeLong(timeMs);
+    entry.endRecord();
   }
 
   private WireWriter beginRecord(HiddenRecord kind) {

@@ -135,7 +135,7 @@ public final class ShardState implements AutoCloseable {
       if (effect.kind() == HiddenRecord.OUTCOME) {
         outcomes.addEncoded(effect.body(), effect.loggedTimeMs());
       } else {
-        applyHiddenRecord(effect.kind(), effect.body());
+        applyHiddenRecord(effect.kind(), effect.body(), effect.loggedTimeMs());
       }
     }
     reportSystemValues(lastIndex);
@@ -331,7 +331,7 @@ public final class ShardState implements AutoCloseable {
       if (records.isChange()) {
         applyChange(change);
       } else {
-        applyHiddenRecord(records.hiddenKind(), records.hiddenBody());
+        applyHiddenRecord(records.hiddenKind(), records.hiddenBody(), loggedTimeMs);
       }
     }
   }
@@ -384,7 +384,7 @@ public final class ShardState implements AutoCloseable {
     }
   }
 
-  private void applyHiddenRecord(HiddenRecord kind, Slice encoded) {
+  private void applyHiddenRecord(HiddenRecord kind, Slice encoded, long entryTimeMs) {
     body.wrap(encoded.array(), encoded.offset(), encoded.length());
     switch (kind) {
       case OUTCOME -> {
@@ -394,7 +394,9 @@ public final class ShardState implements AutoCloseable {
         }
       }
       case OUTCOME_EXPIRY -> {
-        outcomesExpiredThroughMs = Math.max(outcomesExpiredThroughMs, body.readLong());
+        // The previous limit exceeds the entry's time only if logged time was reset.
+        long minTimeMs = outcomesExpiredThroughMs > entryTimeMs ? 0 : outcomesExpiredThroughMs;
+        outcomesExpiredThroughMs = Math.max(minTimeMs, body.readLong());
         outcomes.expireThrough(outcomesExpiredThroughMs);
       }
       case MIRROR_PROGRESS ->

@@ -251,7 +251,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     EngineLoop loop = thread.getEngineLoop();
     response.writeVarintField(
         BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER,
-        loop.getServices().get(ClusterClock.class).getTimeMs());
+        loop.getServices().get(ClusterClock.class).getSynchronizedTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, loop.getTopology().getRoutingVersion());
     Slice encoded = new Slice().wrap(response);

@@ -11,6 +11,7 @@ final class Scheduler {
   static final long MILLISECOND_NS = 1000 * MICROSECOND_NS;
   static final long SECOND_NS = 1000 * MILLISECOND_NS;
 
+  private static final long START_TIME_MS = 1_700_000_000_000L;
   private static final long POLL_INTERVAL_NS = 20 * MILLISECOND_NS;
 
   /** Far above the events of any healthy run, so that a busy loop fails instead of hanging. */
@@ -43,6 +44,11 @@ final class Scheduler {
 
   long getNowNs() {
     return nowNs;
+  }
+
+  /** Returns the time since the Unix epoch that a correct wall clock shows. */
+  long getTrueTimeMs() {
+    return START_TIME_MS + nowNs / MILLISECOND_NS;
   }
 
   SplittableRandom getRandom() {

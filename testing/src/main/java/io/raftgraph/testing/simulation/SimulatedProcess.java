@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * with random delays, which stands for the scheduling of the real threads.
  */
 final class SimulatedProcess implements Platform {
-  private static final long WALL_CLOCK_START_MS = 1_700_000_000_000L;
+
   private static final long WAKE_DELAY_NS = 40 * Scheduler.MICROSECOND_NS;
 
   /** The server pauses a busy loop between cycles, also while a deferred batch waits. */
@@ -202,9 +202,7 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public long getWallTimeMs() {
-    return WALL_CLOCK_START_MS
-        + machine.wallClockOffsetMs
-        + scheduler.getNowNs() / Scheduler.MILLISECOND_NS;
+    return scheduler.getTrueTimeMs() + machine.wallClockOffsetMs;
   }
 
   @Override

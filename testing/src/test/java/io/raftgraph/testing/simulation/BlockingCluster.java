@@ -165,6 +165,19 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.network.resetConnections(cluster.getMachine(nodeId));
   }
 
+  public long getTrueTimeMs() {
+    return scheduler.getTrueTimeMs();
+  }
+
+  /** Sets by how much the wall clock of {@code nodeId} is ahead. */
+  public void setClockError(int nodeId, Duration error) {
+    cluster.getMachine(nodeId).wallClockOffsetMs = error.toMillis();
+  }
+
+  public void crashNode(int nodeId, Duration downtime) {
+    cluster.crashNode(cluster.getMachine(nodeId), downtime.toNanos());
+  }
+
   public void runFor(Duration duration) {
     scheduler.runFor(duration.toNanos());
   }

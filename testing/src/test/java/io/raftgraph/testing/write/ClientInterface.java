@@ -69,7 +69,14 @@ enum ClientInterface {
         switch (request) {
           case EdgeTtl ttl when ttl.getTtlMs() == 0 ->
               List.of("admin", "ttl", "remove", ttl.getLabel());
-          case EdgeTtl ttl -> List.of("admin", "ttl", "set", ttl.getLabel(), ttl.getTtlMs() + "ms");
+          case EdgeTtl ttl ->
+              List.of(
+                  "admin",
+                  "ttl",
+                  "set",
+                  ttl.getLabel(),
+                  ttl.getTtlMs() + "ms",
+                  "--confirm-deletes=" + ttl.getConfirmDeletes());
           case ListEdgeTtlsRequest _ -> List.of("admin", "ttl", "list");
           default -> List.of("write", "--json", ProtoJson.toText(request));
         };

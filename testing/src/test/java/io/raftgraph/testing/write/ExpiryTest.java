@@ -3,15 +3,22 @@ package io.raftgraph.testing.write;
 import static io.raftgraph.testing.simulation.BlockingCluster.NODE_COUNT;
 import static io.raftgraph.testing.simulation.BlockingCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.VertexCursor;
+import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -38,7 +45,8 @@ final class ExpiryTest {
               .sum();
 
       cluster.call(
-          EdgeTtl.newBuilder().setLabel("session").setTtlMs(1_000).build(), EdgeTtl.parser());
+          EdgeTtl.newBuilder().setLabel("session").setTtlMs(1_000).setConfirmDeletes(true).build(),
+          EdgeTtl.parser());
       cluster.runFor(Duration.ofSeconds(5));
       long expiredCount =
           EDGE_COUNT - sumOverReplicas(cluster, ExpiryTest::countHalves) / (2L * NODE_COUNT);
@@ -50,6 +58,79 @@ final class ExpiryTest {
       cluster.runFor(Duration.ofSeconds(90));
       assertThat(sumOverReplicas(cluster, ExpiryTest::countHalves)).isZero();
       assertThat(sumOverReplicas(cluster, GraphStore::getMemoryBytes)).isLessThan(loadedBytes / 4);
+    }
+  }
+
+  @Test
+  void ttlIsRefusedOnlyIfItIsNewOrShorterAndStoredEdgesExceedIt() {
+    try (BlockingCluster cluster = new BlockingCluster(2, Map.of())) {
+      VertexId hub = Elements.createVertexId("account", "hub");
+      long hourAgoMs = cluster.getTrueTimeMs() - 3_600_000;
+      cluster.write(
+          IntStream.range(0, 3_000)
+              .mapToObj(
+                  number ->
+                      Mutations.putEdge(
+                          number % 2 == 0 ? hub : Elements.createVertexId("account", "a" + number),
+                          "paid",
+                          hub,
+                          "p" + number,
+                          hourAgoMs,
+                          Map.of()))
+              .toList());
+      EdgeTtl longTtl = EdgeTtl.newBuilder().setLabel("paid").setTtlMs(2_592_000_000L).build();
+      assertThat(cluster.call(longTtl, EdgeTtl.parser())).isEqualTo(longTtl);
+
+      EdgeTtl shortTtl = longTtl.toBuilder().setTtlMs(2_592_000).build();
+      assertThatThrownBy(() -> cluster.call(shortTtl, EdgeTtl.parser()))
+          .hasMessageContaining("would delete 3000 stored edges");
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(sumOverReplicas(cluster, ExpiryTest::countHalves))
+          .isEqualTo(2L * NODE_COUNT * 3_000);
+
+      cluster.call(shortTtl.toBuilder().setConfirmDeletes(true).build(), EdgeTtl.parser());
+      assertThat(cluster.call(shortTtl, EdgeTtl.parser())).isEqualTo(shortTtl);
+      cluster.runUntil(() -> sumOverReplicas(cluster, ExpiryTest::countHalves) == 0);
+    }
+  }
+
+  @Test
+  void countOfExceedingEdgesContinuesAfterAPageWithoutAny() {
+    try (BlockingCluster cluster = new BlockingCluster(3, 1, Map.of())) {
+      List<VertexId> vertices =
+          IntStream.iterate(0, number -> number + 1)
+              .mapToObj(number -> Elements.createVertexId("account", "a" + number))
+              .filter(vertex -> ShardRouting.getShard(vertex, SHARD_COUNT) == 0)
+              .limit(140_000)
+              .toList();
+      Lists.partition(vertices, 10_000)
+          .forEach(
+              part ->
+                  cluster.write(
+                      part.stream().map(vertex -> Mutations.putVertex(vertex, Map.of())).toList()));
+      VertexCursor cursor =
+          new VertexCursor()
+              .openScan(
+                  cluster.getReplica(cluster.findLeader(0).orElseThrow(), 0).getState().getGraph(),
+                  null);
+      List<VertexId> scanOrder = new ArrayList<>();
+      while (cursor.next()) {
+        scanOrder.add(cursor.id().parseMessage(VertexId.parser()));
+      }
+      EdgeTtl ttl = EdgeTtl.newBuilder().setLabel("paid").setTtlMs(1_000).build();
+
+      cluster.write(
+          List.of(
+              Mutations.putEdge(
+                  scanOrder.getLast(), "paid", vertices.getFirst(), "", 0, Map.of())));
+      assertThatThrownBy(() -> cluster.call(ttl, EdgeTtl.parser()))
+          .hasMessageContaining("would delete 1 stored edge ");
+      cluster.write(
+          List.of(
+              Mutations.putEdge(
+                  scanOrder.getFirst(), "paid", vertices.getFirst(), "", 0, Map.of())));
+      assertThatThrownBy(() -> cluster.call(ttl, EdgeTtl.parser()))
+          .hasMessageContaining("would delete at least 1 stored edge ");
     }
   }
 

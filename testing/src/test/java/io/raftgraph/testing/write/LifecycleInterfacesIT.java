@@ -2,6 +2,7 @@ package io.raftgraph.testing.write;
 
 import static io.raftgraph.testing.write.GraphFixture.createAccount;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.client.Mutations;
@@ -36,7 +37,11 @@ class LifecycleInterfacesIT extends SharedClusterBase {
         .getClient()
         .write(Mutations.putEdge(hub, ttl.getLabel(), createAccount("recent"), "", Map.of()));
 
-    assertThat(api.sendRequest(cluster, ttl)).isEqualTo(ttl);
+    assertThatThrownBy(() -> api.sendRequest(cluster, ttl))
+        .hasMessageContaining("would delete 10 stored edges");
+    assertThat(listTtls(api)).isEmpty();
+    assertThat(api.sendRequest(cluster, ttl.toBuilder().setConfirmDeletes(true).build()))
+        .isEqualTo(ttl);
 
     assertThat(listTtls(api)).containsExactly(ttl);
     await().atMost(TestCluster.TIMEOUT).until(() -> readDeletes(hub).size() >= 20);
@@ -46,6 +51,27 @@ class LifecycleInterfacesIT extends SharedClusterBase {
     assertThat(graph.countEdges(hub)).isEqualTo(1);
     api.sendRequest(cluster, ttl.toBuilder().clearTtlMs().build());
     assertThat(listTtls(api)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timesInMicrosecondsAreRefused(ClientInterface api) {
+    VertexId hub = createAccount("microseconds-" + api);
+    long timeUs = 1_700_000_000_000_000L;
+    Mutation put = Mutations.putEdge(hub, "paid", hub, "", timeUs, Map.of());
+    Mutation.Builder delete =
+        Mutations.deleteEdges(hub, DeleteEdges.Direction.OUT, List.of()).toBuilder();
+    delete.getDeleteEdgesBuilder().setToMs(timeUs);
+
+    assertThatThrownBy(() -> sendMutation(api, put))
+        .hasMessageContainingAll("timestamp_ms", "milliseconds");
+    assertThatThrownBy(() -> sendMutation(api, delete.build()))
+        .hasMessageContainingAll("to_ms", "milliseconds");
+    assertThat(graph.countEdges(hub)).isZero();
+
+    api.sendRequest(
+        cluster, WriteRequest.newBuilder().addMutations(put).setAllowLargeTimestamps(true).build());
+    assertThat(graph.countEdges(hub)).isPositive();
   }
 
   @ParameterizedTest

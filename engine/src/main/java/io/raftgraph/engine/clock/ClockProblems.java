@@ -1,0 +1,60 @@
+package io.raftgraph.engine.clock;
+
+import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.protocol.v1.NodeStatus;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.protocol.v1.StatusResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives clock errors from a cluster's status. */
+public final class ClockProblems {
+  private ClockProblems() {}
+
+  public static List<Problem> findProblems(StatusResponse status) {
+    List<Problem> problems = new ArrayList<>();
+    for (NodeStatus node : status.getNodesList()) {
+      long errorMs = node.getClockErrorMs();
+      if (Math.abs(errorMs) > ClusterClock.TOLERANCE_MS) {
+        problems.add(
+            createWarning(
+                "The clock of node %d is %s %s cluster time."
+                    .formatted(
+                        node.getId(),
+                        formatSeconds(Math.abs(errorMs)),
+                        errorMs > 0 ? "ahead of" : "behind"),
+                "Check its time synchronization. Cluster time follows the majority of the clocks after "
+                    + formatSeconds(ClusterClock.STEP_DELAY_MS)
+                    + "."));
+      }
+    }
+    long aheadMs =
+        status.getShardsList().stream()
+            .flatMap(shard -> shard.getReplicasList().stream())
+            .mapToLong(ReplicaStatus::getLogTimeAheadMs)
+            .max()
+            .orElse(0);
+    if (aheadMs > ClusterClock.STEP_DELAY_MS) {
+      problems.add(
+          createWarning(
+              "After a clock error, logs have commit times up to "
+                  + formatSeconds(aheadMs)
+                  + " in the future.",
+              "Writes are not affected. Until then, only log.retention.size removes later changes, and from_time_ms starts no later than the clock error."));
+    }
+    return problems;
+  }
+
+  private static String formatSeconds(long durationMs) {
+    return Setting.formatDuration(Math.round(durationMs / 1000.0) * 1000);
+  }
+
+  private static Problem createWarning(String description, String remedy) {
+    return Problem.newBuilder()
+        .setSeverity(Problem.Severity.WARNING)
+        .setDescription(description)
+        .setRemedy(remedy)
+        .build();
+  }
+}

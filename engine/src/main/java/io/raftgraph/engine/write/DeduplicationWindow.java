@@ -1,0 +1,52 @@
+package io.raftgraph.engine.write;
+
+import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import java.time.Duration;
+
+/** Expires the outcomes of a leader's shard, and refuses the retries that may have lost theirs. */
+final class DeduplicationWindow {
+  /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
+  private static final long MAX_SKEW_MS = 2 * ClusterClock.TOLERANCE_MS;
+
+  private final ClusterClock clock;
+  private final long windowMs;
+
+  DeduplicationWindow(ClusterClock clock, Duration window) {
+    this.clock = clock;
+    windowMs = window.toMillis();
+  }
+
+  /**
+   * Refuses a request without an outcome if its first attempt's outcome may have expired.
+   *
+   * @param firstAttemptTimeMs 0 if unknown
+   */
+  void checkRetryAge(ShardState state, long firstAttemptTimeMs) {
+    // The shard's limit is in the future if outcomes expired while cluster time was ahead.
+    boolean mayHaveExpired =
+        firstAttemptTimeMs <= state.getOutcomesExpiredThroughMs()
+            && firstAttemptTimeMs <= clock.getTimeMs() - Math.min(MAX_SKEW_MS, windowMs);
+    if (firstAttemptTimeMs != 0
+        && (mayHaveExpired || firstAttemptTimeMs <= clock.getExpiryTimeMs() - windowMs)) {
+      throw new RaftGraphException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
+              + " refused; read the data to learn whether an earlier attempt was applied");
+    }
+  }
+
+  void expireOutcomes(Replica leader) {
+    resetFutureTimes(leader);
+    leader.getEvaluator().expireOutcomes(clock.getExpiryTimeMs() - windowMs);
+  }
+
+  void resetFutureTimes(Replica leader) {
+    if (clock.isConfirmed()) {
+      leader.getEvaluator().resetFutureTimes(MAX_SKEW_MS);
+    }
+  }
+}

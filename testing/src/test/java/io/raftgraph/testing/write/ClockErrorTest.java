@@ -1,0 +1,188 @@
+package io.raftgraph.testing.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClockErrorTest {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Duration RESTART_TIME = Duration.ofSeconds(3);
+  private static final VertexId PAYER = BlockingCluster.findVertex("account", 0);
+
+  private final BlockingCluster cluster =
+      new BlockingCluster(1, Map.of("log.retention.time", "1h"));
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1, 9, 0",
+    "3, 1, 9, 0",
+    "2, -1, 9, 0",
+    "3, -1, 9, 3",
+    "2, 1, 9, 2",
+    "3, 1, 9, 3",
+    "2, 1, 100, 0",
+    "2, -1, 100, 0"
+  })
+  void temporaryErrorStopsNoWriteAndExpiresNothing(
+      int wrongNodeCount, int errorDays, int durationSeconds, int restartedNodeCount) {
+    cluster.call(
+        EdgeTtl.newBuilder().setLabel("paid").setTtlMs(60 * 60_000).build(), EdgeTtl.parser());
+    cluster.call(
+        EdgeTtl.newBuilder().setLabel("scanned-every-second").setTtlMs(1000).build(),
+        EdgeTtl.parser());
+    WriteRequest payment = createPayment("first");
+    cluster.call(payment, WriteResponse.parser());
+
+    setClockErrors(wrongNodeCount, DAY.multipliedBy(errorDays));
+    for (int restart = 0; restart < 2; restart++) {
+      restartNodes(restartedNodeCount);
+      writeFor(1, 3);
+    }
+    writeFor(durationSeconds, 3);
+    setClockErrors(wrongNodeCount, Duration.ZERO);
+    writeFor(70, 3);
+
+    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+    assertThat(cluster.getChanges(0)).noneMatch(change -> change.getCause() == Change.Cause.EXPIRY);
+    assertThat(RetentionFloor.read(getLeaderState()).sequence()).isEqualTo(1);
+    assertCommitTimeIsCorrect();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void oneWrongClockWithANodeDownHasNoEffectAndIsReported(int errorHours) {
+    cluster.crashNode(3, DAY);
+    cluster.setClockError(1, Duration.ofHours(errorHours));
+    cluster.runFor(RESTART_TIME);
+    writeFor(70, 2);
+    restartNodes(2);
+    writeFor(3, 2);
+
+    assertCommitTimeIsCorrect();
+    assertThat(listProblems())
+        .contains(
+            "The clock of node 1 is 1h "
+                + (errorHours > 0 ? "ahead of" : "behind")
+                + " cluster time.");
+  }
+
+  @Test
+  void shardWhoseTimesAreInTheFutureAcceptsWritesAndStillRefusesOldRetries() {
+    setClockErrors(3, DAY);
+    cluster.runFor(Duration.ofMinutes(12));
+    WriteRequest forgotten =
+        createPayment("forgotten").toBuilder()
+            .setFirstAttemptTimeMs(cluster.getTrueTimeMs() + DAY.toMillis())
+            .build();
+    cluster.call(forgotten, WriteResponse.parser());
+    cluster.runFor(Duration.ofMinutes(6));
+    WriteRequest remembered = createPayment("remembered");
+    cluster.call(remembered, WriteResponse.parser());
+    assertThat(getLeaderState().getOutcomesExpiredThroughMs())
+        .isGreaterThan(cluster.getTrueTimeMs());
+
+    setClockErrors(3, Duration.ZERO);
+    writeFor(70, 3);
+    assertThatThrownBy(() -> cluster.call(forgotten, WriteResponse.parser()))
+        .hasMessageContaining("older than write.deduplication.window");
+    restartNodes(3);
+    writeFor(1, 3);
+
+    assertCommitTimeIsCorrect();
+    assertThat(listProblems()).anyMatch(problem -> problem.contains("in the future"));
+    assertThat(cluster.call(remembered, WriteResponse.parser()).getDuplicate()).isTrue();
+    cluster.runFor(Duration.ofMinutes(6));
+    assertThat(cluster.call(remembered, WriteResponse.parser()).getDuplicate()).isFalse();
+  }
+
+  @Test
+  void restartWithCorrectedClocksResetsFutureTimesAtOnce() {
+    setClockErrors(3, DAY);
+    writeFor(1, 3);
+    cluster.runFor(Duration.ofMinutes(12));
+    writeFor(1, 3);
+    cluster.runFor(Duration.ofMinutes(6));
+
+    setClockErrors(3, Duration.ZERO);
+    restartNodes(3);
+    writeFor(1, 3);
+    assertCommitTimeIsCorrect();
+  }
+
+  private static WriteRequest createPayment(String requestId) {
+    return WriteRequest.newBuilder()
+        .setRequestId(requestId)
+        .addMutations(Mutations.putEdge(PAYER, "paid", PAYER, requestId, Map.of()))
+        .build();
+  }
+
+  private void setClockErrors(int nodeCount, Duration error) {
+    IntStream.rangeClosed(1, nodeCount).forEach(node -> cluster.setClockError(node, error));
+  }
+
+  private void restartNodes(int nodeCount) {
+    IntStream.rangeClosed(1, nodeCount).forEach(node -> cluster.crashNode(node, Duration.ZERO));
+    cluster.runFor(RESTART_TIME);
+  }
+
+  /** Writes to every shard through each of the first {@code nodeCount} nodes, once per second. */
+  private void writeFor(int durationSeconds, int nodeCount) {
+    for (int second = 0; second < durationSeconds; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      for (int node = 1; node <= nodeCount; node++) {
+        WriteRequest.Builder request = WriteRequest.newBuilder();
+        for (int shard = 0; shard < BlockingCluster.SHARD_COUNT; shard++) {
+          request.addMutations(
+              Mutations.putVertex(
+                  BlockingCluster.findVertex("probe", shard),
+                  Map.of("time", cluster.getTrueTimeMs())));
+        }
+        cluster.call(node, request.build(), WriteResponse.parser());
+      }
+    }
+  }
+
+  private void assertCommitTimeIsCorrect() {
+    assertThat(cluster.getChanges(0).getLast().getCommitTimeMs())
+        .isBetween(cluster.getTrueTimeMs() - 1000, cluster.getTrueTimeMs() + 1000);
+  }
+
+  private ShardState getLeaderState() {
+    return cluster.getReplica(cluster.findLeader(0).orElseThrow(), 0).getState();
+  }
+
+  private List<String> listProblems() {
+    return cluster
+        .call(1, StatusRequest.getDefaultInstance(), StatusResponse.parser())
+        .getProblemsList()
+        .stream()
+        .map(Problem::getDescription)
+        .toList();
+  }
+}
