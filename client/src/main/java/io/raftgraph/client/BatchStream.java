@@ -8,6 +8,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.raftgraph.protocol.BytesMarshaller;
+import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchRequest;
 import io.raftgraph.protocol.v1.BatchResponse;
@@ -49,7 +50,9 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
   BatchStream(Channel channel, Listener listener) {
     this.listener = listener;
     call = channel.newCall(METHOD, CallOptions.DEFAULT);
-    call.start(this, new Metadata());
+    Metadata headers = new Metadata();
+    headers.put(ResponseSizeHeader.KEY, Integer.toString(Integer.MAX_VALUE));
+    call.start(this, headers);
     call.request(Integer.MAX_VALUE);
   }
 

@@ -43,6 +43,11 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   /** Returns the budget that the subclass charges for its unsent responses. */
   protected abstract SendBudget getSendBudget();
 
+  /** Returns the error for a response that the client cannot receive, or null if it can. */
+  protected @Nullable ErrorDetail findSizeError(int responseBytes) {
+    return null;
+  }
+
   @Override
   public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
     return dispatcher.decodeRequest(method, bytes, offset, length);
@@ -56,10 +61,12 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
   @Override
   public final void respond(byte[] encodedResponse, int offset, int length) {
     // Only a read has no effect, so only a read can be refused after it has run.
-    if (length > SendBudget.FREE_BYTES_PER_RESPONSE
-        && method.role() == AccessRole.ROLE_READ
-        && getSendBudget().isExhausted()) {
-      fail(UNREAD_RESPONSES);
+    ErrorDetail refusal = null;
+    if (length > SendBudget.FREE_BYTES_PER_RESPONSE && method.role() == AccessRole.ROLE_READ) {
+      refusal = getSendBudget().isExhausted() ? UNREAD_RESPONSES : findSizeError(length);
+    }
+    if (refusal != null) {
+      fail(refusal);
     } else if (complete(null)) {
       sendResponse(encodedResponse, offset, length);
     }

@@ -56,6 +56,10 @@ public record ServerConfig(Settings settings, Path baseDirectory) {
                 + getEnvironmentName(setting));
       }
     }
+    if (config.settings.get(ServerSettings.CONNECTION_IDLE_TIMEOUT).toSeconds() < 1) {
+      throw new ConfigurationException(
+          "setting 'node.connection_idle_timeout' must be at least 1s");
+    }
     config.validateSecurity();
     for (ListenerSettings listener : ServerSettings.LISTENERS) {
       config.validateListener(listener, allowInsecure);

@@ -73,6 +73,11 @@ public final class ServerSettings {
   public static final ListenerSettings PEER =
       ListenerSettings.create("peer", 7402, "traffic between nodes");
 
+  public static final Setting<Duration> CONNECTION_IDLE_TIMEOUT =
+      Setting.ofDuration(
+          "node.connection_idle_timeout",
+          "75s",
+          "A gRPC or HTTP connection without a request in progress is closed after this time.");
   public static final Setting<Long> PEER_SEND_BUFFER_SIZE =
       Setting.ofSize(
           "peer.send_buffer_size",
@@ -133,7 +138,7 @@ public final class ServerSettings {
     for (ListenerSettings listener : LISTENERS) {
       Collections.addAll(definitions, listener.listenAddress(), listener.advertisedAddress());
     }
-    definitions.add(PEER_SEND_BUFFER_SIZE);
+    Collections.addAll(definitions, CONNECTION_IDLE_TIMEOUT, PEER_SEND_BUFFER_SIZE);
     Collections.addAll(
         definitions, MAX_ACTIVE_REQUESTS, MAX_PENDING_REQUESTS, MAX_PENDING_SIZE, CYCLE_INTERVAL);
     Collections.addAll(

@@ -41,6 +41,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final ServerCall<byte[], Slice> stream;
   private final LoopThread thread = LoopThread.getCurrent();
   private final SendBudget budget;
+  private final int maxMessageBytes;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
   private final IntArrayList[] writeOffsetsByLoop;
@@ -59,8 +60,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private boolean isHalfClosed;
   private boolean isEnded;
 
-  BatchListener(ApiContext api, ServerCall<byte[], Slice> stream) {
+  BatchListener(ApiContext api, ServerCall<byte[], Slice> stream, int maxMessageBytes) {
     this.api = api;
+    this.maxMessageBytes = maxMessageBytes;
     this.stream = stream;
     this.budget = api.sendBudget().createConnectionBudget();
     this.workers = new BatchWorker[api.loops().size()];
@@ -77,15 +79,11 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   /**
-   * Sends the first response and starts to read, or fails the stream if the engine has not started.
+   * Sends the first response and starts to read. Throws {@link RaftGraphException} if the engine
+   * has not started.
    */
   BatchListener open() {
-    try {
-      thread.getEngineLoop();
-    } catch (RaftGraphException e) {
-      GuardedCall.closeWithError(stream, e.getDetail());
-      return this;
-    }
+    thread.getEngineLoop();
     stream.setOnReadyThreshold(MAX_UNSENT_BYTES);
     stream.sendHeaders(new Metadata());
     sendResponse();
@@ -143,7 +141,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     BatchWorker.ResultSink sink =
         loopIndex == thread.getIndex() ? this::addResults : this::forwardResults;
     return new BatchWorker(
-        api.loops().get(loopIndex), api.dispatchers().get(loopIndex), stream, budget, sink);
+        api.loops().get(loopIndex),
+        api.dispatchers().get(loopIndex),
+        stream,
+        budget,
+        maxMessageBytes,
+        sink);
   }
 
   private void assignCalls(byte[] batch) {
@@ -222,6 +225,9 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void addResults(byte[] results, int length, int resultCount) {
+    if (response.size() > 0 && length > BatchWorker.MAX_SHARED_BYTES) {
+      sendResponse();
+    }
     if (response.size() == 0) {
       thread.runAfterCycle(flushTask);
     }

@@ -3,6 +3,7 @@ package io.raftgraph.server.grpc;
 import com.google.protobuf.CodedOutputStream;
 import io.grpc.ServerCall;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.v1.BatchResponse;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -14,6 +15,7 @@ import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.security.Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the calls of one batch stream on one loop, and collects their results until the end of the
@@ -29,6 +31,12 @@ final class BatchWorker {
   /** Results are passed on before the cycle ends once they reach this size. */
   static final int FLUSH_BYTES = 256 << 10;
 
+  /** A larger result gets a message of its own, so that only its own size can exceed the limit. */
+  static final int MAX_SHARED_BYTES = 1 << 20;
+
+  /** An upper bound of the bytes of a {@code BatchResponse} around its only response. */
+  private static final int ENVELOPE_BYTES = 64;
+
   private static final ErrorDetail INVALID_CALL =
       Errors.createDetail(
           ErrorCode.INVALID_ARGUMENT, "a BatchCall needs exactly one request and no unknown field");
@@ -41,6 +49,7 @@ final class BatchWorker {
   private final ServerCall<?, ?> stream;
   private final Principal principal;
   private final SendBudget budget;
+  private final int maxMessageBytes;
   private final ResultSink sink;
 
   private final Runnable flushTask = this::flushResults;
@@ -52,12 +61,14 @@ final class BatchWorker {
       RequestDispatcher dispatcher,
       ServerCall<?, ?> stream,
       SendBudget budget,
+      int maxMessageBytes,
       ResultSink sink) {
     this.thread = thread;
     this.dispatcher = dispatcher;
     this.stream = stream;
     this.principal = GuardedCall.getPrincipal(stream);
     this.budget = budget;
+    this.maxMessageBytes = maxMessageBytes;
     this.sink = sink;
   }
 
@@ -106,6 +117,9 @@ final class BatchWorker {
   }
 
   private void addResult(long id, int fieldNumber, byte[] bytes, int offset, int length) {
+    if (length > MAX_SHARED_BYTES) {
+      flushResults();
+    }
     int resultLength =
         CodedOutputStream.computeUInt64Size(BatchResult.ID_FIELD_NUMBER, id)
             + CodedOutputStream.computeUInt32Size(fieldNumber, length)
@@ -147,6 +161,20 @@ final class BatchWorker {
     @Override
     protected SendBudget getSendBudget() {
       return budget;
+    }
+
+    @Override
+    protected @Nullable ErrorDetail findSizeError(int responseBytes) {
+      return responseBytes <= maxMessageBytes - ENVELOPE_BYTES
+          ? null
+          : Errors.createDetail(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the response has "
+                  + responseBytes
+                  + " bytes, and this stream accepts messages of "
+                  + maxMessageBytes
+                  + "; narrow or page the request, or raise the client's limit and send it in the header "
+                  + ResponseSizeHeader.KEY.name());
     }
 
     @Override

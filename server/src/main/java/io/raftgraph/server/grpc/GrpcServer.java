@@ -1,8 +1,5 @@
 package io.raftgraph.server.grpc;
 
-import static java.util.Objects.requireNonNull;
-
-import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
@@ -10,7 +7,6 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServerStreamTracer;
-import io.grpc.ServerTransportFilter;
 import io.grpc.ServiceDescriptor;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
@@ -20,14 +16,15 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
-import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
-import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
 import java.io.IOException;
@@ -49,8 +46,7 @@ public final class GrpcServer {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final long KEEPALIVE_SECONDS = 60;
-  private static final Attributes.Key<SendBudget> SEND_BUDGET =
-      Attributes.Key.create("send-budget");
+  private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
   /** A field, because java.util.logging would discard an unreferenced logger with its filter. */
   private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -76,8 +72,7 @@ public final class GrpcServer {
   public GrpcServer(ApiContext api, Map<String, ServerCallHandler<byte[], Slice>> streamHandlers) {
     this.api = api;
     Map<String, ServerCallHandler<byte[], Slice>> handlers = new HashMap<>(streamHandlers);
-    handlers.put(
-        GraphServiceGrpc.getBatchMethod().getFullMethodName(), (call, _) -> openBatchStream(call));
+    handlers.put(GraphServiceGrpc.getBatchMethod().getFullMethodName(), this::openBatchStream);
     for (ApiMethod method : ApiMethods.ALL) {
       if (method.isUnary()) {
         handlers.put(
@@ -87,7 +82,7 @@ public final class GrpcServer {
                     api.getCurrentDispatcher(),
                     method,
                     call,
-                    requireNonNull(call.getAttributes().get(SEND_BUDGET))));
+                    GrpcConnection.of(call).getSendBudget()));
       }
     }
     NettyServerBuilder builder = createBuilder(api);
@@ -117,16 +112,19 @@ public final class GrpcServer {
     acceptsBatches = true;
   }
 
-  private ServerCall.Listener<byte[]> openBatchStream(ServerCall<byte[], Slice> call) {
-    if (acceptsBatches) {
-      return new BatchListener(api, call).open();
-    }
-    GuardedCall.closeWithError(
-        call,
-        Errors.createDetail(
+  private ServerCall.Listener<byte[]> openBatchStream(
+      ServerCall<byte[], Slice> call, Metadata headers) {
+    try {
+      if (!acceptsBatches) {
+        throw new RaftGraphException(
             ErrorCode.UNAVAILABLE,
-            "this node is starting or is not yet in a cluster; retry, or use another node"));
-    return new ServerCall.Listener<>() {};
+            "this node is starting or is not yet in a cluster; retry, or use another node");
+      }
+      return new BatchListener(api, call, ResponseSizeHeader.parseLimit(headers)).open();
+    } catch (RaftGraphException e) {
+      GuardedCall.closeWithError(call, e.getDetail());
+      return new ServerCall.Listener<>() {};
+    }
   }
 
   /** Sets the answer of the health service. */
@@ -143,9 +141,10 @@ public final class GrpcServer {
 
   private static NettyServerBuilder createBuilder(ApiContext api) {
     TlsContexts tls = api.tls();
+    ConnectionLimiter limiter = ConnectionLimiter.createForClients(GrpcConnection::countStreams);
     return NettyServerBuilder.forAddress(
             api.settings().get(ServerSettings.GRPC.listenAddress()).resolve())
-        .channelType(Sockets.getServerChannelType())
+        .channelFactory(() -> Sockets.createServerChannel(limiter))
         .bossEventLoopGroup(api.loops().get(0).getIoLoop())
         .workerEventLoopGroup(api.loops().createGroup())
         .directExecutor()
@@ -153,19 +152,15 @@ public final class GrpcServer {
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+        .handshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .maxConnectionIdle(
+            api.settings().get(ServerSettings.CONNECTION_IDLE_TIMEOUT).toNanos(),
+            TimeUnit.NANOSECONDS)
         .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .permitKeepAliveTime(1, TimeUnit.SECONDS)
         .permitKeepAliveWithoutCalls(true)
         .intercept(new GuardInterceptor(api.authenticator()))
-        .addTransportFilter(
-            new ServerTransportFilter() {
-              @Override
-              public Attributes transportReady(Attributes attributes) {
-                return attributes.toBuilder()
-                    .set(SEND_BUDGET, api.sendBudget().createConnectionBudget())
-                    .build();
-              }
-            })
+        .addTransportFilter(GrpcConnection.createFilter(limiter, api.sendBudget()))
         .addStreamTracerFactory(
             new ServerStreamTracer.Factory() {
               @Override

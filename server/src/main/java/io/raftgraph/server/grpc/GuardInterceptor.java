@@ -20,6 +20,9 @@ final class GuardInterceptor implements ServerInterceptor {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** A health check needs no token, and a watch retains its service name. */
+  private static final int MAX_HEALTH_REQUEST_BYTES = 1024;
+
   private final Authenticator authenticator;
   private final Map<String, ApiMethod> methodsByName =
       ApiMethods.ALL.stream()
@@ -35,7 +38,8 @@ final class GuardInterceptor implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
-      return next.startCall(call, headers);
+      return startCall(
+          new GuardedCall<>(call, Principal.ANONYMOUS), MAX_HEALTH_REQUEST_BYTES, headers, next);
     }
     // Only the reflection service is absent from the map.
     ApiMethod method = methodsByName.get(call.getMethodDescriptor().getFullMethodName());
@@ -51,8 +55,17 @@ final class GuardInterceptor implements ServerInterceptor {
       GuardedCall.closeWithError(call, e.getDetail());
       return new ServerCall.Listener<>() {};
     }
-    ReceiveTracer.CONTEXT_KEY.get().setCall(guardedCall);
-    return new AbortAwareListener<>(guardedCall, next.startCall(guardedCall, headers));
+    GrpcConnection.of(call).markAuthenticated();
+    return startCall(guardedCall, Long.MAX_VALUE, headers, next);
+  }
+
+  private static <Q, R> ServerCall.Listener<Q> startCall(
+      GuardedCall<Q, R> call,
+      long maxCallBytes,
+      Metadata headers,
+      ServerCallHandler<Q, R> handler) {
+    ReceiveTracer.CONTEXT_KEY.get().setCall(call, maxCallBytes);
+    return new AbortAwareListener<>(call, handler.startCall(call, headers));
   }
 
   /** Reports an aborted call to its handler as a cancelled one. */

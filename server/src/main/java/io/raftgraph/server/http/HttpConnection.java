@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
@@ -30,6 +31,7 @@ import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.connection.TrackedConnection;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +54,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   interface BodyHandler {
     CompletableFuture<FullHttpResponse> handleBody(byte[] body);
   }
+
+  /** A handler that receives the body. For all others, the body is discarded as it arrives. */
+  interface BodyReader extends BodyHandler {}
 
   /** JSON needs more bytes than the protobuf encoding, to which the request limit applies. */
   static final int MAX_BODY_BYTES = 16 << 20;
@@ -78,6 +83,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isRefused;
   private boolean isInputClosed;
   private boolean isResponding;
+  private boolean isReceiving;
+  private boolean isWriting;
+  private boolean isAuthenticated;
 
   HttpConnection(HttpRouter router, ApiContext api, Channel channel) {
     this.router = router;
@@ -89,6 +97,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether the client of {@code channel} is presumed to wait for no response. */
   static boolean isCancelled(Channel channel) {
     return !channel.isActive() || channel.hasAttr(CANCELLED);
+  }
+
+  /**
+   * Returns an upper bound of the requests in progress; outside the channel's loop, an estimate.
+   */
+  static int countRequests(Channel channel) {
+    HttpConnection connection = channel.pipeline().get(HttpConnection.class);
+    return connection == null
+        ? 0
+        : connection.unprocessedInput.size()
+            + (connection.isReceiving || connection.isResponding ? 1 : 0);
   }
 
   @Override
@@ -109,8 +128,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    // An abandoned upload would hold its part of the receive budget.
-    if (event instanceof IdleStateEvent && !isResponding && (isRefused || body.size() > 0)) {
+    if (event instanceof IdleStateEvent idleEvent && hasTimedOut(idleEvent)) {
       context.close();
     } else if (event instanceof ChannelInputShutdownEvent) {
       isInputClosed = true;
@@ -131,6 +149,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // The cause's message may quote the request.
     LOG.debug("closing an HTTP connection after {}", cause.getClass().getName());
     context.close();
+  }
+
+  private boolean hasTimedOut(IdleStateEvent event) {
+    if (event.state() == IdleState.READER_IDLE) {
+      // An abandoned upload would hold its part of the receive budget.
+      return isReceiving;
+    }
+    // Only the later events imply that the client has read nothing of the response.
+    return isWriting ? !event.isFirst() : !isResponding;
+  }
+
+  private void markAuthenticated() {
+    if (!isAuthenticated && channel.isActive()) {
+      isAuthenticated = true;
+      channel.pipeline().get(TrackedConnection.class).markAuthenticated();
+    }
   }
 
   private void processInput() {
@@ -156,10 +190,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void beginRequest(HttpRequest request) {
+    isReceiving = true;
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
     Consumer<ErrorDetail> refuse = awaitsContinue ? this::closeWithError : this::beginRefusal;
     try {
-      bodyHandler = router.routeRequest(channel, request);
+      bodyHandler = router.routeRequest(channel, request, this::markAuthenticated);
     } catch (RaftGraphException e) {
       refuse.accept(e.getDetail());
       return;
@@ -173,7 +208,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void addContent(HttpContent content) {
-    if (!isRefused) {
+    if (!isRefused && bodyHandler instanceof BodyReader) {
       int oldSize = body.size();
       body.writeBytes(ByteBufUtil.getBytes(content.content()));
       if (!receiveBudget.reserve(oldSize, body.size()) || body.size() > MAX_BODY_BYTES) {
@@ -183,6 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!(content instanceof LastHttpContent)) {
       return;
     }
+    isReceiving = false;
     isResponding = true;
     if (isRefused) {
       isRefused = false;
@@ -207,12 +243,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void finishResponse(LastHttpContent response) {
     discardBody();
+    isWriting = true;
     int reservedBytes = sendBudget.reserve(response.content().readableBytes());
     channel
         .writeAndFlush(response)
         .addListener(
             _ -> {
               sendBudget.release(reservedBytes);
+              isWriting = false;
               isResponding = false;
               processInput();
             });

@@ -54,7 +54,7 @@ final class HttpRouter {
   }
 
   /** Returns the handler of {@code request}, or throws {@link RaftGraphException} to refuse it. */
-  BodyHandler routeRequest(Channel channel, HttpRequest request) {
+  BodyHandler routeRequest(Channel channel, HttpRequest request, Runnable onAuthorized) {
     browserGuard.checkHeaders(request.headers());
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     String path = uri.rawPath();
@@ -67,18 +67,21 @@ final class HttpRouter {
         return _ ->
             refuseRoute(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path needs the method POST");
       }
+      Principal principal =
+          method.authorize(
+              api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+      onAuthorized.run();
       return new JsonCall(
-              api.getCurrentDispatcher(),
-              method,
-              method.authorize(
-                  api.authenticator(), request.headers().get(HttpHeaderNames.AUTHORIZATION)),
-              channel,
-              api.sendBudget(),
-              backgroundExecutor)
-          ::start;
+          api.getCurrentDispatcher(),
+          method,
+          principal,
+          channel,
+          api.sendBudget(),
+          backgroundExecutor);
     }
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);
+      onAuthorized.run();
       return _ -> openStream(channel, uri, principal);
     }
     // Load balancers probe with HEAD, for which the codec omits the body.
@@ -87,6 +90,7 @@ final class HttpRouter {
       case "/health/ready" -> _ -> reportHealth(sources.isReady().getAsBoolean());
       case "/metrics" -> {
         authorize(request, AccessRole.ROLE_ANY);
+        onAuthorized.run();
         yield _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, backgroundExecutor);
       }
       default ->

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One unary request over HTTP: converts its JSON body, runs it, and converts the answer. */
-final class JsonCall extends ApiCall {
+final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   /** Larger messages are converted off the event loop. */
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
@@ -48,7 +48,8 @@ final class JsonCall extends ApiCall {
   }
 
   /** Starts the request on the channel's loop. An empty {@code body} is an empty object. */
-  CompletableFuture<FullHttpResponse> start(byte[] body) {
+  @Override
+  public CompletableFuture<FullHttpResponse> handleBody(byte[] body) {
     convertMessage(
         body.length,
         () ->

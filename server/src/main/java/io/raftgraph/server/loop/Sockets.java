@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.server.config.ListenerSettings;
+import io.raftgraph.server.connection.ConnectionLimiter;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
@@ -35,8 +36,12 @@ public final class Sockets {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  public static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /** Returns an unbound listening socket whose connections {@code limiter} admits. */
+  public static ServerChannel createServerChannel(ConnectionLimiter limiter) {
+    ServerChannel channel =
+        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    channel.pipeline().addFirst(limiter);
+    return channel;
   }
 
   /**
@@ -46,11 +51,12 @@ public final class Sockets {
       LoopThreads loops,
       Settings settings,
       ListenerSettings listener,
+      ConnectionLimiter limiter,
       Consumer<Channel> initializer) {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(loops.get(0).getIoLoop(), loops.createGroup())
-            .channel(getServerChannelType())
+            .channelFactory(() -> createServerChannel(limiter))
             .childHandler(createHandler(initializer))
             .bind(settings.get(listener.listenAddress()).resolve())
             .awaitUninterruptibly();

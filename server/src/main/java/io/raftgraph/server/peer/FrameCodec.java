@@ -7,6 +7,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.Future;
+import io.raftgraph.server.connection.ConnectionLimiter;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +66,7 @@ final class FrameCodec extends ByteToMessageDecoder {
     codec.handshakeTimeout.cancel(false);
     codec.receiver = receiver;
     codec.maxPayloadBytes = MAX_PAYLOAD_BYTES;
+    ConnectionLimiter.releaseConnection(channel);
   }
 
   static void writeFrame(Channel channel, byte[] payload) {

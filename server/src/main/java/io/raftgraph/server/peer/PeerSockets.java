@@ -13,6 +13,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
@@ -112,6 +113,7 @@ public final class PeerSockets {
         loops,
         config.settings(),
         ServerSettings.PEER,
+        ConnectionLimiter.createForHandshakes(),
         channel -> {
           if (tls != null) {
             channel.pipeline().addLast(tls.peerServer().newHandler(channel.alloc()));

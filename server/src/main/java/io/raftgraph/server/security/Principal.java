@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated caller. Open calls keep it, and so see its revocation. Thread-safe. */
 public final class Principal {
-  /** The caller of every request while authentication is disabled. */
-  static final Principal ANONYMOUS = new Principal("", List.of(AccessRole.ROLE_ADMIN));
+  /** The caller of health checks, and of every request while authentication is disabled. */
+  public static final Principal ANONYMOUS = new Principal("", List.of(AccessRole.ROLE_ADMIN));
 
   static final ErrorDetail UNAUTHENTICATED =
       Errors.createDetail(

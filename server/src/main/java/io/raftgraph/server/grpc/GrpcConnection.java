@@ -1,0 +1,66 @@
+package io.raftgraph.server.grpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.grpc.ServerCall;
+import io.grpc.ServerTransportFilter;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.connection.TrackedConnection;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the calls of one gRPC connection share. Confined to the connection's loop. */
+final class GrpcConnection {
+  private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
+
+  private final SendBudget sendBudget;
+  private @Nullable TrackedConnection unauthenticatedConnection;
+
+  private GrpcConnection(SendBudget sendBudget, @Nullable TrackedConnection connection) {
+    this.sendBudget = sendBudget;
+    this.unauthenticatedConnection = connection;
+  }
+
+  /**
+   * Returns a filter that attaches an instance to each connection that {@code limiter} admitted.
+   */
+  static ServerTransportFilter createFilter(ConnectionLimiter limiter, SendBudget nodeBudget) {
+    return new ServerTransportFilter() {
+      @Override
+      public Attributes transportReady(Attributes attributes) {
+        TrackedConnection connection =
+            limiter.findConnection(
+                requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR)),
+                requireNonNull(attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        return attributes.toBuilder()
+            .set(KEY, new GrpcConnection(nodeBudget.createConnectionBudget(), connection))
+            .build();
+      }
+    };
+  }
+
+  static GrpcConnection of(ServerCall<?, ?> call) {
+    return requireNonNull(call.getAttributes().get(KEY));
+  }
+
+  /** Counts the HTTP/2 streams of {@code channel}, including those that only the node has ended. */
+  static int countStreams(Channel channel) {
+    Http2ConnectionHandler handler = channel.pipeline().get(Http2ConnectionHandler.class);
+    return handler == null ? 0 : handler.connection().numActiveStreams();
+  }
+
+  SendBudget getSendBudget() {
+    return sendBudget;
+  }
+
+  void markAuthenticated() {
+    if (unauthenticatedConnection != null) {
+      unauthenticatedConnection.markAuthenticated();
+      unauthenticatedConnection = null;
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.raftgraph.testing.server;
+
+import static io.raftgraph.client.Elements.createVertexId;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthGrpc;
+import io.raftgraph.cli.cluster.LocalNode;
+import io.raftgraph.protocol.v1.BatchCall;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks that connections cannot take the memory or the file descriptors that a node needs. */
+class ConnectionLimitsIT {
+  private static final int DESCRIPTOR_LIMIT = 512;
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+  private static LocalNode node;
+
+  @BeforeAll
+  static void startNodes() throws Exception {
+    cluster =
+        TestCluster.start(
+            directory,
+            options ->
+                options
+                    .setNodeCount(2)
+                    .addJvmOptions(List.of("-Xmx256m"))
+                    .putNodeSetting(2, "node.connection_idle_timeout", "1s"));
+    node = cluster.getLauncher().getNode(1);
+    Process prlimit =
+        new ProcessBuilder("prlimit", "--pid=" + node.pid(), "--nofile=" + DESCRIPTOR_LIMIT)
+            .start();
+    assertThat(prlimit.waitFor()).isZero();
+  }
+
+  @AfterAll
+  static void stopNodes() {
+    cluster.close();
+  }
+
+  @Test
+  void idleConnectionsLeaveDescriptorsAndDoNotBlockNewClients() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (String address : List.of(node.grpcAddress(), node.peerAddress(), node.httpAddress())) {
+        for (int count = 0; count < DESCRIPTOR_LIMIT; count++) {
+          sockets.add(openSocket(address));
+        }
+      }
+      try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + node.pid() + "/fd"))) {
+        assertThat(descriptors.count()).isLessThan(DESCRIPTOR_LIMIT * 15 / 16);
+      }
+      String write =
+          "{\"mutations\":[{\"put_vertex\":{\"vertex\":{\"label\":\"a\",\"key\":\"b\"}}}]}";
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> cluster.sendPost(1, "/v1/write", write).statusCode() == 200);
+      cluster.runCommand("verify").requireSuccess();
+      assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
+          .contains("its limit of 128 connections")
+          .doesNotContain("Too many open files");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void connectionsWithoutRequestTimeOutButOpenStreamsDoNot() throws Exception {
+    LocalNode shortTimeoutNode = cluster.getLauncher().getNode(2);
+    try (RawGrpcClient streaming = connectGrpc(shortTimeoutNode);
+        RawGrpcClient idle = connectGrpc(shortTimeoutNode)) {
+      var stream = streaming.openStream(GraphServiceGrpc.getBatchMethod());
+      stream.read();
+      assertThat(idle.sendRequest(HealthGrpc.getCheckMethod(), new byte[0])).isEqualTo("OK");
+      try (Socket silent = openSocket(shortTimeoutNode.httpAddress());
+          Socket answered = openSocket(shortTimeoutNode.httpAddress())) {
+        answered
+            .getOutputStream()
+            .write(
+                "GET /v1/get_routing HTTP/1.1\r\nHost: localhost\r\n\r\nGET /v1".getBytes(UTF_8));
+
+        assertThat(silent.getInputStream().readAllBytes()).isEmpty();
+        assertThat(answered.getInputStream().readAllBytes())
+            .asString(UTF_8)
+            .startsWith("HTTP/1.1 200");
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> idle.channel.getState(false) == ConnectivityState.IDLE);
+      BatchCall.Builder get =
+          BatchCall.newBuilder()
+              .setGet(GetRequest.newBuilder().setVertex(createVertexId("a", "b")));
+      assertThat(RawGrpcClient.sendBatch(stream, List.of(get)).getFirst().hasGet()).isTrue();
+    }
+  }
+
+  @Test
+  void healthRequestWithLargeServiceNameIsRefusedAlsoWhenCompressed() {
+    try (RawGrpcClient grpc = connectGrpc(node)) {
+      assertThat(
+              grpc.sendRequest(
+                  HealthGrpc.getWatchMethod(), createHealthRequest(15_000_000).toByteArray()))
+          .isEqualTo("LIMIT_EXCEEDED");
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  HealthGrpc.newBlockingStub(grpc.channel)
+                      .withCompression("gzip")
+                      .watch(createHealthRequest(100_000))
+                      .next());
+      assertThat(RawGrpcClient.getErrorCode(failure)).isEqualTo("LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
+  void unauthenticatedConnectionWithThousandsOfCallsIsClosedAndOthersStay() {
+    try (RawGrpcClient probe = connectGrpc(node);
+        RawGrpcClient excessive = connectGrpc(node)) {
+      CompletableFuture<Status> probeStatus = startWatch(probe);
+      CompletableFuture<Status> excessiveStatus = startWatch(excessive);
+      for (int count = 0; count < 2000 && !excessiveStatus.isDone(); count++) {
+        startWatch(excessive);
+      }
+
+      assertThat(excessiveStatus.join().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+      assertThat(probe.sendRequest(HealthGrpc.getCheckMethod(), new byte[0])).isEqualTo("OK");
+      assertThat(probeStatus).isNotDone();
+    }
+  }
+
+  private static CompletableFuture<Status> startWatch(RawGrpcClient grpc) {
+    CompletableFuture<Status> finalStatus = new CompletableFuture<>();
+    ClientCall<HealthCheckRequest, HealthCheckResponse> call =
+        grpc.channel.newCall(
+            HealthGrpc.getWatchMethod(),
+            CallOptions.DEFAULT.withDeadlineAfter(TestCluster.TIMEOUT));
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            finalStatus.complete(status);
+          }
+        },
+        new Metadata());
+    call.sendMessage(createHealthRequest(0));
+    call.halfClose();
+    call.request(Integer.MAX_VALUE);
+    return finalStatus;
+  }
+
+  private static HealthCheckRequest createHealthRequest(int nameLength) {
+    return HealthCheckRequest.newBuilder().setService("x".repeat(nameLength)).build();
+  }
+
+  private static RawGrpcClient connectGrpc(LocalNode target) {
+    return new RawGrpcClient(target.grpcAddress(), InsecureChannelCredentials.create(), null);
+  }
+
+  private static Socket openSocket(String address) throws IOException {
+    Socket socket = new Socket();
+    socket.connect(HostPort.parse(address).resolve());
+    socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+    return socket;
+  }
+}
