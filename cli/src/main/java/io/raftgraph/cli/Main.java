@@ -17,6 +17,7 @@ import io.raftgraph.cli.maintenance.VerifyCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
 import io.raftgraph.cli.request.GetCommand;
+import io.raftgraph.cli.request.MultiReadCommand;
 import io.raftgraph.cli.request.ScanCommand;
 import io.raftgraph.cli.request.SubgraphCommand;
 import io.raftgraph.cli.request.TraverseCommand;
@@ -68,6 +69,7 @@ public final class Main {
           FindPathsCommand.class,
           SubgraphCommand.class,
           ScanCommand.class,
+          MultiReadCommand.class,
           StreamCommand.class,
           GroupCommand.class,
           ImportCommand.class,

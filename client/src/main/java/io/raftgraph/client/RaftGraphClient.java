@@ -12,6 +12,8 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.MultiReadRequest;
+import io.raftgraph.protocol.v1.MultiReadResponse;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.ScanVerticesResponse;
@@ -27,6 +29,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -144,6 +147,32 @@ public final class RaftGraphClient implements AutoCloseable {
 
   public CompletableFuture<ScanVerticesResponse> scanVerticesAsync(ScanVerticesRequest request) {
     return sendTyped(TypedCall.of(request), callbackExecutor);
+  }
+
+  /**
+   * Runs independent reads concurrently. A read that fails after its retries has an {@code error}
+   * as its result; this throws only if {@code request} is not a valid list of reads.
+   */
+  public MultiReadResponse multiRead(MultiReadRequest request) {
+    // As in sendBlocking, the calling thread parses the responses.
+    List<CompletableFuture<Runnable>> completions = new ArrayList<>();
+    return awaitResult(
+        () -> {
+          CompletableFuture<MultiReadResponse> response =
+              MultiReads.sendReads(
+                  request,
+                  call -> {
+                    CompletableFuture<Runnable> completion = new CompletableFuture<>();
+                    completions.add(completion);
+                    return sendTyped(call, completion::complete);
+                  });
+          completions.forEach(completion -> completion.join().run());
+          return response;
+        });
+  }
+
+  public CompletableFuture<MultiReadResponse> multiReadAsync(MultiReadRequest request) {
+    return MultiReads.sendReads(request, call -> sendTyped(call, callbackExecutor));
   }
 
   public StatusResponse getStatus() {

@@ -1,5 +1,7 @@
 package io.raftgraph.protocol;
 
+import io.raftgraph.protocol.v1.ErrorCode;
+
 /** Size limits of the data model and of write requests. Lengths of text are in UTF-8 bytes. */
 public final class Limits {
   /** Applies to vertex keys and edge keys. */
@@ -29,5 +31,19 @@ public final class Limits {
   /** An upper bound of one encoded change, with both images. */
   public static final int MAX_CHANGE_BYTES = 2 * MAX_PROPERTIES_BYTES + (8 << 10);
 
+  public static final int MAX_READ_COUNT = 256;
+
   private Limits() {}
+
+  /**
+   * Throws {@link RaftGraphException} unless a {@code MultiReadRequest} may have {@code readCount}
+   * reads.
+   */
+  public static void checkReadCount(int readCount) {
+    if (readCount == 0 || readCount > MAX_READ_COUNT) {
+      throw new RaftGraphException(
+          readCount == 0 ? ErrorCode.INVALID_ARGUMENT : ErrorCode.LIMIT_EXCEEDED,
+          "reads must have 1 to " + MAX_READ_COUNT + " elements");
+    }
+  }
 }

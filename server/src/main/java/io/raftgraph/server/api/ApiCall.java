@@ -7,6 +7,9 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.json.FieldSelection;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
 
   @Nullable ActiveLimit activeLimit;
   long activationNs;
+  FieldSelection selection = FieldSelection.ALL;
   private boolean isCompleted;
 
   protected ApiCall(RequestDispatcher dispatcher, ApiMethod method, Principal principal) {
@@ -48,6 +52,11 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
     return null;
   }
 
+  /** Returns the fields of the response that the request selected. */
+  protected final FieldSelection getSelection() {
+    return selection;
+  }
+
   @Override
   public final MessageLite decodeRequest(byte[] bytes, int offset, int length) {
     return dispatcher.decodeRequest(method, bytes, offset, length);
@@ -60,10 +69,23 @@ public abstract class ApiCall implements RequestContext, Endpoints.Decoder {
 
   @Override
   public final void respond(byte[] encodedResponse, int offset, int length) {
+    if (selection.isAll() || !method.hasResponseFields()) {
+      deliverResponse(encodedResponse, offset, length);
+    } else {
+      WireWriter selected = new WireWriter(length / 2);
+      selection.copyFields(new WireReader(encodedResponse, offset, length), length, selected);
+      deliverResponse(selected.array(), 0, selected.size());
+    }
+  }
+
+  private void deliverResponse(byte[] encodedResponse, int offset, int length) {
     // Only a read has no effect, so only a read can be refused after it has run.
     ErrorDetail refusal = null;
-    if (length > SendBudget.FREE_BYTES_PER_RESPONSE && method.role() == AccessRole.ROLE_READ) {
-      refusal = getSendBudget().isExhausted() ? UNREAD_RESPONSES : findSizeError(length);
+    if (method.role() == AccessRole.ROLE_READ) {
+      refusal =
+          length > SendBudget.FREE_BYTES_PER_RESPONSE && getSendBudget().isExhausted()
+              ? UNREAD_RESPONSES
+              : findSizeError(length);
     }
     if (refusal != null) {
       fail(refusal);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the RPC's name in snake case, as in its HTTP path and its metrics
  * @param role the role that a caller needs
  * @param isNodeMethod whether it is served without the engine, and so before the node has a cluster
+ * @param hasResponseFields whether its request has the field {@code response_fields}
  */
 public record ApiMethod(
     int index,
@@ -23,7 +24,8 @@ public record ApiMethod(
     Message responsePrototype,
     RequestSchema requestSchema,
     AccessRole role,
-    boolean isNodeMethod) {
+    boolean isNodeMethod,
+    boolean hasResponseFields) {
 
   /** Returns the caller, or throws {@link RaftGraphException} if it may not call this method. */
   public Principal authorize(Authenticator authenticator, @Nullable String authorization) {

@@ -3,6 +3,7 @@ package io.raftgraph.server.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the RPCs of every service of the protocol module, so that a new RPC needs no code here. */
 public final class ApiMethods {
@@ -35,6 +37,14 @@ public final class ApiMethods {
         .filter(method -> method.requestPrototype().getDescriptorForType().equals(requestType))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns the methods of the requests in the oneof of {@code type}, by field number. */
+  public static @Nullable ApiMethod[] indexAlternatives(Descriptor type) {
+    List<FieldDescriptor> fields = type.getOneofs().getFirst().getFields();
+    @Nullable ApiMethod[] methods = new ApiMethod[fields.getLast().getNumber() + 1];
+    fields.forEach(field -> methods[field.getNumber()] = getByRequestType(field.getMessageType()));
+    return methods;
   }
 
   private static List<ServiceDescriptor> findServices() {
@@ -91,7 +101,8 @@ public final class ApiMethods {
                 getPrototype(method.getResponseMarshaller()),
                 RequestSchema.create(definition.getInputType(), schemas),
                 definition.getOptions().getExtension(AccessProto.role),
-                service.getName().equals(NodeServiceGrpc.SERVICE_NAME)));
+                service.getName().equals(NodeServiceGrpc.SERVICE_NAME),
+                definition.getInputType().findFieldByName("response_fields") != null));
       }
     }
     return List.copyOf(methods);

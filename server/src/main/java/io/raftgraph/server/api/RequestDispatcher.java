@@ -11,9 +11,11 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.server.config.ServerSettings;
+import io.raftgraph.server.json.FieldSelection;
 import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.loop.Pacer;
 import java.util.Arrays;
@@ -128,6 +130,8 @@ public final class RequestDispatcher {
       call.fail(ErrorCode.UNAVAILABLE, "this node is stopping; retry on another node");
     } else if (length > MAX_ENCODED_BYTES) {
       call.fail(createSizeError(length + " bytes", Limits.MAX_REQUEST_BYTES));
+    } else if (call.method.requestPrototype() instanceof MultiReadRequest) {
+      MultiRead.startReads(this, call, new WireReader(bytes, offset, length));
     } else if (!admitRequest(length)) {
       call.fail(OVERLOADED);
     } else {
@@ -207,6 +211,9 @@ public final class RequestDispatcher {
 
   private void handleRequest(ApiCall call, byte[] bytes, int offset, int length) {
     try {
+      if (call.method.hasResponseFields()) {
+        call.selection = parseSelection(call.method, bytes, offset, length);
+      }
       selectEndpoints(call.method)
           .handleEncoded(
               call.method.requestPrototype().getClass(), bytes, offset, length, call, call);
@@ -231,9 +238,22 @@ public final class RequestDispatcher {
       }
       return method.requestPrototype().getParserForType().parseFrom(bytes, offset, length);
     } catch (MalformedDataException | InvalidProtocolBufferException e) {
-      throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, "invalid request: " + e.getMessage());
+      throw new RaftGraphException(createInvalidRequestError(e));
     }
+  }
+
+  private FieldSelection parseSelection(ApiMethod method, byte[] bytes, int offset, int length) {
+    try {
+      return FieldSelection.parseRequest(
+          reader.wrap(bytes, offset, length), method.responsePrototype().getDescriptorForType());
+    } catch (MalformedDataException e) {
+      throw new RaftGraphException(createInvalidRequestError(e));
+    }
+  }
+
+  static ErrorDetail createInvalidRequestError(Exception cause) {
+    return Errors.createDetail(
+        ErrorCode.INVALID_ARGUMENT, "invalid request: " + cause.getMessage());
   }
 
   private Endpoints selectEndpoints(ApiMethod method) {

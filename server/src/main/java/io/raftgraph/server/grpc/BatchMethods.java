@@ -1,10 +1,8 @@
 package io.raftgraph.server.grpc;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.BatchCall;
-import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
@@ -21,13 +19,7 @@ final class BatchMethods {
   private static final int ANY_FIELD = 0;
 
   private static final @Nullable ApiMethod[] BY_FIELD_NUMBER =
-      new ApiMethod[BatchResult.ERROR_FIELD_NUMBER];
-
-  static {
-    for (FieldDescriptor field : BatchCall.getDescriptor().getOneofs().getFirst().getFields()) {
-      BY_FIELD_NUMBER[field.getNumber()] = ApiMethods.getByRequestType(field.getMessageType());
-    }
-  }
+      ApiMethods.indexAlternatives(BatchCall.getDescriptor());
 
   private BatchMethods() {}
 

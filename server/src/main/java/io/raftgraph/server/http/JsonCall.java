@@ -1,9 +1,11 @@
 package io.raftgraph.server.http;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
@@ -11,7 +13,7 @@ import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.json.ProtoJson;
 import io.raftgraph.server.security.Principal;
-import java.io.UncheckedIOException;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -81,7 +83,12 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
     convertMessage(
         length,
         () -> toJson(encoded),
-        json -> response.complete(HttpResponses.createJson(HttpResponseStatus.OK, json)));
+        json ->
+            response.complete(
+                HttpResponses.createResponse(
+                    HttpResponseStatus.OK,
+                    HttpHeaderValues.APPLICATION_JSON,
+                    Unpooled.wrappedBuffer(json))));
   }
 
   @Override
@@ -90,12 +97,13 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   }
 
   private byte[] toJson(byte[] encodedResponse) {
-    try {
-      return ProtoJson.toBytes(
-          method.responsePrototype().getParserForType().parseFrom(encodedResponse));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    ProtoJson.writeLine(
+        json,
+        method.responsePrototype().getDescriptorForType(),
+        getSelection(),
+        Slice.of(encodedResponse));
+    return json.toByteArray();
   }
 
   private void convertMessage(

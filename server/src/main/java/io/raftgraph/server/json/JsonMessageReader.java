@@ -65,7 +65,7 @@ final class JsonMessageReader {
       throw createError(
           "cannot be combined with " + builder.getOneofFieldDescriptor(oneof).getName());
     }
-    if (JsonMessageWriter.isPropertyList(field)) {
+    if (isPropertyList(field)) {
       readProperties(builder, field);
     } else if (field.isRepeated()) {
       requireToken(JsonToken.START_ARRAY, "an array");
@@ -75,6 +75,12 @@ final class JsonMessageReader {
     } else {
       builder.setField(field, readSingular(builder, field));
     }
+  }
+
+  private static boolean isPropertyList(FieldDescriptor field) {
+    return field.isRepeated()
+        && field.getType() == FieldDescriptor.Type.MESSAGE
+        && MessageLayout.of(field.getMessageType()).form == MessageLayout.Form.PROPERTY;
   }
 
   private void readProperties(Message.Builder builder, FieldDescriptor field) throws IOException {

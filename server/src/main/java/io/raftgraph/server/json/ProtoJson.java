@@ -11,7 +11,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Message;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -74,6 +76,20 @@ public final class ProtoJson {
   /** Returns {@code message} as one line of UTF-8 JSON. */
   public static byte[] toBytes(Message message) {
     return encode(message, false);
+  }
+
+  /**
+   * Writes the selected fields of an encoded {@code message} as one line of JSON, with its line
+   * feed.
+   */
+  public static void writeLine(
+      OutputStream output, Descriptor type, FieldSelection selection, Slice message) {
+    try (JsonGenerator generator = createGenerator(output)) {
+      JsonMessageWriter.writeEncoded(generator, type, selection, message);
+      generator.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns {@code message} as one line of JSON. */

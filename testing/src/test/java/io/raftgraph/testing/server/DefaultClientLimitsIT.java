@@ -15,6 +15,8 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.MultiReadRequest;
+import io.raftgraph.protocol.v1.ReadResult;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
@@ -108,6 +110,20 @@ class DefaultClientLimitsIT {
     assertThat(results.get(2).getError().getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(results.get(3).getGet().getFound()).isTrue();
     assertThat(cluster.getClient().traverse(createTraversal(5)).getVerticesCount()).isEqualTo(5);
+  }
+
+  @Test
+  void multiReadFailsTheReadsThatWouldExceedTheMessageLimit() {
+    MultiReadRequest.Builder request = MultiReadRequest.newBuilder();
+    LARGE_VERTICES.forEach(vertex -> request.addReadsBuilder().getGetBuilder().setVertex(vertex));
+
+    List<ReadResult> results =
+        GraphServiceGrpc.newBlockingStub(grpc.channel).multiRead(request.build()).getResultsList();
+
+    assertThat(results).filteredOn(ReadResult::hasGet).hasSize(3);
+    assertThat(results)
+        .filteredOn(result -> result.getError().getCode() == ErrorCode.LIMIT_EXCEEDED)
+        .hasSize(2);
   }
 
   private static TraverseRequest createTraversal(int limit) {

@@ -240,7 +240,7 @@ class SecurityIT {
 
   @ParameterizedTest
   @CsvSource({
-    "read, get traverse find_paths subgraph scan_vertices",
+    "read, get traverse find_paths subgraph scan_vertices multi_read",
     "write, write",
     "stream, subscribe subscribe_many join_group leave_group acknowledge list_groups describe_group"
   })
