@@ -39,6 +39,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found a corrupt file"}
 
+      - alert: InternalError
+        expr: increase(raftgraph_internal_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An exception ended a read or a task on {{ $labels.instance }}"}
+
       - alert: Overloaded
         expr: sum by (instance) (rate(raftgraph_request_errors_total{code="OVERLOADED"}[1m])) > 10
         for: 5m

@@ -42,6 +42,7 @@ final class Problems {
               "Restart or reconnect the unreachable nodes."));
     }
     for (NodeStatus node : status.getNodesList()) {
+      problems.addAll(node.getProblemsList());
       if (!node.getReachable()) {
         problems.add(
             createProblem(

@@ -180,6 +180,7 @@ public final class StatusService {
         .setReachable(true)
         .setClockErrorMs(clock.getWallClockErrorMs())
         .putAllCounters(counters)
+        .addAllProblems(loop.getNode().listProblems())
         .build();
   }
 

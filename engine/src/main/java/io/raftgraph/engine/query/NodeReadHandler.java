@@ -72,7 +72,7 @@ final class NodeReadHandler {
     this.sliceCost = sliceCost;
     this.shardCount = loop.getTopology().getShardCount();
     this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
-    this.prefetcher = new NodeReadPrefetcher(views, shardCount);
+    this.prefetcher = new NodeReadPrefetcher(views, shardCount, loop.getNode().getFailures());
     loop.getCalls()
         .register(
             READ,
@@ -170,7 +170,8 @@ final class NodeReadHandler {
     int maxReplySize = reply.size() + openNextRequest();
     try {
       read.configureOperator(request);
-    } catch (RaftGraphException _) {
+    } catch (RuntimeException _) {
+      // The call to the shard meets the same failure, and reports it.
       return;
     }
     int remainingCost = MAX_SLICE_COUNT * sliceCost;
@@ -222,6 +223,9 @@ final class NodeReadHandler {
           : read.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
     } catch (RaftGraphException | CorruptFileException _) {
       // The call to the shard meets the same failure, and handles it on the owning loop.
+      return -1;
+    } catch (RuntimeException e) {
+      loop.getNode().getFailures().recordFailure("a read", e);
       return -1;
     } finally {
       view.endRead();

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.LeaderViews;
 import io.raftgraph.graph.store.CacheLineLoader;
@@ -20,7 +21,8 @@ import org.agrona.collections.IntArrayList;
 final class NodeReadPrefetcher {
   private final LeaderViews views;
   private final int shardCount;
-  private final ReadPrefetcher lists = new ReadPrefetcher();
+  private final NodeFailures failures;
+  private ReadPrefetcher lists = new ReadPrefetcher();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final WireReader input = new WireReader();
   private final Slice item = new Slice();
@@ -38,7 +40,8 @@ final class NodeReadPrefetcher {
   /** The shards whose lock was not available in this batch. */
   private final BitSet busyShards = new BitSet();
 
-  NodeReadPrefetcher(LeaderViews views, int shardCount) {
+  NodeReadPrefetcher(LeaderViews views, int shardCount, NodeFailures failures) {
+    this.failures = failures;
     this.shardCount = shardCount;
     this.views = views;
   }
@@ -47,6 +50,15 @@ final class NodeReadPrefetcher {
    * Adds the parameters and the items that remain in {@code request}, and returns the item count.
    */
   int addRequest(WireReader request) {
+    try {
+      return addItems(request);
+    } catch (RuntimeException e) {
+      abandonBatch(e);
+      return 1;
+    }
+  }
+
+  private int addItems(WireReader request) {
     int parameterOffset = request.position();
     boolean namesLists = lists.selectLists(request);
     int itemCount = 0;
@@ -72,6 +84,23 @@ final class NodeReadPrefetcher {
   /** Loads what was added from {@code requests}, and starts a new batch. */
   void loadBatch(byte[] requests) {
     busyShards.clear();
+    try {
+      loadItems(requests);
+    } catch (RuntimeException e) {
+      abandonBatch(e);
+    }
+  }
+
+  /** The reads of the batch then run without a prefetch. */
+  private void abandonBatch(RuntimeException cause) {
+    failures.recordFailure("a prefetch", cause);
+    lists = new ReadPrefetcher();
+    headCount = 0;
+    storeItems.clear();
+    loadLists();
+  }
+
+  private void loadItems(byte[] requests) {
     loadHeads();
     for (int index = 0; index < storeItems.size(); index += 2) {
       lists.selectLists(seek(requests, storeItems.getInt(index)));
@@ -115,16 +144,26 @@ final class NodeReadPrefetcher {
   private void addLists(WireReader request) {
     int shard = ShardRouting.getShard(request.readLong(), shardCount);
     LeaderView view = views.get(shard);
-    if (view == null || !tryBeginRead(shard, view)) {
+    if (view == null || !tryLockForBatch(shard, view)) {
       return;
     }
-    lockedViews.add(view);
     item.readDelimited(request);
     if (lists.selectsListHeads()) {
       lists.addListHead(view.getGraph(), item);
     } else {
       lists.addListsOfVertex(view.getGraph(), item, LocalRead.readArgument(request));
     }
+  }
+
+  /** Takes each lock once per batch, and holds none while it waits for an update. */
+  private boolean tryLockForBatch(int shard, LeaderView view) {
+    if (lockedViews.contains(view)) {
+      return true;
+    }
+    if (view.getGraph().hasPendingUpdate()) {
+      loadLists();
+    }
+    return tryBeginRead(shard, view) && lockedViews.add(view);
   }
 
   private void loadLists() {

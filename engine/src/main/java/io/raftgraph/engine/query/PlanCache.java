@@ -61,10 +61,8 @@ final class PlanCache<T extends MessageLite> implements Endpoints.EncodedHandler
    */
   static <T extends MessageLite> void register(
       QueryResources resources, Class<T> requestType, Function<T, QueryPlan> planner) {
-    resources
-        .loop
-        .getEndpoints()
-        .registerEncoded(requestType, new PlanCache<>(resources, requestType, planner));
+    Queries.registerGuardedEndpoint(
+        resources.loop, requestType, new PlanCache<>(resources, requestType, planner));
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.raftgraph.engine.query;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderViews;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
@@ -84,16 +86,37 @@ public final class Queries {
       Class<T> requestType,
       Function<T, ReadOptions> getOptions,
       BiConsumer<QueryExecution, T> plan) {
-    resources
-        .loop
-        .getEndpoints()
-        .register(
+    registerGuardedEndpoint(
+        resources.loop,
+        requestType,
+        (bytes, offset, length, decoder, context) -> {
+          T request = requestType.cast(decoder.decodeRequest(bytes, offset, length));
+          QueryExecution.start(
+              resources,
+              getOptions.apply(request),
+              context,
+              execution -> plan.accept(execution, request));
+        });
+  }
+
+  /**
+   * Registers {@code handler}, so that an exception before its execution starts fails only that
+   * request.
+   */
+  static void registerGuardedEndpoint(
+      EngineLoop loop, Class<? extends MessageLite> requestType, Endpoints.EncodedHandler handler) {
+    loop.getEndpoints()
+        .registerEncoded(
             requestType,
-            (request, context) ->
-                QueryExecution.start(
-                    resources,
-                    getOptions.apply(request),
-                    context,
-                    execution -> plan.accept(execution, request)));
+            (bytes, offset, length, decoder, context) -> {
+              try {
+                handler.handleRequest(bytes, offset, length, decoder, context);
+              } catch (RaftGraphException e) {
+                context.fail(e.getDetail());
+              } catch (RuntimeException e) {
+                context.fail(
+                    loop.getNode().getFailures().recordFailure("the planning of a read", e));
+              }
+            });
   }
 }

@@ -227,6 +227,9 @@ final class QueryExecution {
 
   /** Like {@link #run(Runnable)}, without a lambda that captures {@code argument}. */
   <T> void run(Consumer<T> part, T argument) {
+    if (isFinished) {
+      return;
+    }
     longestWaitNs = Math.max(longestWaitNs, resources.loop.getNowNs() - lastRunNs);
     lastRunNs = resources.loop.getNowNs();
     try {
@@ -237,6 +240,8 @@ final class QueryExecution {
       part.accept(argument);
     } catch (RaftGraphException e) {
       fail(e.getDetail());
+    } catch (RuntimeException e) {
+      fail(resources.loop.getNode().getFailures().recordFailure("a read", e));
     }
   }
 
@@ -380,6 +385,9 @@ final class QueryExecution {
   }
 
   void fail(ErrorDetail error) {
+    if (isFinished) {
+      return;
+    }
     if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
       // The value that an aggregate refused may come from a deposed leader.
       restart(false);

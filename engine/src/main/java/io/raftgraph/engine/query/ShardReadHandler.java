@@ -117,12 +117,15 @@ final class ShardReadHandler {
       lagMs = isLeaderRead ? 0 : replica.getLagMs();
       if (!replica.isCurrent()) {
         caller.redirect();
-      } else if (Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
+      } else if (lagMs != Long.MAX_VALUE && Long.compareUnsigned(lagMs, maxLagMs) <= 0) {
         queueRead();
       } else if (replica.isLeader()) {
         awaitLeaderRead();
       } else {
-        refuseAsStale("is within max_lag_ms " + maxLagMs);
+        refuseAsStale(
+            maxLagMs == ReadOptions.UNBOUNDED_LAG
+                ? "has reached a leader since its start, so lag_ms is unknown"
+                : "is within max_lag_ms " + maxLagMs);
       }
     }
 
@@ -176,6 +179,9 @@ final class ShardReadHandler {
       } catch (RaftGraphException e) {
         caller.fail(e.getDetail());
         return;
+      } catch (RuntimeException e) {
+        failInternally(e);
+        return;
       }
       idleRead = null;
       runSlice(read, replica.getState().getGraph(), getFirstSliceCost());
@@ -214,6 +220,8 @@ final class ShardReadHandler {
       } catch (CorruptFileException e) {
         replica.quarantine(e);
         caller.redirect();
+      } catch (RuntimeException e) {
+        failInternally(e);
       }
       closeRead(read);
     }
@@ -232,6 +240,13 @@ final class ShardReadHandler {
         permit.release();
         permit = null;
       }
+    }
+
+    private void failInternally(RuntimeException cause) {
+      caller.fail(
+          loop.getNode()
+              .getFailures()
+              .recordFailure("a read of shard " + replica.getShard(), cause));
     }
 
     private void resumeRead(LocalRead read, GraphStore store) {
@@ -278,7 +293,7 @@ final class ShardReadHandler {
   /** Admits the long scans. Separate from the coordinators', which wait for them. */
   private final LargeReadAdmission admission;
 
-  private final ReadPrefetcher prefetcher = new ReadPrefetcher();
+  private ReadPrefetcher prefetcher = new ReadPrefetcher();
 
   /** Reused by all reads that finish in one slice. */
   private @Nullable LocalRead idleRead;
@@ -342,18 +357,30 @@ final class ShardReadHandler {
     batchCost = 0;
     int begunCount = 0;
     for (int addedCount = 1; addedCount <= readyTasks.size(); addedCount++) {
-      Task task = readyTasks.get(addedCount - 1);
-      if (task.replica.isCurrent()) {
-        prefetcher.addRequest(task.replica.getState().getGraph(), task.request);
-      }
-      if (prefetcher.isBatchComplete() || addedCount == readyTasks.size()) {
-        prefetcher.loadLists();
+      if (prefetchLists(readyTasks.get(addedCount - 1), addedCount == readyTasks.size())) {
         while (begunCount < addedCount) {
           readyTasks.get(begunCount++).beginRead();
         }
       }
     }
     readyTasks.clear();
+  }
+
+  /** Adds the lists of {@code task} to the batch, and returns whether the batch has ended. */
+  private boolean prefetchLists(Task task, boolean isLast) {
+    try {
+      if (task.replica.isCurrent()) {
+        prefetcher.addRequest(task.replica.getState().getGraph(), task.request);
+      }
+      if (!isLast && !prefetcher.isBatchComplete()) {
+        return false;
+      }
+      prefetcher.loadLists();
+    } catch (RuntimeException e) {
+      loop.getNode().getFailures().recordFailure("a prefetch", e);
+      prefetcher = new ReadPrefetcher();
+    }
+    return true;
   }
 
   private void onCall(Replica replica, Caller caller, WireReader request) {
@@ -373,7 +400,7 @@ final class ShardReadHandler {
       // A quarter of the remaining time leaves enough for the other replicas.
       long timeoutNs = Math.min(BOOKMARK_TIMEOUT_NS, remainingNs / 4);
       long bookmarkDeadlineNs = loop.getNowNs() + timeoutNs;
-      if (replica.getRaft().hasLooseLagBound()) {
+      if (replica.getRaft().hasLooseLagBound() || replica.getLagMs() == Long.MAX_VALUE) {
         replica.tightenLagBound(
             bookmarkDeadlineNs, () -> task.awaitBookmark(bookmarkPosition, bookmarkDeadlineNs));
       } else {

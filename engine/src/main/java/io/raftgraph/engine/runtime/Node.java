@@ -1,13 +1,16 @@
 package io.raftgraph.engine.runtime;
 
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.Problem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -24,11 +27,15 @@ public final class Node {
   private final List<EngineLoop> loops = new ArrayList<>();
   private final int[] loopIndexByShard;
   private final Routes routes;
+  private final NodeFailures failures;
+  private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
   private volatile long activeUntilNs;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
     this.config = config;
     this.platform = platform;
+    this.failures = new NodeFailures(config.nodeId(), platform);
+    addProblemSource(failures::listProblems);
 
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {
@@ -72,6 +79,19 @@ public final class Node {
 
   public Platform getPlatform() {
     return platform;
+  }
+
+  public NodeFailures getFailures() {
+    return failures;
+  }
+
+  /** Adds the problems of {@code source} to {@code status}. The control loop calls it. */
+  public void addProblemSource(Supplier<List<Problem>> source) {
+    problemSources.add(source);
+  }
+
+  public List<Problem> listProblems() {
+    return problemSources.stream().flatMap(source -> source.get().stream()).toList();
   }
 
   /** Returns the services that exist once per node. */

@@ -51,6 +51,7 @@ public final class HttpResponses {
           HttpResponseStatus.CONFLICT;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+      case INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
       case NO_QUORUM, UNAVAILABLE, REPLICA_TOO_STALE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case STORAGE_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;

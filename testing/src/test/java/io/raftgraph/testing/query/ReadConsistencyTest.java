@@ -91,6 +91,25 @@ final class ReadConsistencyTest {
   }
 
   @Test
+  void replicaThatCannotBoundItsLagRefusesAFollowerRead() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      writeRisk(cluster, 1, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.isolateNode(2);
+      cluster.restartNode(2);
+
+      assertFails(
+          () -> readRisk(cluster, 2, FOLLOWER_READ),
+          ErrorCode.REPLICA_TOO_STALE,
+          "lag_ms is unknown");
+
+      cluster.healNetwork();
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(readRisk(cluster, 2, FOLLOWER_READ)).isEqualTo(1);
+    }
+  }
+
+  @Test
   void reportedLagIncludesAStallWithinTheCycleThatServesTheRead() throws IOException {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       cluster.runFor(Duration.ofSeconds(1));

@@ -131,6 +131,18 @@ public final class BlockingCluster implements AutoCloseable {
         .toList();
   }
 
+  /** Kills the process of {@code nodeId}, and waits until the next one has opened its replicas. */
+  public void restartNode(int nodeId) {
+    Machine machine = cluster.getMachine(nodeId);
+    cluster.crashNode(machine, 0);
+    runUntil(
+        () ->
+            IntStream.range(0, SHARD_COUNT)
+                .allMatch(
+                    shard ->
+                        machine.process != null && machine.process.findReplica(shard) != null));
+  }
+
   public void healNetwork() {
     linkRepairs.forEach(Runnable::run);
     linkRepairs.clear();

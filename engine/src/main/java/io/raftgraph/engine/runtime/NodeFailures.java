@@ -1,0 +1,93 @@
+package io.raftgraph.engine.runtime;
+
+import io.micrometer.core.instrument.Counter;
+import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.Problem;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The unexpected exceptions that a node has survived, for its log, its metrics and {@code status}.
+ * Only work that changes no replicated state may continue after one, such as a read or a background
+ * scan. Thread-safe.
+ */
+public final class NodeFailures {
+  public static final String COUNTER_NAME = "raftgraph.internal.errors";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFailures.class);
+
+  /** A task's stack trace is logged at most once per interval. */
+  private static final long LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A task is listed for this long after its last failure. */
+  private static final long RETENTION_NS = TimeUnit.HOURS.toNanos(1);
+
+  private static final class TaskFailures {
+    String exceptionName = "";
+    long count;
+    long lastFailureNs;
+    long nextLogNs;
+  }
+
+  private final int nodeId;
+  private final Platform platform;
+  private final Counter counter;
+  private final Map<String, TaskFailures> failuresByTask = new TreeMap<>();
+
+  NodeFailures(int nodeId, Platform platform) {
+    this.nodeId = nodeId;
+    this.platform = platform;
+    this.counter = platform.getMeterRegistry().counter(COUNTER_NAME);
+  }
+
+  /**
+   * Records that {@code cause} ended {@code task}, and returns the {@code INTERNAL} error for its
+   * client. Only the log shows the message of {@code cause}, which may contain users' data.
+   *
+   * @param task a noun phrase from a bounded set, such as "a read of shard 3"
+   */
+  public synchronized ErrorDetail recordFailure(String task, Throwable cause) {
+    counter.increment();
+    TaskFailures failures = failuresByTask.computeIfAbsent(task, _ -> new TaskFailures());
+    failures.exceptionName = cause.getClass().getSimpleName();
+    failures.count++;
+    failures.lastFailureNs = platform.getMonotonicTimeNs();
+    if (failures.lastFailureNs >= failures.nextLogNs) {
+      failures.nextLogNs = failures.lastFailureNs + LOG_INTERVAL_NS;
+      LOG.error("An internal error ended {} (failure {})", task, failures.count, cause);
+    }
+    return Errors.createDetail(
+        ErrorCode.INTERNAL,
+        "%s failed with %s; the log of node %d has the stack trace"
+            .formatted(task, failures.exceptionName, nodeId));
+  }
+
+  /** Returns the tasks that failed within the last hour. */
+  synchronized List<Problem> listProblems() {
+    long nowNs = platform.getMonotonicTimeNs();
+    failuresByTask.values().removeIf(failures -> nowNs - failures.lastFailureNs > RETENTION_NS);
+    return failuresByTask.entrySet().stream()
+        .map(
+            entry ->
+                Problem.newBuilder()
+                    .setSeverity(Problem.Severity.WARNING)
+                    .setDescription(
+                        "Node %d: %s failed with %s %d s ago (failure count: %d)."
+                            .formatted(
+                                nodeId,
+                                entry.getKey(),
+                                entry.getValue().exceptionName,
+                                TimeUnit.NANOSECONDS.toSeconds(
+                                    nowNs - entry.getValue().lastFailureNs),
+                                entry.getValue().count))
+                    .setRemedy("Report this defect with the stack trace from the node's log.")
+                    .build())
+        .toList();
+  }
+}
