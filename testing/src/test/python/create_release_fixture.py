@@ -1,0 +1,228 @@
+#!/usr/bin/env python3
+"""Writes the archive that ReleasedDataIT opens, using the launcher of a released build.
+
+Usage: create_release_fixture.py RELEASE/bin/raftgraph OUTPUT.zip
+"""
+
+import hashlib
+import json
+import os
+import random
+import signal
+import string
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+import uuid
+import zipfile
+from pathlib import Path
+
+BASE_PORT = 11790
+SHARD_COUNT = 2
+ROOT_TOKEN = "root-token-of-the-release-fixture"
+CENTURY = "36500d"
+SETTINGS = {
+    "security.root_token_hash": hashlib.sha256(ROOT_TOKEN.encode()).hexdigest(),
+    "node.event_loops": "1",
+    "wal.file.size": "512KiB",
+    "log.segment.size": "16KiB",
+    "checkpoint.log.size": "32KiB",
+    # Tokens and outcomes must still be valid when the test runs.
+    "log.retention.time": CENTURY,
+    "write.deduplication.window": CENTURY,
+}
+
+launcher, output_file = sys.argv[1:]
+generator = random.Random(1)
+
+
+def run_command(*arguments):
+    environment = os.environ | {
+        "RAFTGRAPH_TOKEN": ROOT_TOKEN,
+        "RAFTGRAPH_ADDRESS": f"127.0.0.1:{BASE_PORT}",
+    }
+    return subprocess.check_output([launcher, *arguments], env=environment, text=True)
+
+
+def send_request(path, body=None):
+    request = urllib.request.Request(
+        f"http://127.0.0.1:{BASE_PORT + 1}/v1/{path}",
+        None if body is None else json.dumps(body).encode(),
+        {"Authorization": f"Bearer {ROOT_TOKEN}"},
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return response.read().decode()
+
+
+def call_method(method, body):
+    return json.loads(send_request(method, body))
+
+
+def record_call(method, body, *fields):
+    response = call_method(method, body)
+    return {"method": method, "request": body, "response": {name: response[name] for name in fields}}
+
+
+def read_stream(shard, parameter):
+    lines = send_request(f"shards/{shard}/changes?follow=false&{parameter}").splitlines()
+    return [json.loads(line) for line in lines]
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError("the condition did not hold within 60 s")
+        time.sleep(0.1)
+
+
+def create_key(number):
+    """Returns a random key in one of the formats that the store packs differently."""
+    random_uuid = str(uuid.UUID(int=generator.getrandbits(128), version=4))
+    keys = [
+        random_uuid,
+        "pi_" + "".join(generator.choices(string.ascii_letters + string.digits, k=24)),
+        f"{generator.getrandbits(64):016x}",
+        random_uuid.upper(),
+        f"user{number}@example.com",
+        f"ключ-{number}",
+        "order:" + random_uuid,
+        str(generator.getrandbits(60)),
+        "k" * 62 + str(number),
+    ]
+    return keys[number % len(keys)]
+
+
+HUB = {"label": "merchant", "key": create_key(0)}
+ACCOUNTS = [{"label": "account", "key": create_key(number)} for number in range(20)]
+
+
+def create_edge(number, label="paid"):
+    return {
+        "source": generator.choice(ACCOUNTS),
+        "label": label,
+        "target": HUB if number % 4 else generator.choice(ACCOUNTS),
+        "key": create_key(number),
+        "timestamp_ms": 1_700_000_000_000 + number // 5,
+        "properties": {"amount": generator.randrange(100_000), "currency": "EUR"},
+    }
+
+
+def write_mutations(mutations):
+    return call_method("write", {"mutations": mutations, "timeout_ms": 30_000})
+
+
+def write_phase(name, first_number, edge_count, expected):
+    """Writes compressed, packed and plain entries, and one request with the id `name`."""
+    edges = [create_edge(first_number + index) for index in range(edge_count)]
+    for batch in (edges[:-10], edges[-10:-1], edges[-1:]):
+        write_mutations([{"put_edge": edge} for edge in batch])
+    deleted_id = {field: edges[0][field] for field in ("source", "label", "target", "key")}
+    properties = {"risk": 0.5, "is_open": True, "tags": ["a", 1], "phase": name}
+    request = {
+        "request_id": name,
+        "mutations": [
+            {"put_vertex": {"vertex": account, "properties": properties, "increments": {"count": 1}}}
+            for account in ACCOUNTS[:6]
+        ]
+        + [{"delete_edge": deleted_id}],
+    }
+    response = call_method("write", request)
+    expected["bookmarks"].append(response["bookmark"])
+    expected["retries"].append(
+        {
+            "method": "write",
+            "request": request,
+            "response": {"duplicate": True, "results": response["results"]},
+        }
+    )
+
+
+def create_group(tokens):
+    member = {"group": "audit", "member_id": "first"}
+    for assignment in call_method("join_group", member | {"from": "EARLIEST"})["assignments"]:
+        read_stream(assignment["shard"], f"group=audit&epoch={assignment['epoch']}")
+        call_method("acknowledge", assignment | {"group": "audit", "token": tokens[assignment["shard"]]})
+    call_method("leave_group", member)
+
+
+def kill_nodes(cluster_file, node_ids):
+    for node in json.loads(cluster_file.read_text())["nodes"]:
+        if node["id"] in node_ids:
+            os.kill(node["pid"], signal.SIGKILL)
+
+
+def write_history(directory):
+    """Fills the running cluster, and returns its responses."""
+    expected = {"bookmarks": [], "retries": []}
+    expected["reader_token"] = json.loads(
+        run_command("admin", "token", "create", "reader", "--roles=read", "--format=json")
+    )["token"]
+    run_command("admin", "ttl", "set", "paid", CENTURY)
+    run_command("admin", "ttl", "set", "session", "1s")
+    write_mutations([{"put_edge": create_edge(number, "session")} for number in range(4)])
+    sessions = {"start": ACCOUNTS, "steps": [{"labels": ["session"]}], "result": "EDGES"}
+    wait_until(lambda: not call_method("traverse", sessions)["edges"])
+
+    for number in range(3):
+        write_phase(f"all-nodes-{number}", 100 * number, 70, expected)
+    wait_until(lambda: len(list(directory.glob("cluster/**/*.snapshot"))) >= 3 * SHARD_COUNT)
+    tokens = [read_stream(shard, "from=latest")[-1]["token"] for shard in range(SHARD_COUNT)]
+    create_group(tokens)
+    kill_nodes(directory / "cluster/cluster.json", [3])
+    write_mutations([{"delete_vertex": {"vertex": ACCOUNTS.pop()}}])
+    write_phase("two-nodes", 300, 70, expected)
+    # The checkpoints after those bulk writes precede the last phase, which is too small for one.
+    time.sleep(5)
+    write_phase("after-checkpoint", 400, 11, expected)
+
+    expected["streams"] = [
+        {
+            "token": token,
+            "changes": [line for line in read_stream(shard, f"token={token}") if line["type"] == "change"],
+        }
+        for shard, token in enumerate(tokens)
+    ]
+    page = {"start": [HUB], "steps": [{"direction": "IN"}], "result": "EDGES", "page_size": 100}
+    page["page_token"] = call_method("traverse", page)["next_page_token"]
+    expected["page"] = record_call("traverse", page, "edges")
+    expected["reads"] = [record_call("list_edge_ttls", {}, "ttls")]
+    for vertex in [HUB, *ACCOUNTS]:
+        expected["reads"].append(record_call("get", {"vertex": vertex}, "found", "properties", "version"))
+        edges = {"start": [vertex], "steps": [{"direction": "BOTH"}], "result": "EDGES"}
+        expected["reads"].append(record_call("traverse", edges, "edges"))
+    expected["edge_count"] = json.loads(
+        run_command("backup", f"--dir={directory / 'backup'}", "--format=json")
+    )["edge_count"]
+    run_command("export", str(directory / "export.jsonl"))
+    return expected
+
+
+def create_fixture(directory):
+    cluster_option = f"--dir={directory / 'cluster'}"
+    cluster_file = directory / "cluster/cluster.json"
+    settings = [f"--set={key}={value}" for key, value in SETTINGS.items()]
+    run_command("cluster", "start", cluster_option, f"--shards={SHARD_COUNT}", f"--base-port={BASE_PORT}", *settings)
+    try:
+        (directory / "expected.json").write_text(json.dumps(write_history(directory)))
+        # The last entries are then only in the WAL.
+        kill_nodes(cluster_file, [1, 2])
+    finally:
+        run_command("cluster", "stop", cluster_option)
+
+    cluster = json.loads(cluster_file.read_text())
+    cluster["detached"] = False
+    cluster["jvm_options"] = ["-Xmx512m", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-ea:io.raftgraph..."]
+    for node in cluster["nodes"]:
+        node.update(pid=0, data_directory=f"node-{node['id']}/data")
+    cluster_file.write_text(json.dumps(cluster))
+    with zipfile.ZipFile(output_file, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
+        for file in sorted(directory.rglob("*")):
+            if file.name != "server.log":
+                archive.write(file, file.relative_to(directory))
+
+
+with tempfile.TemporaryDirectory() as temporary_directory:
+    create_fixture(Path(temporary_directory))
