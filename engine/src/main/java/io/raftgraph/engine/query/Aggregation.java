@@ -4,8 +4,6 @@ import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
-import io.raftgraph.protocol.v1.Step;
-import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -17,7 +15,7 @@ import java.util.stream.Stream;
  * the other cases, in which the coordinator needs each edge's neighbor or identity.
  */
 final class Aggregation {
-  private static final int TOTAL_GROUP = 0;
+  static final int TOTAL_GROUP = 0;
 
   private final QueryExecution execution;
   private final AggregateRequest request;
@@ -36,12 +34,6 @@ final class Aggregation {
     this.deduplicator = deduplicator;
     this.neighbors = execution.getBudget().acquireResultTable();
     aggregator.configure(new WireReader(encodeParameters(request)));
-  }
-
-  static boolean canRunOnShards(TraverseRequest request, Step lastStep) {
-    return !needsNeighbors(request.getAggregates())
-        && !request.getExcludeStart()
-        && !lastStep.hasVertexFilter();
   }
 
   static List<String> getPropertyNames(AggregateRequest request) {

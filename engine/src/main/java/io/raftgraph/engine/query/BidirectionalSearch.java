@@ -6,6 +6,7 @@ import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -63,7 +64,8 @@ final class BidirectionalSearch {
         && !request.getTarget().equals(request.getStart())
         && request.getMaxPaths() <= 1
         && request.getMinHops() <= 1
-        && !request.getRisingTimestamps()
+        && step.getTimeOrder() == TimeOrder.UNORDERED
+        && !step.hasNeighbors()
         && !step.hasLimit()
         && !step.hasMaxDegree()
         && !step.hasVertexFilter()

@@ -46,7 +46,7 @@ final class Expansion {
    *
    * @param limit the step's limit, or the page size
    * @param after the end of the previous page
-   * @param hasLowerBounds whether the table's values are additional lower bounds of the timestamps
+   * @param hasLowerBounds whether the table's values are lowest ranks of {@link TimeOrders}
    */
   Expansion(
       Step step,
@@ -88,6 +88,10 @@ final class Expansion {
 
   Step getStep() {
     return step;
+  }
+
+  ExpandOutput getOutput() {
+    return output;
   }
 
   long getLimit() {

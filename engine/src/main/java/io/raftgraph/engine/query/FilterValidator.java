@@ -30,18 +30,18 @@ final class FilterValidator {
     countTerm();
     int oldTermCount = termCount;
     validateOperands(filter);
-    if (termCount > oldTermCount || filter.hasExists()) {
+    if (termCount > oldTermCount || filter.hasExists() || filter.hasIn()) {
       QueryValidator.validateText(
           filter.getProperty(), Limits.MAX_PROPERTY_NAME_BYTES, field, ".property");
     } else {
       QueryValidator.require(
           filter.getProperty().isEmpty()
-              && (filter.getAndCount() > 0 || filter.getOrCount() > 0 || filter.hasNot()),
+              && (filter.getAndCount() > 0 || filter.hasOr() || filter.hasNot()),
           field,
-          "needs a property with eq, ne, lt, lte, gt, gte, exists or a non-empty in; or a non-empty and, or, not");
+          "needs a property with eq, ne, lt, lte, gt, gte, exists or in; or one of or, not and a non-empty and");
     }
     filter.getAndList().forEach(operand -> validateFilter(operand, depth + 1));
-    filter.getOrList().forEach(operand -> validateFilter(operand, depth + 1));
+    filter.getOr().getFiltersList().forEach(operand -> validateFilter(operand, depth + 1));
     if (filter.hasNot()) {
       validateFilter(filter.getNot(), depth + 1);
     }
@@ -66,7 +66,7 @@ final class FilterValidator {
     if (filter.hasGte()) {
       validateBound(filter.getGte());
     }
-    filter.getInList().forEach(this::validateValue);
+    filter.getIn().getValuesList().forEach(this::validateValue);
   }
 
   private void validateBound(Value value) {

@@ -14,7 +14,8 @@ record Hop(SliceTable vertices, Records edgeLists) {
   /** Returns whether a limit dropped a match, or {@code max_degree} skipped a vertex. */
   boolean isTruncated() {
     for (int index = 0; index < vertices.size(); index++) {
-      if (EdgeListReader.getStatus(edgeLists.get(index)) != EdgeListReader.COMPLETE) {
+      byte status = EdgeListReader.getStatus(edgeLists.get(index));
+      if (status == EdgeListReader.LIMITED || status == EdgeListReader.SKIPPED) {
         return true;
       }
     }

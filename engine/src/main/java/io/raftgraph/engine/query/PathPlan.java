@@ -6,6 +6,7 @@ import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
 
@@ -16,7 +17,7 @@ final class PathPlan implements QueryPlan {
     static Expansions of(FindPathsRequest request, ExpandOutput output) {
       return new Expansions(
           Expansion.of(request.getStep(), output, false),
-          Expansion.of(request.getStep(), output, request.getRisingTimestamps()),
+          Expansion.of(request.getStep(), output, true),
           output instanceof ExpandOutput.Edges);
     }
   }
@@ -34,10 +35,15 @@ final class PathPlan implements QueryPlan {
   private final Expansions initialExpansions;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
-  PathPlan(FindPathsRequest request) {
-    this.options = ReadOptions.from(request);
-    QueryValidator.validate(request);
-    this.request = request;
+  PathPlan(FindPathsRequest received) {
+    this.options = ReadOptions.from(received);
+    QueryValidator.validate(received);
+    this.request =
+        received.getRisingTimestamps()
+            ? received.toBuilder()
+                .setStep(received.getStep().toBuilder().setTimeOrder(TimeOrder.RISING))
+                .build()
+            : received;
     this.isCycle = request.getCycle() || request.getTarget().equals(request.getStart());
     this.edgeOutput =
         new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));

@@ -2,9 +2,11 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.TimeOrders;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -17,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * Answers a {@link FindPathsRequest} by a breadth-first search over simple paths.
  *
  * <p>If any one shortest path will do, a path is dropped when its end was already reached with no
- * more hops and no later timestamp, because every continuation of it also continues the other path.
- * The value of a vertex in the tree's table is then its earliest arrival. Otherwise all paths are
- * enumerated, within the request's budget. Either way a vertex is expanded at most once per hop.
+ * more hops and no higher rank of {@link TimeOrders}, because every continuation of it also
+ * continues the other path. The value of a vertex in the tree's table is then the lowest rank that
+ * continues it. Otherwise all paths are enumerated, within the request's budget. Either way a
+ * vertex is expanded at most once per hop.
  */
 final class PathSearch {
   private static final int INITIAL_PATH_COUNT = 16;
@@ -34,6 +37,7 @@ final class PathSearch {
   /** The vertex at which a path ends; null for {@code until}. */
   private final @Nullable Slice target;
 
+  private final TimeOrder order;
   private final boolean isUndirectedCycle;
   private final boolean prunesPaths;
 
@@ -48,6 +52,7 @@ final class PathSearch {
     this.plan = plan;
     this.request = plan.request;
     this.expansions = expansions;
+    this.order = request.getStep().getTimeOrder();
     this.start = start;
     this.tree = new PathTree(execution, start, expansions.returnsEdges());
     this.target =
@@ -59,7 +64,7 @@ final class PathSearch {
     this.isUndirectedCycle =
         plan.isCycle
             && request.getStep().getDirection() == Direction.BOTH
-            && !request.getRisingTimestamps();
+            && !TimeOrders.isStrict(order);
     this.prunesPaths =
         request.getMaxPaths() <= 1
             && request.getMinHops() <= 1
@@ -89,7 +94,7 @@ final class PathSearch {
 
   /**
    * Drops the paths that a path of the same hop superseded, and collects the distinct ends of the
-   * others. An end's value is the lowest timestamp that continues a rising path.
+   * others. An end's value is the lowest rank that continues a path.
    */
   private void collectEnds(Consumer<SliceTable> next) {
     SliceTable ends = execution.getBudget().createTable(paths.size());
@@ -98,14 +103,15 @@ final class PathSearch {
         candidates.size(),
         pathIndex -> {
           PathTree.Node path = candidates.get(pathIndex);
-          if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getArrival(path)) {
+          if (prunesPaths && tree.getVertices().getValue(path.vertexIndex()) < getNextRank(path)) {
             return;
           }
           paths.add(path);
           int oldSize = ends.size();
           int index = ends.intern(getEnd(path));
-          long fromMs = path.lastTimestampMs() + 1;
-          ends.setValue(index, index == oldSize ? fromMs : Math.min(fromMs, ends.getValue(index)));
+          long minRank = getNextRank(path);
+          ends.setValue(
+              index, index == oldSize ? minRank : Math.min(minRank, ends.getValue(index)));
         },
         () -> next.accept(ends));
   }
@@ -159,19 +165,19 @@ final class PathSearch {
         paths.add(tree.extendPath(parent, edge, neighborIndex));
       }
     } else if (neighborIndex == oldSize
-        || edge.getTimestampMs() < vertices.getValue(neighborIndex)) {
+        || TimeOrders.getNextRank(order, edge.getTimestampMs())
+            < vertices.getValue(neighborIndex)) {
       paths.add(tree.extendPath(parent, edge, neighborIndex));
-      vertices.setValue(neighborIndex, getArrival(paths.getLast()));
+      vertices.setValue(neighborIndex, getNextRank(paths.getLast()));
     }
   }
 
   private boolean continuesInTime(PathTree.Node path, long timestampMs) {
-    return !request.getRisingTimestamps()
-        || (timestampMs > path.lastTimestampMs()
-            && (!request.hasMaxDurationMs()
-                || Long.compareUnsigned(
-                        timestampMs - path.firstTimestampMs(), request.getMaxDurationMs())
-                    <= 0));
+    long rank = TimeOrders.getRank(order, timestampMs);
+    long durationMs = rank - TimeOrders.getRank(order, path.firstTimestampMs());
+    return rank >= getNextRank(path)
+        && (!request.hasMaxDurationMs()
+            || Long.compareUnsigned(durationMs, request.getMaxDurationMs()) <= 0);
   }
 
   private void finishHop(Hop hop) {
@@ -206,13 +212,11 @@ final class PathSearch {
         });
   }
 
-  /**
-   * Returns the time by which paths to one vertex are compared; the lowest value if all are equal.
-   */
-  private long getArrival(PathTree.Node path) {
-    return request.getRisingTimestamps() && path.parent() != null
-        ? path.lastTimestampMs()
-        : Long.MIN_VALUE;
+  /** Returns the lowest rank of an edge that continues {@code path}. */
+  private long getNextRank(PathTree.Node path) {
+    return path.parent() == null
+        ? TimeOrders.UNBOUNDED
+        : TimeOrders.getNextRank(order, path.lastTimestampMs());
   }
 
   private Slice getEnd(PathTree.Node path) {

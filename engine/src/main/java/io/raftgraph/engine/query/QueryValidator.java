@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphRequest;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
 import io.raftgraph.protocol.v1.VertexId;
@@ -61,6 +62,10 @@ final class QueryValidator {
     requireAtMost(request.getStepsCount(), MAX_HOP_COUNT, "steps", "elements");
     for (int index = 0; index < request.getStepsCount(); index++) {
       validateStep(request.getSteps(index));
+      require(
+          request.getSteps(index).getTimeOrder() == TimeOrder.UNORDERED,
+          "time_order",
+          "applies only to find_paths");
     }
     if (request.hasAggregates()) {
       require(result == Result.AGGREGATES, "aggregates", "needs result AGGREGATES");
@@ -87,15 +92,24 @@ final class QueryValidator {
         "min_hops",
         "must not exceed max_hops");
     requireAtMost(request.getMaxPaths(), MAX_PATH_COUNT, "max_paths", "paths");
+    boolean hasOrder = request.getStep().getTimeOrder() != TimeOrder.UNORDERED;
     require(
-        !request.hasMaxDurationMs() || request.getRisingTimestamps(),
+        !hasOrder || !request.getRisingTimestamps(),
+        "rising_timestamps",
+        "cannot be combined with step.time_order");
+    require(
+        !request.hasMaxDurationMs() || hasOrder || request.getRisingTimestamps(),
         "max_duration_ms",
-        "needs rising_timestamps");
+        "needs step.time_order");
     validatePropertyNames(request.getEdgePropertiesList(), "edge_properties");
   }
 
   static void validate(SubgraphRequest request) {
     validateSearch(request.getStart(), request.getStep(), request.getMaxHops());
+    require(
+        request.getStep().getTimeOrder() == TimeOrder.UNORDERED,
+        "step.time_order",
+        "does not apply to a subgraph");
     require(
         !request.hasMaxVertices() || request.getMaxVertices() != 0,
         "max_vertices",
@@ -157,6 +171,11 @@ final class QueryValidator {
         !step.hasFromMs() || !step.hasToMs() || step.getFromMs() <= step.getToMs(),
         "from_ms",
         "must not exceed to_ms");
+    require(step.getTimeOrder() != TimeOrder.UNRECOGNIZED, "time_order", "has an unknown value");
+    if (step.hasNeighbors()) {
+      requireAtMost(step.getNeighbors().getIdsCount(), MAX_NAME_COUNT, "neighbors", "vertices");
+      step.getNeighbors().getIdsList().forEach(id -> validateVertex(id, "neighbors"));
+    }
     require(step.getMaxDegree() >= 0, "max_degree", "must be less than 2^63");
     validateNames(step.getLabelsList(), MAX_NAME_COUNT, Limits.MAX_LABEL_BYTES, "labels");
     validateNames(

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
@@ -54,8 +55,19 @@ final class Traversal implements Consumer<Hop> {
   }
 
   private void expandStep(SliceTable vertices) {
-    if (isLastStep() && plan.shardAggregation != null && !mayRepeatEdges(vertices)) {
-      plan.shardAggregation.respondWithAggregates(execution, vertices);
+    if (isLastStep() && plan.aggregatingExpansion != null && !mayRepeatEdges(vertices)) {
+      var output = (ExpandOutput.PartialAggregates) plan.aggregatingExpansion.getOutput();
+      plan.aggregatingExpansion.expand(
+          execution,
+          vertices,
+          hop ->
+              new ShardAggregation(
+                      execution,
+                      output,
+                      plan.aggregatorParameters,
+                      hop,
+                      request.getExcludeStart() ? startVertices : null)
+                  .start());
     } else {
       plan.getExpansion(stepIndex).expand(execution, vertices, this);
     }

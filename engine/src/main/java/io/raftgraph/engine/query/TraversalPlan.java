@@ -3,6 +3,7 @@ package io.raftgraph.engine.query;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
@@ -21,7 +22,9 @@ final class TraversalPlan implements QueryPlan {
   private final ReadOptions options;
 
   /** The last step, if the shards can compute its aggregates. */
-  final @Nullable ShardAggregation shardAggregation;
+  final @Nullable Expansion aggregatingExpansion;
+
+  final byte[] aggregatorParameters;
 
   /** Created on first use. */
   private final @Nullable Expansion[] expansions;
@@ -34,9 +37,15 @@ final class TraversalPlan implements QueryPlan {
     this.expansions = new Expansion[request.getStepsCount()];
 
     Step lastStep = request.getSteps(expansions.length - 1);
-    this.shardAggregation =
-        request.getResult() == Result.AGGREGATES && Aggregation.canRunOnShards(request, lastStep)
-            ? new ShardAggregation(lastStep, request.getAggregates())
+    AggregateRequest aggregates = request.getAggregates();
+    this.aggregatorParameters = Aggregation.encodeParameters(aggregates);
+    this.aggregatingExpansion =
+        request.getResult() == Result.AGGREGATES && !lastStep.hasVertexFilter()
+            ? Expansion.of(
+                lastStep,
+                new ExpandOutput.PartialAggregates(
+                    aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart()),
+                false)
             : null;
   }
 

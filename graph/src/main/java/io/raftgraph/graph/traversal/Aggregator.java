@@ -23,11 +23,10 @@ import java.util.Locale;
  * {@link #EXTREME_SLOTS} per minimum and maximum.
  */
 public final class Aggregator {
-  /**
-   * The low and high half of the integers' 128-bit sum, so that overflow does not depend on the
-   * order of the edges; then the result's kind; then the doubles' sum.
-   */
-  private static final int SUM_SLOTS = 4;
+  private static final int SUM_SLOTS = ExactSums.SLOT_COUNT;
+
+  /** A larger state is not kept for the next use. */
+  private static final int MAX_RETAINED_SLOTS = 256;
 
   /** The kind, then the value. */
   private static final int EXTREME_SLOTS = 2;
@@ -40,6 +39,8 @@ public final class Aggregator {
   private final SliceList minNames = new SliceList();
   private final SliceList maxNames = new SliceList();
   private final PropertyReader reader = new PropertyReader();
+  private final ExactSums sums = new ExactSums();
+  private final WireReader partial = new WireReader();
   private long[] state = new long[0];
   private int groupSlots;
 
@@ -61,11 +62,15 @@ public final class Aggregator {
   }
 
   void clear() {
+    if (state.length > MAX_RETAINED_SLOTS) {
+      state = new long[0];
+    }
     Arrays.fill(state, 0);
+    sums.clear();
   }
 
   public long getMemoryBytes() {
-    return (long) state.length * Long.BYTES;
+    return (long) state.length * Long.BYTES + sums.getMemoryBytes();
   }
 
   public void addEdge(int group, PropertySource edge) {
@@ -76,9 +81,9 @@ public final class Aggregator {
         continue;
       }
       if (Numbers.isDouble(reader)) {
-        addDouble(slot, reader.doubleValue());
+        sums.addDouble(state, slot, reader.doubleValue());
       } else {
-        addInteger(slot, reader.integerValue(), reader.integerValue() >> 63);
+        ExactSums.addInteger(state, slot, reader.integerValue());
       }
     }
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
@@ -97,7 +102,7 @@ public final class Aggregator {
       count = run.sumIntegers(run.findIntegerSymbol(sumNames.get(0)), maxCount);
       int slot = getFirstSlot(0);
       state[slot] += count;
-      addInteger(slot + 1, run.getSum(), run.getSum() >> 63);
+      ExactSums.addInteger(state, slot + 1, run.getSum());
     }
     for (; count < maxCount && run.next(); count++) {
       addEdge(0, run);
@@ -105,24 +110,26 @@ public final class Aggregator {
     return count;
   }
 
-  /** Writes group 0 for {@link #mergePartial}. */
-  void writePartial(WireWriter output) {
-    for (int slot = getFirstSlot(0); slot < groupSlots; slot++) {
-      output.writeVarint(state[slot]);
+  /** Writes {@code group} for {@link #mergePartial}. */
+  void writePartial(int group, WireWriter output) {
+    int slot = getFirstSlot(group);
+    int endSlot = slot + groupSlots;
+    output.writeVarint(state[slot++]);
+    for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
+      sums.writePartial(state, slot, output);
+    }
+    while (slot < endSlot) {
+      output.writeVarint(state[slot++]);
     }
   }
 
-  /** Adds the output of {@link #writePartial} to group 0. */
-  public void mergePartial(WireReader partial) {
-    int slot = getFirstSlot(0);
+  /** Adds the output of {@link #writePartial} to {@code group}. */
+  public void mergePartial(int group, Slice encoded) {
+    partial.wrap(encoded.array(), encoded.offset(), encoded.length());
+    int slot = getFirstSlot(group);
     state[slot++] += partial.readVarint();
     for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
-      addInteger(slot, partial.readVarint(), partial.readVarint());
-      long kind = partial.readVarint();
-      double doubleSum = Double.longBitsToDouble(partial.readVarint());
-      if (kind == KIND_DOUBLE) {
-        addDouble(slot, doubleSum);
-      }
+      sums.mergePartial(state, slot, partial);
     }
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
       addExtreme(slot, index, partial.readVarint(), partial.readVarint());
@@ -135,8 +142,8 @@ public final class Aggregator {
     output.writeVarintField(Aggregates.COUNT_EDGES_FIELD_NUMBER, state[slot++]);
     for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
       Slice name = sumNames.get(index);
-      writeProperty(
-          Aggregates.SUM_FIELD_NUMBER, name, state[slot + 2], getSumBits(slot, name), output);
+      long kind = ExactSums.isDouble(state, slot) ? KIND_DOUBLE : KIND_INTEGER;
+      writeProperty(Aggregates.SUM_FIELD_NUMBER, name, kind, getSumBits(slot, name), output);
     }
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
       if (state[slot] != KIND_NONE) {
@@ -179,16 +186,6 @@ public final class Aggregator {
     return true;
   }
 
-  private void addInteger(int slot, long low, long high) {
-    state[slot] += low;
-    state[slot + 1] += high + (Long.compareUnsigned(state[slot], low) < 0 ? 1 : 0);
-  }
-
-  private void addDouble(int slot, double value) {
-    state[slot + 2] = KIND_DOUBLE;
-    state[slot + 3] = Double.doubleToRawLongBits(Double.longBitsToDouble(state[slot + 3]) + value);
-  }
-
   private void addExtreme(int slot, int extremeIndex, long kind, long bits) {
     if (kind == KIND_NONE) {
       return;
@@ -202,17 +199,13 @@ public final class Aggregator {
   }
 
   private long getSumBits(int slot, Slice name) {
-    long low = state[slot];
-    long overflowCount = state[slot + 1] - (low >> 63);
-    if (state[slot + 2] == KIND_DOUBLE) {
-      double sum =
-          Double.longBitsToDouble(state[slot + 3])
-              + ((double) low + Math.scalb((double) overflowCount, Long.SIZE));
+    if (ExactSums.isDouble(state, slot)) {
+      double sum = sums.getDouble(state, slot);
       if (Double.isFinite(sum)) {
         return Double.doubleToRawLongBits(sum);
       }
-    } else if (overflowCount == 0) {
-      return low;
+    } else if (ExactSums.fitsLong(state, slot)) {
+      return ExactSums.getLong(state, slot);
     }
     throw new RaftGraphException(
         ErrorCode.LIMIT_EXCEEDED,

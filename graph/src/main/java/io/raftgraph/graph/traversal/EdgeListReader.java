@@ -7,16 +7,15 @@ import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.Edge;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable cursor over a record of {@link ExpandOperator}.
  *
- * <p>A record is a status byte, then a partial aggregate or the selected edges. An edge is its
- * delimited neighbor and its delimited details. The details are empty for {@link
- * ExpandOutput.Neighbors}, and are decoded only on demand.
+ * <p>A record is a status byte, then the selected edges. An edge is its delimited neighbor and its
+ * delimited details. The details are empty for {@link ExpandOutput.Neighbors}, and are decoded only
+ * on demand.
  */
 public final class EdgeListReader implements PropertySource {
   /** The status of a record that has all matches. */
@@ -27,6 +26,9 @@ public final class EdgeListReader implements PropertySource {
 
   /** The status of the record of a vertex above {@code max_degree}. */
   public static final byte SKIPPED = 2;
+
+  /** The status of the record of a vertex that does not exist, if the step checks that. */
+  public static final byte MISSING = 3;
 
   private static final byte[] NO_BYTES = {};
 
@@ -57,10 +59,6 @@ public final class EdgeListReader implements PropertySource {
 
   public static byte getStatus(Slice record) {
     return record.array()[record.offset()];
-  }
-
-  public static WireReader getPartialAggregate(Slice record) {
-    return new WireReader(record.array(), record.offset() + 1, record.length() - 1);
   }
 
   /** Moves before the first edge of {@code record}. */

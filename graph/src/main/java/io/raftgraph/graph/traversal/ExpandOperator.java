@@ -11,8 +11,8 @@ import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a {@link Step}, except its vertex filter, to one vertex. The item's argument is an
- * additional lower bound of the timestamps. {@link EdgeListReader} reads the record.
+ * Applies a {@link Step}, except its vertex filter, to one vertex. The item's argument is the
+ * lowest rank of {@link TimeOrders} that matches. {@link EdgeListReader} reads the record.
  */
 final class ExpandOperator implements LocalOperator {
   /** Bounds the output by which a run can exceed the limit of a read. */
@@ -23,9 +23,19 @@ final class ExpandOperator implements LocalOperator {
   private final EdgeMerge merge = new EdgeMerge();
   private final VertexCursor vertexCursor = new VertexCursor();
   private final Slice neighborLabel = new Slice();
+  private final DistinctNeighbors distinctNeighbors = new DistinctNeighbors();
   private Slice vertex = new Slice();
   private boolean supportsRuns;
   private long fromMs;
+  private long toMs;
+
+  /**
+   * Whether the scan covers the step's whole window, to compare its edge count with {@code
+   * max_degree}.
+   */
+  private boolean countsWindow;
+
+  private long windowEdgeCount;
   private int statusOffset;
   private long matchCount;
 
@@ -47,26 +57,40 @@ final class ExpandOperator implements LocalOperator {
   @Override
   public void beginRecord(GraphStore store, Slice item, long argument, WireWriter output) {
     vertex = item;
-    fromMs = Math.max(parameters.fromMs, argument);
+    fromMs = parameters.getFromMs(argument);
+    toMs = parameters.getToMs(argument);
+    countsWindow = false;
     matchCount = 0;
     statusOffset = output.size();
     output.writeByte(EdgeListReader.COMPLETE);
     selectLists(store);
-    merge.open(store, vertex, fromMs, parameters.toMs, parameters.after);
+    merge.open(store, vertex, fromMs, toMs, parameters.after);
     if (parameters.maxDegree != Long.MAX_VALUE && merge.getDegree() > parameters.maxDegree) {
-      output.array()[statusOffset] = EdgeListReader.SKIPPED;
-      merge.clearLists();
-      merge.open(store, vertex, fromMs, fromMs, null);
+      beginHighDegreeRecord(store, output);
+    } else if (parameters.checksExistence
+        && merge.getDegree() == 0
+        && !vertexCursor.find(store, vertex)) {
+      output.array()[statusOffset] = EdgeListReader.MISSING;
     }
     boolean matchesAll =
         supportsRuns
             && fromMs == Long.MIN_VALUE
-            && parameters.toMs == Long.MAX_VALUE
+            && toMs == Long.MAX_VALUE
             && parameters.after == null;
     knownMatchCount = matchesAll ? merge.getDegree() : -1;
     if (parameters.aggregatesEdges) {
       parameters.aggregator.clear();
     }
+  }
+
+  private void beginHighDegreeRecord(GraphStore store, WireWriter output) {
+    countsWindow = parameters.needsWindowCount(merge.getDegree());
+    windowEdgeCount = 0;
+    if (!countsWindow) {
+      output.array()[statusOffset] = EdgeListReader.SKIPPED;
+      merge.clearLists();
+    }
+    merge.open(store, vertex, parameters.fromMs, parameters.toMs, null);
   }
 
   @Override
@@ -82,20 +106,31 @@ final class ExpandOperator implements LocalOperator {
       return finishRecord(output);
     }
     lastRow = row;
-    if (matches(row)) {
-      if (matchCount++ == parameters.limit) {
-        output.array()[statusOffset] = EdgeListReader.LIMITED;
-        return finishRecord(output);
-      }
-      selectEdge(row, output);
+    if (countsWindow && ++windowEdgeCount > parameters.maxDegree) {
+      output.truncate(statusOffset);
+      parameters.aggregator.clear();
+      distinctNeighbors.clear();
+      return finishRecord(output.writeByte(EdgeListReader.SKIPPED));
     }
+    if (!matches(row)) {
+      return parameters.edgeCost;
+    }
+    if (matchCount++ >= parameters.limit) {
+      output.array()[statusOffset] = EdgeListReader.LIMITED;
+      return countsWindow ? parameters.edgeCost : finishRecord(output);
+    }
+    selectEdge(row, output);
     return parameters.edgeCost;
   }
 
   @Override
   public int examineRun(long maxCount, WireWriter output) {
     long count = Math.min(Math.min(maxCount, MAX_RUN_EDGES), parameters.limit - matchCount);
-    if (!supportsRuns || count <= 0 || isolation != null || !(lastRow instanceof ListCursor list)) {
+    if (!supportsRuns
+        || countsWindow
+        || count <= 0
+        || isolation != null
+        || !(lastRow instanceof ListCursor list)) {
       return 0;
     }
     list.getCursor().beginRun(run);
@@ -115,7 +150,9 @@ final class ExpandOperator implements LocalOperator {
       return;
     }
     if (isolation == null) {
-      isolation = new ScanIsolation(store, vertex, merge, fromMs, lastRow);
+      isolation =
+          new ScanIsolation(
+              store, vertex, merge, countsWindow ? parameters.fromMs : fromMs, lastRow);
     } else {
       isolation.suspendAfter(lastRow);
     }
@@ -128,12 +165,18 @@ final class ExpandOperator implements LocalOperator {
   }
 
   long getMemoryBytes() {
-    return isolation == null ? 0 : isolation.getMemoryBytes();
+    return (isolation == null ? 0 : isolation.getMemoryBytes())
+        + distinctNeighbors.getMemoryBytes()
+        + parameters.aggregator.getMemoryBytes();
   }
 
   /** Releases what the current record holds, whether it is complete or not. */
   void closeRecord() {
     lastRow = null;
+    if (distinctNeighbors.size() > 0) {
+      distinctNeighbors.clear();
+      parameters.aggregator.clear();
+    }
     if (isolation != null) {
       isolation.close();
       isolation = null;
@@ -166,15 +209,27 @@ final class ExpandOperator implements LocalOperator {
         && row.neighbor().equals(vertex)) {
       return false;
     }
+    if ((countsWindow && !isWithinBounds(row))
+        || (parameters.hasNeighbors && !parameters.neighbors.contains(row.neighbor()))) {
+      return false;
+    }
     return (parameters.neighborLabels.isEmpty()
             || parameters.neighborLabels.contains(
                 VertexIds.getLabel(row.neighbor(), neighborLabel)))
         && (parameters.edgeFilter == null || parameters.edgeFilter.matches(row));
   }
 
+  private boolean isWithinBounds(EdgeRow row) {
+    return row.timestampMs() >= fromMs
+        && row.timestampMs() < toMs
+        && (parameters.after == null || row.getPosition().compareTo(parameters.after) > 0);
+  }
+
   private void selectEdge(EdgeRow row, WireWriter output) {
     if (parameters.aggregatesEdges) {
-      parameters.aggregator.addEdge(0, row);
+      int neighborIndex =
+          parameters.listsNeighbors ? distinctNeighbors.intern(row.neighbor(), output) : 0;
+      parameters.aggregator.addEdge(parameters.aggregatesPerNeighbor ? neighborIndex : 0, row);
     } else if (parameters.onlyNeighbor.isEmpty()
         || parameters.onlyNeighbor.equals(row.neighbor())) {
       EdgeListReader.writeEdge(row, parameters.returnsEdges ? parameters.projection : null, output);
@@ -183,7 +238,13 @@ final class ExpandOperator implements LocalOperator {
 
   private int finishRecord(WireWriter output) {
     if (parameters.aggregatesEdges) {
-      parameters.aggregator.writePartial(output);
+      int neighborCount = distinctNeighbors.size();
+      AggregateRecords.writePartials(
+          parameters.aggregator,
+          parameters.aggregatesPerNeighbor ? neighborCount : 1,
+          neighborCount,
+          statusOffset,
+          output);
     }
     closeRecord();
     return 0;

@@ -19,6 +19,19 @@ public sealed interface ExpandOutput {
   /** Only the neighbor and the timestamp of each edge. */
   record Timestamps() implements ExpandOutput {}
 
-  /** One partial aggregate per expanded vertex. */
-  record PartialAggregates(AggregateRequest request) implements ExpandOutput {}
+  /**
+   * One record of {@link AggregateRecords} per expanded vertex.
+   *
+   * @param isPerNeighbor whether it has a partial aggregate per neighbor, instead of one for all
+   */
+  record PartialAggregates(AggregateRequest request, boolean isPerNeighbor)
+      implements ExpandOutput {
+    public PartialAggregates(AggregateRequest request) {
+      this(request, request.getGroupByNeighbor());
+    }
+
+    public boolean listsNeighbors() {
+      return isPerNeighbor || request.getCountVertices();
+    }
+  }
 }

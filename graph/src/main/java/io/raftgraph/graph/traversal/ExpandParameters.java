@@ -26,6 +26,15 @@ public final class ExpandParameters {
   /** The result needs at most neighbors and timestamps, of one list's head. A hint. */
   private static final int READS_LIST_HEAD = 1 << 8;
 
+  private static final int FALLS_IN_TIME = 1 << 9;
+  private static final int CHECKS_EXISTENCE = 1 << 10;
+  private static final int HAS_NEIGHBORS = 1 << 11;
+  private static final int LISTS_NEIGHBORS = 1 << 12;
+  private static final int AGGREGATES_PER_NEIGHBOR = 1 << 13;
+
+  /** If {@link #hasNeighbors}: the only neighbors that match. */
+  final SliceList neighbors = new SliceList();
+
   final SliceList labels = new SliceList();
   final SliceList neighborLabels = new SliceList();
   final Projection projection = new Projection();
@@ -39,6 +48,11 @@ public final class ExpandParameters {
   boolean readsListHead;
   boolean returnsEdges;
   boolean aggregatesEdges;
+  boolean listsNeighbors;
+  boolean aggregatesPerNeighbor;
+  boolean fallsInTime;
+  boolean checksExistence;
+  boolean hasNeighbors;
   long fromMs;
   long toMs;
   long limit;
@@ -51,14 +65,26 @@ public final class ExpandParameters {
 
   ExpandParameters() {}
 
+  /** Encodes the validated {@code step}, without a check of existence. */
+  public static void write(
+      Step step, long limit, @Nullable EdgePosition after, ExpandOutput result, WireWriter output) {
+    write(step, limit, after, result, false, output);
+  }
+
   /**
    * Encodes the validated {@code step}.
    *
    * @param limit replaces the step's limit
    * @param after if present, only edges after this position match
+   * @param checksExistence whether a record may have the status {@link EdgeListReader#MISSING}
    */
   public static void write(
-      Step step, long limit, @Nullable EdgePosition after, ExpandOutput result, WireWriter output) {
+      Step step,
+      long limit,
+      @Nullable EdgePosition after,
+      ExpandOutput result,
+      boolean checksExistence,
+      WireWriter output) {
     int flags =
         (step.getDirection() != Direction.IN ? FOLLOWS_OUT : 0)
             | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
@@ -66,11 +92,19 @@ public final class ExpandParameters {
                 ? RETURNS_EDGES
                 : 0)
             | (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
-            | (result instanceof ExpandOutput.PartialAggregates ? AGGREGATES_EDGES : 0)
+            | (TimeOrders.isFalling(step.getTimeOrder()) ? FALLS_IN_TIME : 0)
+            | (checksExistence ? CHECKS_EXISTENCE : 0)
+            | (step.hasNeighbors() ? HAS_NEIGHBORS : 0)
             | (step.hasFromMs() ? HAS_FROM : 0)
             | (step.hasToMs() ? HAS_TO : 0)
             | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
             | (after != null ? HAS_AFTER : 0);
+    if (result instanceof ExpandOutput.PartialAggregates aggregates) {
+      flags |=
+          AGGREGATES_EDGES
+              | (aggregates.listsNeighbors() ? LISTS_NEIGHBORS : 0)
+              | (aggregates.isPerNeighbor() ? AGGREGATES_PER_NEIGHBOR : 0);
+    }
     output.writeByte(LocalOperator.EXPAND).writeVarint(flags);
     SliceList.write(step.getLabelsList(), output);
     output.writeVarint(limit);
@@ -87,6 +121,10 @@ public final class ExpandParameters {
       after.writeTo(output);
     }
 
+    if (step.hasNeighbors()) {
+      SliceList.writeSorted(
+          step.getNeighbors().getIdsList().stream().map(id -> Slice.of(id.toByteArray())), output);
+    }
     SliceList.write(step.getVertexLabelsList(), output);
     PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
 
@@ -114,8 +152,25 @@ public final class ExpandParameters {
         && step.getLabelsCount() == 1
         && step.getDirection() != Direction.BOTH
         && !step.hasToMs()
+        && !TimeOrders.isFalling(step.getTimeOrder())
+        && !step.hasNeighbors()
         && !step.hasEdgeFilter()
         && step.getVertexLabelsCount() == 0;
+  }
+
+  /** Returns the beginning of an item's window; see {@link TimeOrders} for {@code minRank}. */
+  long getFromMs(long minRank) {
+    return fallsInTime ? fromMs : Math.max(fromMs, minRank);
+  }
+
+  /** Returns the exclusive end of an item's window. */
+  long getToMs(long minRank) {
+    return fallsInTime && minRank != TimeOrders.UNBOUNDED ? Math.min(toMs, ~minRank + 1) : toMs;
+  }
+
+  /** Returns whether only a count of the window's edges tells if {@code max_degree} applies. */
+  boolean needsWindowCount(long degree) {
+    return degree > maxDegree && (fromMs != Long.MIN_VALUE || toMs != Long.MAX_VALUE);
   }
 
   EdgeDirection getFirstDirection() {
@@ -136,6 +191,7 @@ public final class ExpandParameters {
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
     readsListHead = (flags & READS_LIST_HEAD) != 0;
+    fallsInTime = (flags & FALLS_IN_TIME) != 0;
     labels.read(input);
     selectionHash = readsListHead ? ListHeads.hashSelection(getFirstDirection(), labels.get(0)) : 0;
     limit = input.readVarint();
@@ -150,6 +206,13 @@ public final class ExpandParameters {
     toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
     maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;
     after = (flags & HAS_AFTER) != 0 ? EdgePosition.readFrom(input) : null;
+    listsNeighbors = (flags & LISTS_NEIGHBORS) != 0;
+    aggregatesPerNeighbor = (flags & AGGREGATES_PER_NEIGHBOR) != 0;
+    checksExistence = (flags & CHECKS_EXISTENCE) != 0;
+    hasNeighbors = (flags & HAS_NEIGHBORS) != 0;
+    if (hasNeighbors) {
+      neighbors.read(input);
+    }
     neighborLabels.read(input);
     edgeFilter = PropertyFilter.read(input);
     edgeCost = 1 + (edgeFilter == null ? 0 : edgeFilter.getCost());

@@ -6,6 +6,7 @@ import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
+import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 
@@ -27,6 +28,10 @@ public final class ListHeadReader {
 
   private static final int POSITION_BYTES = Long.BYTES + 3;
 
+  /** Bounds the time in which {@link #loadItem} counts a window without yielding. */
+  private static final int MAX_COUNTED_EDGES = 2048;
+
+  private final LocalRead read;
   private final OffHeapCache cache;
   private final OffHeapCache.Writer cacheWriter;
   private final ExpandParameters parameters;
@@ -35,11 +40,13 @@ public final class ListHeadReader {
   private final WireReader input = new WireReader();
   private final Slice field = new Slice();
   private final EdgeCursor cursor = new EdgeCursor();
+  private final VertexCursor vertexCursor = new VertexCursor();
   private final EdgeRun run = new EdgeRun();
 
   /** Creates a reader for the operators that {@code read} is configured with. */
   public ListHeadReader(LocalRead read, OffHeapCache cache, int writerIndex) {
     this.parameters = read.getExpandParameters();
+    this.read = read;
     this.cache = cache;
     this.cacheWriter = cache.createWriter(writerIndex);
   }
@@ -63,6 +70,20 @@ public final class ListHeadReader {
     cursor.setExpectedEdgeCount(parameters.limit);
     cursor.open(heads.store, vertex, parameters.getFirstDirection(), label);
     long degree = cursor.degree();
+    if (degree == 0 && parameters.checksExistence) {
+      // No head tells whether its vertex exists.
+      int recordOffset = LocalRead.beginItem(output);
+      boolean exists = vertexCursor.find(heads.store, vertex);
+      LocalRead.endItem(
+          recordOffset,
+          0,
+          output.writeByte(exists ? EdgeListReader.COMPLETE : EdgeListReader.MISSING));
+      return 0;
+    }
+    if (parameters.needsWindowCount(degree)) {
+      return read.readItem(
+          heads.store, vertex, argument, MAX_COUNTED_EDGES, Integer.MAX_VALUE, output);
+    }
     // The edge after the limit tells whether the limit drops a match.
     int edgeCount = loadEdges((int) Math.min(degree, parameters.limit + 1));
     int keyOffset = head.size();
@@ -130,6 +151,9 @@ public final class ListHeadReader {
       return -1;
     }
     long degree = input.readLong();
+    if (parameters.needsWindowCount(degree)) {
+      return -1;
+    }
     int edgeCount = input.readByte();
     int positionsOffset = input.position();
     int count =
@@ -140,7 +164,8 @@ public final class ListHeadReader {
     } else if (count > parameters.limit) {
       bytes[start - 1] = EdgeListReader.LIMITED;
       count = (int) parameters.limit;
-    } else if (count == edgeCount && edgeCount < degree) {
+    } else if ((count == edgeCount && edgeCount < degree)
+        || (degree == 0 && parameters.checksExistence)) {
       return -1;
     }
     if (count == 0) {

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A validated {@link Filter}, compiled for evaluation without allocation. */
-final class PropertyFilter {
+public final class PropertyFilter {
   private static final int INCOMPARABLE = Integer.MIN_VALUE;
   private static final int CONDITIONS_PER_COST_UNIT = 4;
 
@@ -24,7 +24,7 @@ final class PropertyFilter {
   private final Predicate<PropertySource> predicate;
   private int conditionCount;
 
-  PropertyFilter(Filter filter) {
+  public PropertyFilter(Filter filter) {
     predicate = compile(filter);
   }
 
@@ -39,12 +39,12 @@ final class PropertyFilter {
     return input.readBoolean() ? new PropertyFilter(input.readMessage(Filter.parser())) : null;
   }
 
-  boolean matches(PropertySource properties) {
+  public boolean matches(PropertySource properties) {
     return predicate.test(properties);
   }
 
   /** Returns the estimated cost of one evaluation, in units of reading one edge. */
-  int getCost() {
+  public int getCost() {
     return conditionCount / CONDITIONS_PER_COST_UNIT;
   }
 
@@ -61,9 +61,9 @@ final class PropertyFilter {
           source -> source.findProperty(name, reader) && !anyReturns(comparisons, reader, false));
     }
     filter.getAndList().forEach(operand -> conditions.add(compile(operand)));
-    if (filter.getOrCount() > 0) {
+    if (filter.hasOr()) {
       List<Predicate<PropertySource>> alternatives =
-          filter.getOrList().stream().map(this::compile).toList();
+          filter.getOr().getFiltersList().stream().map(this::compile).toList();
       conditions.add(source -> anyReturns(alternatives, source, true));
     }
     if (filter.hasNot()) {
@@ -92,9 +92,9 @@ final class PropertyFilter {
     if (filter.hasGte()) {
       comparisons.add(compileComparison(filter.getGte(), order -> order >= 0));
     }
-    if (filter.getInCount() > 0) {
+    if (filter.hasIn()) {
       List<Predicate<PropertyReader>> equalities =
-          filter.getInList().stream().map(this::compileEquality).toList();
+          filter.getIn().getValuesList().stream().map(this::compileEquality).toList();
       comparisons.add(value -> anyReturns(equalities, value, true));
     }
     return comparisons;

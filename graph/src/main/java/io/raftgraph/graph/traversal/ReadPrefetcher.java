@@ -7,7 +7,8 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 
 /**
- * Loads the edge lists of several {@link LocalRead} requests into the processor's cache. Reusable.
+ * Loads the edge lists and vertices of several {@link LocalRead} requests into the processor's
+ * cache. Reusable.
  */
 public final class ReadPrefetcher {
   private final EdgePrefetcher lists = new EdgePrefetcher();
@@ -16,6 +17,7 @@ public final class ReadPrefetcher {
   private final WireReader parameters = new WireReader();
   private final Slice item = new Slice();
   private int vertexCount;
+  private boolean readsVertices;
 
   /**
    * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
@@ -33,13 +35,15 @@ public final class ReadPrefetcher {
 
   /**
    * Reads an operator's delimited parameters from {@code input}, and returns whether they name edge
-   * lists.
+   * lists or read vertices.
    */
   public boolean selectLists(WireReader input) {
     int parametersLength = input.readVarint32();
     parameters.wrap(input.array(), input.skip(parametersLength), parametersLength);
-    if (parameters.readByte() != LocalOperator.EXPAND) {
-      return false;
+    int operatorId = parameters.readByte();
+    readsVertices = operatorId == LocalOperator.GET_VERTEX;
+    if (operatorId != LocalOperator.EXPAND) {
+      return readsVertices;
     }
     selection.readListSelection(parameters);
     return !selection.labels.isEmpty();
@@ -49,7 +53,7 @@ public final class ReadPrefetcher {
    * Returns whether {@link ListHeadReader} can run the operator of the last {@link #selectLists}.
    */
   public boolean selectsListHeads() {
-    return selection.readsListHead;
+    return !readsVertices && selection.readsListHead;
   }
 
   /** Returns the cache's hash of a vertex's head. Requires {@link #selectsListHeads}. */
@@ -76,9 +80,13 @@ public final class ReadPrefetcher {
     addLists(store, vertex, Long.MIN_VALUE);
   }
 
-  /** Adds the lists of {@code vertex} that the last {@link #selectLists} named. */
+  /** Adds the row or the lists of {@code vertex} that the last {@link #selectLists} named. */
   public void addListsOfVertex(GraphStore store, Slice vertex, long argument) {
-    addLists(store, vertex, Math.max(selection.fromMs, argument));
+    if (readsVertices) {
+      lists.addVertexLookup(store, vertex);
+    } else {
+      addLists(store, vertex, selection.getFromMs(argument));
+    }
   }
 
   private void addLists(GraphStore store, Slice vertex, long fromMs) {

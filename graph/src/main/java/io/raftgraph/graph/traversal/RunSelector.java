@@ -15,6 +15,8 @@ final class RunSelector {
         && parameters.followsOut != parameters.followsIn
         && parameters.edgeFilter == null
         && parameters.neighborLabels.isEmpty()
+        && !parameters.hasNeighbors
+        && !parameters.listsNeighbors
         && (!parameters.returnsEdges
             || parameters.projection.selectsAll()
             || parameters.projection.selectsNone());

@@ -6,8 +6,11 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A reusable list of labels or property names, viewed in place in an operator's parameters. */
+/**
+ * A reusable list of labels, property names or ids, viewed in place in an operator's parameters.
+ */
 final class SliceList {
   private final List<Slice> slices = new ArrayList<>();
   private int size;
@@ -15,14 +18,18 @@ final class SliceList {
   /** Writes {@code texts} without duplicates, sorted by their UTF-8 bytes. */
   static void write(List<String> texts, WireWriter output) {
     if (texts.size() > 1) {
-      List<Slice> sorted = texts.stream().map(Slice::of).distinct().sorted().toList();
-      output.writeVarint(sorted.size());
-      sorted.forEach(text -> text.writeDelimited(output));
+      writeSorted(texts.stream().map(Slice::of), output);
     } else if (texts.isEmpty()) {
       output.writeVarint(0);
     } else {
       output.writeVarint(1).writeString(texts.getFirst());
     }
+  }
+
+  static void writeSorted(Stream<Slice> elements, WireWriter output) {
+    List<Slice> sorted = elements.distinct().sorted().toList();
+    output.writeVarint(sorted.size());
+    sorted.forEach(element -> element.writeDelimited(output));
   }
 
   void read(WireReader input) {

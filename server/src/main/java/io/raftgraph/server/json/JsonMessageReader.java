@@ -42,6 +42,8 @@ final class JsonMessageReader {
       readKind(builder, true);
     } else if (type.equals(PropertyMap.getDescriptor())) {
       readProperties(builder, type.getFields().getFirst());
+    } else if (MessageLayout.of(type).form == MessageLayout.Form.WRAPPER) {
+      readField(builder, type.getFields().getFirst());
     } else {
       requireToken(JsonToken.START_OBJECT, "an object");
       while (parser.nextToken() != JsonToken.END_OBJECT) {

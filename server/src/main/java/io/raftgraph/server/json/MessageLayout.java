@@ -4,10 +4,12 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.FilterList;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.ValueList;
+import io.raftgraph.protocol.v1.VertexIdList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +87,10 @@ final class MessageLayout {
           PropertyMap.getDescriptor(),
           Form.WRAPPER,
           ValueList.getDescriptor(),
+          Form.WRAPPER,
+          FilterList.getDescriptor(),
+          Form.WRAPPER,
+          VertexIdList.getDescriptor(),
           Form.WRAPPER);
   private static final Map<Descriptor, MessageLayout> LAYOUTS = new ConcurrentHashMap<>();
 

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.GraphPath;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +53,28 @@ final class GraphModel {
   }
 
   List<Half> selectEdges(VertexId vertex, Step step) {
+    return selectEdges(vertex, step, _ -> true);
+  }
+
+  /** Returns whether {@code next} may follow {@code previous} on a path. */
+  static boolean isInOrder(TimeOrder order, Edge previous, Edge next) {
+    long differenceMs = next.getTimestampMs() - previous.getTimestampMs();
+    return switch (order) {
+      case RISING -> differenceMs > 0;
+      case RISING_OR_EQUAL -> differenceMs >= 0;
+      case FALLING -> differenceMs < 0;
+      case FALLING_OR_EQUAL -> differenceMs <= 0;
+      case UNORDERED, UNRECOGNIZED -> true;
+    };
+  }
+
+  /** Selects among the edges that {@code continuesPath} accepts. */
+  List<Half> selectEdges(VertexId vertex, Step step, Predicate<Edge> continuesPath) {
     List<Half> halves = new ArrayList<>();
     for (Edge edge : edges.values()) {
-      if (step.getLabelsCount() > 0 && !step.getLabelsList().contains(edge.getLabel())) {
+      if ((step.getLabelsCount() > 0 && !step.getLabelsList().contains(edge.getLabel()))
+          || (step.hasFromMs() && edge.getTimestampMs() < step.getFromMs())
+          || (step.hasToMs() && edge.getTimestampMs() >= step.getToMs())) {
         continue;
       }
       if (step.getDirection() != Direction.IN && edge.getSource().equals(vertex)) {
@@ -68,7 +89,10 @@ final class GraphModel {
       return List.of();
     }
     List<Half> matches =
-        halves.stream().filter(half -> matchesStep(half, step)).sorted(EDGE_ORDER).toList();
+        halves.stream()
+            .filter(half -> continuesPath.test(half.edge()) && matchesStep(half, step))
+            .sorted(EDGE_ORDER)
+            .toList();
     if (step.hasLimit() && matches.size() > step.getLimit()) {
       isTruncated = true;
       return matches.subList(0, step.getLimit());
@@ -128,12 +152,13 @@ final class GraphModel {
         && (!filter.hasLte() || hasOrder(value, filter.getLte(), order -> order <= 0))
         && (!filter.hasGt() || hasOrder(value, filter.getGt(), order -> order > 0))
         && (!filter.hasGte() || hasOrder(value, filter.getGte(), order -> order >= 0))
-        && (filter.getInCount() == 0
-            || filter.getInList().stream()
+        && (!filter.hasIn()
+            || filter.getIn().getValuesList().stream()
                 .anyMatch(operand -> hasOrder(value, operand, order -> order == 0)))
         && filter.getAndList().stream().allMatch(operand -> matchesFilter(operand, properties))
-        && (filter.getOrCount() == 0
-            || filter.getOrList().stream().anyMatch(operand -> matchesFilter(operand, properties)))
+        && (!filter.hasOr()
+            || filter.getOr().getFiltersList().stream()
+                .anyMatch(operand -> matchesFilter(operand, properties)))
         && !(filter.hasNot() && matchesFilter(filter.getNot(), properties));
   }
 
@@ -161,14 +186,13 @@ final class GraphModel {
   }
 
   private boolean matchesStep(Half half, Step step) {
-    long timestampMs = half.edge().getTimestampMs();
+
     boolean isRepeatedSelfLoop =
         step.getDirection() == Direction.BOTH
             && half.isIncoming()
             && half.getNeighbor().equals(half.vertex());
     return !isRepeatedSelfLoop
-        && (!step.hasFromMs() || timestampMs >= step.getFromMs())
-        && (!step.hasToMs() || timestampMs < step.getToMs())
+        && (!step.hasNeighbors() || step.getNeighbors().getIdsList().contains(half.getNeighbor()))
         && (step.getVertexLabelsCount() == 0
             || step.getVertexLabelsList().contains(half.getNeighbor().getLabel()))
         && matchesFilter(step.getEdgeFilter(), half.edge().getPropertiesList())

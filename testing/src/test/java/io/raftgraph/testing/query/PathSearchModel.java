@@ -1,12 +1,14 @@
 package io.raftgraph.testing.query;
 
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GraphPath;
-import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.query.GraphModel.Half;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Enumerates all simple paths of a search, without pruning. */
 final class PathSearchModel {
@@ -42,14 +44,17 @@ final class PathSearchModel {
 
   private static List<GraphPath> extendPath(
       GraphModel graph, FindPathsRequest request, GraphPath path) {
-    Step step = request.getStep();
-    if (request.getRisingTimestamps() && path.getEdgesCount() > 0) {
-      step = step.toBuilder().setFromMs(path.getEdgesList().getLast().getTimestampMs() + 1).build();
-    }
+    TimeOrder order =
+        request.getRisingTimestamps() ? TimeOrder.RISING : request.getStep().getTimeOrder();
+    Predicate<Edge> continuesPath =
+        edge ->
+            path.getEdgesCount() == 0
+                || GraphModel.isInOrder(order, path.getEdgesList().getLast(), edge);
     List<GraphPath> extended = new ArrayList<>();
-    for (Half half : graph.selectEdges(path.getVerticesList().getLast(), step)) {
+    for (Half half :
+        graph.selectEdges(path.getVerticesList().getLast(), request.getStep(), continuesPath)) {
       GraphPath next = GraphModel.extendPath(path, half, List.of());
-      long durationMs = half.edge().getTimestampMs() - next.getEdges(0).getTimestampMs();
+      long durationMs = Math.abs(half.edge().getTimestampMs() - next.getEdges(0).getTimestampMs());
       if (!path.getEdgesList().contains(half.edge())
           && (!request.hasMaxDurationMs() || durationMs <= request.getMaxDurationMs())) {
         extended.add(next);

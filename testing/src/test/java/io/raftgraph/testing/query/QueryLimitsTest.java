@@ -279,7 +279,7 @@ final class QueryLimitsTest {
           paths    | min_hops        | {'start': @, 'cycle': true, 'max_hops': 2, 'min_hops': 3}
           paths    | max_duration_ms | {'start': @, 'cycle': true, 'max_hops': 2, 'max_duration_ms': 1}
           scan     | label           | {}
-          scan     | non-empty in    | {'label': 'a', 'filter': {'property': 'a', 'in': []}}
+          scan     | filter.property | {'label': 'a', 'filter': {'in': []}}
           scan     | filter.property | {'label': 'a', 'filter': {'eq': 1}}
           scan     | needs a number  | {'label': 'a', 'filter': {'property': 'a', 'lt': true}}
           scan     | page_token      | {'label': 'a', 'page_token': 'AQ'}

@@ -184,6 +184,19 @@ final class QueryModelTest {
 
   private void checkPathSearch(BlockingCluster cluster, FindPathsRequest request) {
     FindPathsResponse response = cluster.call(request, FindPathsResponse.parser());
+    if (response.getTruncated() && hasSharedLimit(request.getStep())) {
+      FindPathsRequest unlimited =
+          request.toBuilder()
+              .setStep(request.getStep().toBuilder().clearLimit())
+              .setMaxPaths(Integer.MAX_VALUE)
+              .build();
+      assertThat(response.getPathsList())
+          .as("%s", request)
+          .isSubsetOf(PathSearchModel.findPaths(graph, unlimited));
+      assertThat(response.getOutcome()).isNotEqualTo(FindPathsResponse.Outcome.NOT_FOUND);
+      graph.takeTruncated();
+      return;
+    }
     List<GraphPath> allPaths = PathSearchModel.findPaths(graph, request);
     boolean isTruncated = graph.takeTruncated();
     assertThat(response.getTruncated()).as("%s", request).isEqualTo(isTruncated);
@@ -200,6 +213,11 @@ final class QueryModelTest {
     String outcomeWithoutPath = isTruncated ? "UNKNOWN" : "NOT_FOUND";
     assertThat(response.getOutcome().name())
         .isEqualTo(allPaths.isEmpty() ? outcomeWithoutPath : "FOUND");
+  }
+
+  /** Returns whether the limit may drop an edge for one path because of another path's matches. */
+  private static boolean hasSharedLimit(Step step) {
+    return step.hasLimit() && step.getTimeOrder().name().startsWith("FALLING");
   }
 
   private void checkEdgePages(BlockingCluster cluster, VertexId vertex, Step step) {

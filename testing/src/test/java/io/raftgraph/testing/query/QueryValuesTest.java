@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,6 +31,25 @@ final class QueryValuesTest {
 
     assertThat(cluster.traverse(SUM).getAggregates().getSum(0).getIntegerValue())
         .isEqualTo(Long.MAX_VALUE - 1);
+  }
+
+  @Test
+  void doubleSumIsCorrectlyRounded() {
+    writeAmounts(Collections.nCopies(10, 0.1).toArray());
+    assertThat(cluster.traverse(SUM).getAggregates().getSum(0).getDoubleValue()).isEqualTo(1.0);
+
+    writeAmounts(Collections.nCopies(1000, 19.99).toArray());
+    assertThat(cluster.traverse(SUM).getAggregates().getSum(0).getDoubleValue())
+        .isEqualTo(19_990.0);
+  }
+
+  @Test
+  void emptyListOfAlternativesMatchesNothing() {
+    writeAmounts(1L, 2L);
+
+    assertThat(findKeys("'gte': 0, 'in': []")).isEmpty();
+    assertThat(findKeys("'gte': 0, 'or': []")).isEmpty();
+    assertThat(findKeys("'gte': 0, 'not': {'property': 'amount', 'in': []}")).hasSize(2);
   }
 
   @Test

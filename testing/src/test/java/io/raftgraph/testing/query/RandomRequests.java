@@ -1,6 +1,7 @@
 package io.raftgraph.testing.query;
 
 import io.raftgraph.protocol.v1.Filter;
+import io.raftgraph.protocol.v1.FilterList;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.Property;
@@ -8,6 +9,7 @@ import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Value;
+import io.raftgraph.protocol.v1.ValueList;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
 import java.util.Random;
@@ -86,7 +88,7 @@ final class RandomRequests {
 
   Filter createFilter() {
     Filter.Builder filter = Filter.newBuilder().setProperty(chooseOne(PROPERTY_NAMES));
-    return (switch (random.nextInt(13)) {
+    return (switch (random.nextInt(14)) {
           case 0 -> filter.setEq(createValue());
           case 1 -> filter.setNe(createValue());
           case 2 -> filter.setLt(createValue());
@@ -95,13 +97,24 @@ final class RandomRequests {
           case 5 -> filter.setGte(createValue());
           case 6 -> filter.setGte(createValue()).setLt(createValue());
           case 7 ->
-              filter
-                  .addIn(createValue())
-                  .addIn(createValue())
-                  .addIn(Value.newBuilder().setBooleanValue(true));
+              filter.setIn(
+                  ValueList.newBuilder()
+                      .addValues(createValue())
+                      .addValues(createValue())
+                      .addValues(Value.newBuilder().setBooleanValue(true)));
           case 8 -> filter.setExists(random.nextBoolean());
           case 9 -> filter.clearProperty().addAnd(createFilter()).addAnd(createFilter());
-          case 10 -> filter.clearProperty().addOr(createFilter()).addOr(createFilter());
+          case 10 ->
+              filter
+                  .clearProperty()
+                  .setOr(
+                      FilterList.newBuilder()
+                          .addFilters(createFilter())
+                          .addFilters(createFilter()));
+          case 11 ->
+              chooseOneIn(2)
+                  ? filter.setExists(true).setIn(ValueList.getDefaultInstance())
+                  : filter.setExists(true).setOr(FilterList.getDefaultInstance());
           default -> filter.clearProperty().setNot(createFilter());
         })
         .build();
@@ -119,6 +132,11 @@ final class RandomRequests {
     runOneIn(4, () -> step.setVertexFilter(createFilter()));
     runOneIn(6, () -> step.addAllVertexLabels(chooseSeveral(List.of("account", "ip"))));
     runOneIn(6, () -> step.setMaxDegree(random.nextInt(12)));
+    runOneIn(
+        10,
+        () ->
+            step.getNeighborsBuilder()
+                .addAllIds(VERTICES.subList(random.nextInt(VERTICES.size() + 1), VERTICES.size())));
     return step;
   }
 
@@ -154,7 +172,10 @@ final class RandomRequests {
         FindPathsRequest.newBuilder()
             .setStart(chooseVertex())
             .setStep(createStep())
-            .setRisingTimestamps(random.nextBoolean());
+            .setRisingTimestamps(chooseOneIn(8));
+    if (!request.getRisingTimestamps() && !chooseOneIn(4)) {
+      request.getStepBuilder().setTimeOrderValue(random.nextInt(5));
+    }
     request.setMaxHops(random.nextInt(1, request.getStep().getLabelsCount() == 1 ? 6 : 4));
     switch (random.nextInt(3)) {
       case 0 -> request.setCycle(true);
@@ -163,7 +184,7 @@ final class RandomRequests {
     }
     runOneIn(4, () -> request.setMinHops(random.nextInt(request.getMaxHops() + 1)));
     runOneIn(4, () -> request.setMaxPaths(random.nextInt(1, 20)));
-    if (request.getRisingTimestamps()) {
+    if (request.getRisingTimestamps() || request.getStep().getTimeOrderValue() != 0) {
       runOneIn(4, () -> request.setMaxDurationMs(random.nextInt(8)));
     }
     return request.build();
@@ -199,9 +220,9 @@ final class RandomRequests {
     };
   }
 
-  /** Returns a multiple of 0.5, so that sums are exact in any order. */
+  /** Returns a double that often equals an integer, and often has no exact sum. */
   private double chooseDouble() {
-    return random.nextInt(10) / 2.0;
+    return chooseOneIn(2) ? random.nextInt(10) / 2.0 : random.nextInt(50) / 10.0;
   }
 
   private String chooseText() {

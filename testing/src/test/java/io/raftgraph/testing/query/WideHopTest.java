@@ -1,9 +1,12 @@
 package io.raftgraph.testing.query;
 
+import static io.raftgraph.testing.query.TestRequests.createAccount;
+import static io.raftgraph.testing.query.TestRequests.parseTraversal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -17,11 +20,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class WideHopTest {
   private static final int NEIGHBOR_COUNT = 9_000;
+
+  @Test
+  void neighborsOfAHubAreCountedWithLessMemoryThanItsEdgesTake() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, 1, Map.of("query.max_memory", "256KiB"))) {
+      for (String key : List.of("first payment", "second payment")) {
+        cluster.write(
+            IntStream.rangeClosed(1, NEIGHBOR_COUNT)
+                .mapToObj(
+                    number ->
+                        Mutations.putEdge(
+                            createAccount(number),
+                            "paid",
+                            createAccount(0),
+                            key,
+                            Map.of("amount", 1L)))
+                .toList());
+      }
+
+      Aggregates total =
+          cluster
+              .traverse(
+                  parseTraversal(
+                      "'steps': [{'direction': 'IN'}], 'result': 'AGGREGATES', 'aggregates': {'count_vertices': true, 'sum': ['amount']}"))
+              .getAggregates();
+
+      assertThat(total.getCountVertices()).isEqualTo(NEIGHBOR_COUNT);
+      assertThat(total.getSum(0).getIntegerValue()).isEqualTo(2L * NEIGHBOR_COUNT);
+    }
+  }
 
   /**
    * With the smaller memory limit, some calls stop at their byte limit and others at their item
