@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} loses its position within 4 hours"}
 
+      - alert: ConsumerGroupLagging
+        expr: raftgraph_group_lag_seconds > 60 and deriv(raftgraph_group_lag_seconds[2m]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is {{ $value }} s behind, and its lag is growing"}
+
       - alert: NodeDown
         expr: up{job="raftgraph"} == 0
         for: 2m

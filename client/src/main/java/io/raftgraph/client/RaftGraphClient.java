@@ -260,7 +260,12 @@ public final class RaftGraphClient implements AutoCloseable {
         });
   }
 
-  <R> R awaitResult(Supplier<CompletableFuture<R>> operation) {
+  /**
+   * Starts {@code operation} and waits for its result.
+   *
+   * @throws IllegalStateException on the client's I/O thread, where waiting would deadlock
+   */
+  public <R> R awaitResult(Supplier<CompletableFuture<R>> operation) {
     if (loop.inEventLoop()) {
       throw new IllegalStateException(
           "a blocking method would deadlock the client's I/O thread; use the async method");

@@ -21,7 +21,6 @@ import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.loop.ThreadScheduling;
-import io.raftgraph.server.metrics.ConsumerGroupMetrics;
 import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
 import io.raftgraph.server.peer.PeerSockets;
@@ -125,7 +124,6 @@ public final class NodeServer {
     engine.getNode().getLoops().forEach(readiness::watchLoop);
     ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
     ReplicaMetrics.install(engine.getNode());
-    ConsumerGroupMetrics.install(engine.getNode());
     CollectorTimerSlack.install(engine.getNode().getControlLoop());
     platform.startEngine(engine, sockets);
     runningEngine = engine;

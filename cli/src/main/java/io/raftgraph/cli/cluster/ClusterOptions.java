@@ -57,6 +57,10 @@ public final class ClusterOptions {
     return this;
   }
 
+  public int getBasePort() {
+    return basePort;
+  }
+
   /** Lets the nodes outlive this JVM and its terminal. By default they are killed when it exits. */
   public ClusterOptions setDetached(boolean isDetached) {
     this.isDetached = isDetached;

@@ -106,7 +106,7 @@ public final class NodeLayout {
     }
   }
 
-  private static int getGrpcPort(int basePort, int nodeId) {
+  public static int getGrpcPort(int basePort, int nodeId) {
     return basePort + PORTS_PER_NODE * (nodeId - 1);
   }
 

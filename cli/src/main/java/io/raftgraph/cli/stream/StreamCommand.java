@@ -164,6 +164,13 @@ public final class StreamCommand implements Callable<Integer> {
                       .join();
                 }));
     try {
+      // Until the first tokens are saved, a second run from latest would skip changes.
+      consumer
+          .getStarted()
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+      saveTokens(printer);
       boolean hasStopped;
       do {
         hasStopped = stopped.await(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);

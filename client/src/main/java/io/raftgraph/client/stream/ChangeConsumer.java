@@ -3,6 +3,12 @@ package io.raftgraph.client.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -10,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * error, such as {@code TOKEN_EXPIRED} or an exception from the handler. Thread-safe.
  */
 public final class ChangeConsumer implements AutoCloseable {
-  private static final long TICK_INTERVAL_MS = 500;
+  private static final long START_TIMEOUT_SECONDS = 30;
 
+  private final CompletableFuture<@Nullable Void> joined = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private final ConsumerContext context;
@@ -56,15 +64,78 @@ public final class ChangeConsumer implements AutoCloseable {
 
   static ChangeConsumer start(
       RaftGraphClient client, ConsumerOptions options, @Nullable Executor handlerExecutor) {
-    ChangeConsumer consumer = new ChangeConsumer(client, options, handlerExecutor);
+    if (options.startsAtLatest() && options.hasGroup()) {
+      ChangeConsumer member = new ChangeConsumer(client, options, handlerExecutor);
+      member.startAndAwait(member.joined);
+      return member;
+    }
+    boolean needsTokens = options.startsAtLatest() && options.isFollowing();
+    ChangeConsumer consumer =
+        new ChangeConsumer(
+            client, needsTokens ? addLatestTokens(client, options) : options, handlerExecutor);
     client.getExecutor().execute(consumer::startShards);
     return consumer;
   }
 
   /**
-   * Returns a future that completes when every shard has its start position. With {@link
-   * StartPosition#latest}, every later write is delivered.
+   * Reads the end of each shard that has no token. A separate consumer does that, because the
+   * application's handler may need a lock or a thread that the caller holds.
    */
+  private static ConsumerOptions addLatestTokens(RaftGraphClient client, ConsumerOptions options) {
+    Map<Integer, String> tokens = new HashMap<>(options.tokens());
+    Set<Integer> shards = options.listShards(client.getTopology().getShardCount());
+    shards.removeAll(tokens.keySet());
+    if (shards.isEmpty()) {
+      return options;
+    }
+    ChangeHandler tokenCollector =
+        new ChangeHandler() {
+          @Override
+          public void onChange(ChangeEvent event) {}
+
+          @Override
+          public void onEnd(int shard, String token) {
+            tokens.put(shard, token);
+          }
+        };
+    SubscribeRequest template = SubscribeRequest.newBuilder().setFollow(false).build();
+    ChangeConsumer reader =
+        new ChangeConsumer(
+            client,
+            new ConsumerOptions(template, shards, options.start(), Map.of(), tokenCollector, null),
+            Runnable::run);
+    reader.startAndAwait(reader.completion);
+    return options.withTokens(tokens);
+  }
+
+  /**
+   * Starts the consumer and waits for {@code event}. Throws the error that stops it before that.
+   */
+  private void startAndAwait(CompletableFuture<@Nullable Void> event) {
+    Runnable checkTimeout =
+        () -> {
+          if (!event.isDone()) {
+            fail(
+                new RaftGraphException(
+                    ErrorCode.UNAVAILABLE,
+                    "the consumer got no start position within "
+                        + START_TIMEOUT_SECONDS
+                        + " s; every shard needs a reachable leader"));
+          }
+        };
+    context
+        .client()
+        .awaitResult(
+            () -> {
+              context.getIoExecutor().execute(this::startShards);
+              context.schedule(TimeUnit.SECONDS.toMillis(START_TIMEOUT_SECONDS), checkTimeout);
+              // The second timeout ends the wait if the I/O thread has terminated.
+              return CompletableFuture.anyOf(event, completion)
+                  .orTimeout(2 * START_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            });
+  }
+
+  /** Returns a future that completes when every shard has handled its first batch. */
   public CompletableFuture<@Nullable Void> getStarted() {
     return started.copy();
   }
@@ -115,19 +186,12 @@ public final class ChangeConsumer implements AutoCloseable {
     try {
       shards =
           context.options().hasGroup()
-              ? new GroupMember(context)
+              ? new GroupMember(context, () -> joined.complete(null))
               : new FixedShardSet(context, context.client().getTopology().getShardCount());
       shards.start(() -> started.complete(null), this::stop);
-      runTick();
+
     } catch (RuntimeException e) {
       fail(e);
-    }
-  }
-
-  private void runTick() {
-    if (!isStopping && shards != null) {
-      shards.onTick(System.nanoTime());
-      context.schedule(TICK_INTERVAL_MS, this::runTick);
     }
   }
 

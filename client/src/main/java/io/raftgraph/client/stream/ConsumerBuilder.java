@@ -92,7 +92,12 @@ public final class ConsumerBuilder {
     return this;
   }
 
-  /** Starts a consumer and returns without waiting for it. */
+  /**
+   * Starts a consumer. With {@link StartPosition#latest}, this blocks until the position is fixed,
+   * so that every later write is delivered.
+   *
+   * @throws io.raftgraph.protocol.RaftGraphException if that fails or takes more than 30 s
+   */
   public ChangeConsumer start(ChangeHandler handler) {
     if (request.getGroup().isEmpty()) {
       if (start == null && tokens.isEmpty()) {

@@ -91,6 +91,16 @@ record ConsumerContext(
     return channel;
   }
 
+  /**
+   * Gives later calls of {@code channel} a new connection. One that a NAT or a firewall has dropped
+   * stays open and silent for many minutes.
+   */
+  static void replaceConnection(Channel channel) {
+    if (channel instanceof ManagedChannel managedChannel) {
+      managedChannel.enterIdle();
+    }
+  }
+
   /** Converts the failure of a gRPC call. A transport failure becomes {@code UNAVAILABLE}. */
   static RaftGraphException convertFailure(Throwable failure, Channel channel) {
     return new RaftGraphException(

@@ -3,6 +3,8 @@ package io.raftgraph.client.stream;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,23 @@ record ConsumerOptions(
 
   boolean isFollowing() {
     return !template.hasFollow() || template.getFollow();
+  }
+
+  boolean startsAtLatest() {
+    return start != null && start.isLatest();
+  }
+
+  /** Returns the shards of a consumer without a group. Some may not exist. */
+  Set<Integer> listShards(int shardCount) {
+    Set<Integer> result = new TreeSet<>(shards != null ? shards : tokens.keySet());
+    if (shards == null) {
+      IntStream.range(0, shardCount).forEach(result::add);
+    }
+    return result;
+  }
+
+  ConsumerOptions withTokens(Map<Integer, String> newTokens) {
+    return new ConsumerOptions(template, shards, start, newTokens, handler, resetHandler);
   }
 
   boolean hasGroup() {

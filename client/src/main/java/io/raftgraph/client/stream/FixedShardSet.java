@@ -4,10 +4,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /** The subscriptions of a consumer without a group. */
 final class FixedShardSet implements ShardSet {
@@ -22,12 +19,7 @@ final class FixedShardSet implements ShardSet {
   FixedShardSet(ConsumerContext context, int shardCount) {
     this.context = context;
     ConsumerOptions options = context.options();
-    Set<Integer> shards = options.shards();
-    if (shards == null) {
-      shards = new TreeSet<>(options.tokens().keySet());
-      IntStream.range(0, shardCount).forEach(shards::add);
-    }
-    for (int shard : shards) {
+    for (int shard : options.listShards(shardCount)) {
       if (shard < 0 || shard >= shardCount) {
         throw new RaftGraphException(
             ErrorCode.INVALID_ARGUMENT,
@@ -54,11 +46,6 @@ final class FixedShardSet implements ShardSet {
         () -> subscriptions.forEach(ShardSubscription::connect));
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getStarted, onStarted);
     ShardSet.runAfterAll(subscriptions, ShardSubscription::getEnded, onEnded);
-  }
-
-  @Override
-  public void onTick(long nowNs) {
-    subscriptions.forEach(subscription -> subscription.checkSilence(nowNs));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.raftgraph.client.stream;
 
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.NodeInfo;
@@ -15,6 +16,7 @@ final class GroupCalls {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2500);
 
   private final ConsumerContext context;
+  private boolean hasTimedOut;
   private int nodeIndex = ThreadLocalRandom.current().nextInt(1 << 20);
 
   GroupCalls(ConsumerContext context) {
@@ -32,13 +34,22 @@ final class GroupCalls {
     Channel channel =
         context.getChannel(nodes.get(Math.floorMod(attemptIndex, nodes.size())).getId());
 
+    if (hasTimedOut) {
+      // Whatever dropped the previous node's connection may have dropped this one too.
+      hasTimedOut = false;
+      ConsumerContext.replaceConnection(channel);
+    }
     UnaryCalls.sendCall(channel, method, request, CALL_TIMEOUT.toMillis())
         .whenCompleteAsync(
             (response, failure) -> {
               if (failure == null) {
                 onResponse.accept(response);
               } else {
-                nodeIndex = attemptIndex + 1;
+                if (nodeIndex == attemptIndex) {
+                  nodeIndex++;
+                  hasTimedOut =
+                      Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+                }
                 onFailure.accept(ConsumerContext.convertFailure(failure, channel));
               }
             },

@@ -25,7 +25,10 @@ final class GroupMember implements ShardSet {
   /** The interval of membership calls until the consumer has started, or if it is to end. */
   private static final long SHORT_INTERVAL_MS = 100;
 
+  private static final long ACKNOWLEDGE_INTERVAL_MS = 500;
+
   private final ConsumerContext context;
+  private final Runnable onJoined;
   private final GroupCalls calls;
   private final String memberId =
       "pid" + ProcessHandle.current().pid() + "-" + UUID.randomUUID().toString().substring(24);
@@ -43,7 +46,9 @@ final class GroupMember implements ShardSet {
   private boolean isStopping;
   private boolean isLeaving;
 
-  GroupMember(ConsumerContext context) {
+  /** {@code onJoined} runs after each successful join, before any handler call that it causes. */
+  GroupMember(ConsumerContext context, Runnable onJoined) {
+    this.onJoined = onJoined;
     this.context = context;
     this.calls = new GroupCalls(context);
   }
@@ -53,11 +58,7 @@ final class GroupMember implements ShardSet {
     this.onStarted = onStarted;
     this.onEnded = onEnded;
     sendJoin();
-  }
-
-  @Override
-  public void onTick(long nowNs) {
-    ownedShards.values().forEach(owned -> owned.onTick(nowNs));
+    saveProgress();
   }
 
   @Override
@@ -72,6 +73,13 @@ final class GroupMember implements ShardSet {
           // A join that arrived after the leave would hold shards until its session timed out.
           lastJoin.thenRun(() -> sendLeave(onStopped));
         });
+  }
+
+  private void saveProgress() {
+    if (!isStopping) {
+      ownedShards.values().forEach(OwnedShard::saveProgress);
+      context.schedule(ACKNOWLEDGE_INTERVAL_MS, this::saveProgress);
+    }
   }
 
   private void sendJoin() {
@@ -111,6 +119,7 @@ final class GroupMember implements ShardSet {
 
   private void handleJoinResponse(JoinGroupResponse response) {
     lastJoin.complete(null);
+    onJoined.run();
     failureCount = 0;
     if (!Collections.disjoint(fencedAssignments, response.getAssignmentsList())) {
       context

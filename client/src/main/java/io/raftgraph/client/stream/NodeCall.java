@@ -17,38 +17,49 @@ import io.raftgraph.protocol.wire.WireReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The {@code SubscribeMany} call that carries all of a consumer's subscriptions on one node. It
- * ends with its last subscription. Confined to the client's I/O thread.
+ * ends with its last subscription, or when a response is overdue. Confined to the client's I/O
+ * thread.
  */
 final class NodeCall extends ClientCall.Listener<byte[]> {
-  private final Executor ioExecutor;
+  /** Includes the handshakes of TCP and TLS. */
+  private static final long FIRST_RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After a pause of this process, the I/O thread reads its sockets before a timeout counts. */
+  private static final long CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A response can state a shorter interval than the one for which the timer was set. */
+  private static final long MAX_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(350);
+
+  private final ScheduledExecutorService ioExecutor;
+  private final SilenceHistory silenceHistory;
   private final Channel channel;
   private final ClientCall<SubscribeManyRequest, byte[]> call;
   private final Map<Long, ShardSubscription> subscriptionsById = new HashMap<>();
   private final SubscribeManyRequest.Builder unsentRequest = SubscribeManyRequest.newBuilder();
   private final WireReader batchReader = new WireReader();
   private long nextSubscriptionId;
-  private long lastMessageNs = System.nanoTime();
+  private long responseDueNs = System.nanoTime() + FIRST_RESPONSE_TIMEOUT_NS;
+  private boolean isOverdue;
   private boolean isClosed;
 
-  NodeCall(Executor ioExecutor, Channel channel) {
+  NodeCall(ScheduledExecutorService ioExecutor, Channel channel, SilenceHistory silenceHistory) {
+    this.silenceHistory = silenceHistory;
     this.ioExecutor = ioExecutor;
     this.channel = channel;
     call = channel.newCall(EncodedStreams.SUBSCRIBE_MANY_METHOD, CallOptions.DEFAULT);
     call.start(this, new Metadata());
     // The credits of the subscriptions bound what the node sends.
     call.request(Integer.MAX_VALUE);
+    checkSilence();
   }
 
   boolean isClosed() {
     return isClosed;
-  }
-
-  long getLastMessageNs() {
-    return lastMessageNs;
   }
 
   /** Starts to pass the batches of {@code request} to {@code subscription}, and returns its id. */
@@ -80,13 +91,16 @@ final class NodeCall extends ClientCall.Listener<byte[]> {
 
   @Override
   public void onMessage(byte[] response) {
-    lastMessageNs = System.nanoTime();
+    isOverdue = false;
     WireReader reader = new WireReader(response);
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
       if (WireFormat.getTagFieldNumber(tag) == SubscribeManyResponse.BATCHES_FIELD_NUMBER) {
         int length = reader.readVarint32();
         routeBatch(response, reader.skip(length), length);
+      } else if (WireFormat.getTagFieldNumber(tag)
+          == SubscribeManyResponse.NEXT_RESPONSE_MS_FIELD_NUMBER) {
+        responseDueNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(reader.readVarint());
       } else {
         reader.skipField(tag);
       }
@@ -102,6 +116,26 @@ final class NodeCall extends ClientCall.Listener<byte[]> {
       List.copyOf(subscriptionsById.values())
           .forEach(subscription -> subscription.onCallFailure(error));
     }
+  }
+
+  private void checkSilence() {
+    if (isClosed) {
+      return;
+    }
+    long nowNs = System.nanoTime();
+    long remainingNs = responseDueNs + silenceHistory.getGracePeriodNs(nowNs) - nowNs;
+    if (remainingNs > 0 || !isOverdue) {
+      isOverdue = remainingNs <= 0;
+      long delayNs =
+          isOverdue ? CONFIRMATION_DELAY_NS : Math.min(remainingNs, MAX_CHECK_INTERVAL_NS);
+      ioExecutor.schedule(this::checkSilence, delayNs, TimeUnit.NANOSECONDS);
+      return;
+    }
+    isClosed = true;
+    silenceHistory.recordTimeout(nowNs);
+    call.cancel("a response is overdue", null);
+    ConsumerContext.replaceConnection(channel);
+    List.copyOf(subscriptionsById.values()).forEach(ShardSubscription::onCallTimeout);
   }
 
   private void routeBatch(byte[] response, int offset, int length) {

@@ -71,8 +71,8 @@ final class OwnedShard {
         });
   }
 
-  void onTick(long nowNs) {
-    subscription.checkSilence(nowNs);
+  /** Acknowledges what the handler has finished, or releases the shard if it is fenced. */
+  void saveProgress() {
     if (subscription.isFenced()) {
       release();
     } else if (!isAcknowledging && !isReleasing) {

@@ -19,7 +19,7 @@ final class RetryScheduler {
    */
   private static final long MIN_DELAY_MS = 100;
 
-  private static final long FIRST_BACKOFF_MS = 800;
+  private static final long FIRST_BACKOFF_MS = 300;
   private static final long MAX_BACKOFF_MS = 1000;
 
   private final ScheduledExecutorService ioExecutor;

@@ -14,9 +14,6 @@ interface ShardSet {
    */
   void start(Runnable onStarted, Runnable onEnded);
 
-  /** Runs periodic work. */
-  void onTick(long nowNs);
-
   /** Stops the subscriptions and calls {@code onStopped} after the last call of the handler. */
   void stop(Runnable onStopped);
 

@@ -7,8 +7,8 @@ import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardSubscription {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSubscription.class);
-
-  /** Three heartbeat intervals of the server. */
-  private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(2500);
 
   private static final int WARNING_FAILURE_COUNT = 10;
 
@@ -43,10 +40,9 @@ final class ShardSubscription {
   private @Nullable NodeCall call;
   private long subscriptionId;
   private int unreturnedCreditBytes;
-  private int replicaRank;
+  private int nodeId;
   private int failureCount;
-  private long lastActivityNs;
-  private long silenceTimeoutNs = SILENCE_TIMEOUT_NS;
+  private boolean hasTimedOut;
   private boolean isHandlerRunning;
   private boolean isStopped;
   private boolean isFenced;
@@ -67,8 +63,6 @@ final class ShardSubscription {
     this.dispatcher =
         new BatchDispatcher(
             shard, context.options().isFiltered(), context.options().handler(), token);
-    // A consumer that only reads history uses the history budgets of all nodes.
-    this.replicaRank = context.options().isFollowing() ? 0 : shard;
   }
 
   /** Completes when the first batch, which fixes the start position, has been handled. */
@@ -87,9 +81,20 @@ final class ShardSubscription {
   }
 
   void connect() {
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      connectTo(listReplicas().get(0));
     }
+  }
+
+  private List<Integer> listReplicas() {
+    // A consumer that only reads history uses the history budgets of all nodes.
+    int firstRank = context.options().isFollowing() ? 0 : shard;
+    return context.calls().listReplicas(context.client().getTopology(), shard, firstRank, nodeId);
+  }
+
+  private void connectTo(int newNodeId) {
+    nodeId = newNodeId;
+    hasTimedOut = false;
     SubscribeRequest.Builder request =
         context.options().template().toBuilder().setShard(shard).setEpoch(epoch);
     String token = dispatcher.getBatchToken();
@@ -99,12 +104,10 @@ final class ShardSubscription {
       start.applyTo(request);
     }
     try {
-      int nodeId =
-          context.calls().chooseReplica(context.client().getTopology(), shard, replicaRank++);
+
       call = context.calls().getCall(context, nodeId);
       subscriptionId = call.openSubscription(this, request.build(), WINDOW_BYTES);
       unreturnedCreditBytes = 0;
-      lastActivityNs = System.nanoTime();
     } catch (RuntimeException e) {
       context.onFailure().accept(e);
     }
@@ -129,14 +132,11 @@ final class ShardSubscription {
   }
 
   /** Leaves a node that sends nothing, as when its process is paused. */
-  void checkSilence(long nowNs) {
-    if (call != null
-        && !isHandlerRunning
-        && Math.min(nowNs - lastActivityNs, nowNs - call.getLastMessageNs()) > silenceTimeoutNs) {
-      // A large batch on a slow network also looks like silence.
-      silenceTimeoutNs = Math.min(2 * silenceTimeoutNs, 16 * SILENCE_TIMEOUT_NS);
-      handleError(new RaftGraphException(ErrorCode.UNAVAILABLE, "the replica sent no heartbeat"));
-    }
+  void onCallTimeout() {
+    hasTimedOut = true;
+    onCallFailure(
+        new RaftGraphException(
+            ErrorCode.UNAVAILABLE, "a response of node " + nodeId + " is overdue"));
   }
 
   /** Receives an encoded {@link StreamBatch} that is a range of {@code response}. */
@@ -164,11 +164,7 @@ final class ShardSubscription {
       handleError(new RaftGraphException(dispatcher.getLastError()));
       return;
     }
-    if (failureCount == 0) {
-      silenceTimeoutNs = SILENCE_TIMEOUT_NS;
-    }
     failureCount = 0;
-    lastActivityNs = System.nanoTime();
     started.complete(null);
     returnCredit(byteCount);
     if (dispatcher.getLastType() == StreamBatch.Type.END) {
@@ -203,7 +199,7 @@ final class ShardSubscription {
     leaveCall();
     ResetHandler resetHandler = context.options().resetHandler();
     if (Errors.isTransient(error.getCode())) {
-      retryLater(error);
+      retryAfter(error);
     } else if (error.getCode() == ErrorCode.FENCED) {
       fence();
     } else if (error.getCode() == ErrorCode.TOKEN_EXPIRED && resetHandler != null) {
@@ -215,8 +211,14 @@ final class ShardSubscription {
     }
   }
 
-  private void retryLater(RaftGraphException error) {
-    context.retries().scheduleRetry(failureCount++, this::connect);
+  private void retryAfter(RaftGraphException error) {
+    if (hasTimedOut) {
+      // The timeout was the backoff.
+      connect();
+    } else {
+      context.retries().scheduleRetry(failureCount, this::connect);
+    }
+    failureCount++;
     if (failureCount % WARNING_FAILURE_COUNT == 0) {
       LOG.warn(
           "The stream of shard {} failed {} times in a row; retrying: {}",

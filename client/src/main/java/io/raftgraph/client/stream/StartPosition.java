@@ -19,7 +19,9 @@ public final class StartPosition {
     return new StartPosition(SubscribeRequest.newBuilder().setFrom(From.EARLIEST));
   }
 
-  /** Starts after every change that is saved already. */
+  /**
+   * Starts at the end: every change saved after {@link ConsumerBuilder#start} returns is delivered.
+   */
   public static StartPosition latest() {
     return new StartPosition(SubscribeRequest.newBuilder().setFrom(From.LATEST));
   }
@@ -40,6 +42,10 @@ public final class StartPosition {
     if (request.hasFromTimeMs()) {
       target.setFromTimeMs(request.getFromTimeMs());
     }
+  }
+
+  boolean isLatest() {
+    return request.getFrom() == From.LATEST;
   }
 
   void applyTo(SubscribeRequest.Builder target) {

@@ -33,14 +33,16 @@ class RetrySchedulerTest {
 
   /** 1,000 uniform delays miss a quarter of the range with a probability below 1e-45. */
   @ParameterizedTest
-  @CsvSource({"0, 800", "1, 1000", "64, 1000"})
+  @CsvSource({"0, 300", "1, 600", "64, 1000"})
   void delaysCoverTheWholeBackoffRange(int failureCount, long expectedBoundMs) {
     for (int index = 0; index < 1000; index++) {
       scheduler.scheduleRetry(failureCount, () -> {});
       scheduledTasks.get(index).run();
     }
 
-    assertThat(delaysMs).map(delayMs -> 4 * delayMs / expectedBoundMs).containsOnly(0L, 1L, 2L, 3L);
+    assertThat(delaysMs)
+        .map(delayMs -> Math.floorDiv(4 * (delayMs - 100), expectedBoundMs - 100))
+        .containsOnly(0L, 1L, 2L, 3L);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCoordinator {
   private static final String KEY_PREFIX = "group/";
+
+  /** Separate from the group's state, which every heartbeat decodes and every rebalance logs. */
+  private static final String START_TOKENS_KEY_PREFIX = "group-start/";
 
   /** Holds the highest generation of a deleted group, so that a group's epochs never repeat. */
   private static final String DELETED_GENERATION_KEY = "group-generation";
@@ -64,8 +68,7 @@ final class GroupCoordinator {
     LeaderCommand.register(
         loop,
         StreamCalls.GET_GROUP,
-        (replica, request, reply) ->
-            reply.writeBytes(getGroup(replica, request.readString()).encode()));
+        (replica, request, reply) -> getGroup(replica, request.readString()).writeTo(reply));
     LeaderCommand.register(
         loop,
         StreamCalls.LIST_GROUPS,
@@ -79,13 +82,29 @@ final class GroupCoordinator {
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
         coordinator::expireSessions);
+    GroupMonitor.install(loop);
   }
 
+  /** Replies nothing if the caller must repeat the request with the tokens of a new group. */
   private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
     JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
     SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
-    GroupState existing = findGroup(replica, request.getGroup());
-    GroupState state = existing != null ? existing : createGroup(replica, start);
+    GroupState state = findGroup(replica, request.getGroup());
+    if (state == null) {
+      state = createGroup(replica, start);
+      if (StartResolver.dependsOnCallTime(start)) {
+        if (!input.hasRemaining()) {
+          return;
+        }
+        replica
+            .getEvaluator()
+            .setSystemValue(START_TOKENS_KEY_PREFIX + request.getGroup(), input.readBytes());
+      }
+    } else if (state.mustReleaseFormerShards(
+        request.getMemberId(), request.getAppliedGeneration())) {
+      reply.writeRaw(createJoinResponse(state, request.getMemberId(), true).toByteArray());
+      return;
+    }
     long previousGeneration = state.getGeneration();
     state.addMember(request.getMemberId(), request.getAppliedGeneration());
     if (state.getMembers().size() > MAX_MEMBER_COUNT) {
@@ -98,19 +117,23 @@ final class GroupCoordinator {
     getSessions(replica)
         .computeIfAbsent(request.getGroup(), _ -> new TreeMap<>())
         .put(request.getMemberId(), loop.getNowNs());
-    int intervalMs = getHeartbeatIntervalMs();
     reply.writeRaw(
-        JoinGroupResponse.newBuilder()
-            .setGeneration(state.getGeneration())
-            .addAllAssignments(state.getAssignments(request.getMemberId()))
-            .setRebalancing(state.isRebalancing())
-            .setHeartbeatIntervalMs(
-                state.isRebalancing()
-                    ? Math.min(intervalMs, REBALANCE_HEARTBEAT_INTERVAL_MS)
-                    : intervalMs)
-            .setSessionTimeoutMs(Math.clamp(sessionTimeout.toMillis(), 1, Integer.MAX_VALUE))
-            .build()
-            .toByteArray());
+        createJoinResponse(state, request.getMemberId(), state.isRebalancing()).toByteArray());
+  }
+
+  private JoinGroupResponse createJoinResponse(
+      GroupState state, String member, boolean isRebalancing) {
+    int intervalMs = getHeartbeatIntervalMs();
+    return JoinGroupResponse.newBuilder()
+        .setGeneration(state.getGeneration())
+        .addAllAssignments(state.getAssignments(member))
+        .setRebalancing(isRebalancing)
+        .setHeartbeatIntervalMs(
+            state.isRebalancing()
+                ? Math.min(intervalMs, REBALANCE_HEARTBEAT_INTERVAL_MS)
+                : intervalMs)
+        .setSessionTimeoutMs(Math.clamp(sessionTimeout.toMillis(), 1, Integer.MAX_VALUE))
+        .build();
   }
 
   private GroupState createGroup(Replica replica, SubscribeRequest start) {
@@ -142,19 +165,20 @@ final class GroupCoordinator {
         .forEach(
             (group, members) ->
                 response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
-    reply.writeRaw(response.build().toByteArray());
+    reply.writeMessage(response.build());
   }
 
   /** Starts a generation without owners, whose number then fences every former owner. */
   private static void fenceGroup(Replica replica, WireReader request, WireWriter reply) {
     String group = request.readString();
-    GroupState state = getGroup(replica, group);
+    GroupDefinition definition = getGroup(replica, group);
+    GroupState state = definition.state();
     if (!state.getMembers().isEmpty()) {
       throw createInUseError(group);
     }
     state.rebalance();
     saveGroup(replica, group, state);
-    reply.writeBytes(state.encode());
+    definition.writeTo(reply);
   }
 
   private void deleteGroup(Replica replica, String group, long fencedGeneration) {
@@ -172,6 +196,7 @@ final class GroupCoordinator {
         .setSystemValue(
             DELETED_GENERATION_KEY, new WireWriter().writeLong(generation).toByteArray());
     replica.getEvaluator().setSystemValue(KEY_PREFIX + group, null);
+    replica.getEvaluator().setSystemValue(START_TOKENS_KEY_PREFIX + group, null);
   }
 
   private void expireSessions() {
@@ -230,13 +255,15 @@ final class GroupCoordinator {
     return value == null ? null : GroupState.decode(value.bytes());
   }
 
-  private static GroupState getGroup(Replica replica, String group) {
+  private static GroupDefinition getGroup(Replica replica, String group) {
     GroupState state = findGroup(replica, group);
     if (state == null) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
     }
-    return state;
+    SystemValue tokens = replica.getEvaluator().getSystemValue(START_TOKENS_KEY_PREFIX + group);
+    return new GroupDefinition(
+        state, tokens == null ? List.of() : GroupDefinition.decodeTokens(tokens.bytes()));
   }
 
   private static void saveGroup(Replica replica, String group, GroupState state) {

@@ -2,7 +2,6 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
@@ -25,18 +24,34 @@ final class GroupDescription {
   private final DescribeGroupResponse.Builder response = DescribeGroupResponse.newBuilder();
   private final CompletionCounter counter;
 
-  GroupDescription(EngineLoop loop, String group, RequestContext context) {
+  private GroupDescription(
+      EngineLoop loop,
+      String group,
+      Consumer<DescribeGroupResponse> onDone,
+      Consumer<ErrorDetail> onFailure) {
     this.loop = loop;
     this.group = group;
     this.retentionMs = loop.getServices().get(RetentionPolicies.class).getPolicy().getTimeMs();
     this.counter =
         new CompletionCounter(
-            loop.getTopology().getShardCount(),
-            () -> context.respond(response.build()),
-            context::fail);
+            loop.getTopology().getShardCount(), () -> onDone.accept(response.build()), onFailure);
   }
 
-  void describeShards(GroupState state) {
+  static void describeGroup(
+      EngineLoop loop,
+      String group,
+      Consumer<DescribeGroupResponse> onDone,
+      Consumer<ErrorDetail> onFailure) {
+    GroupEndpoints.callCoordinator(
+        loop,
+        StreamCalls.GET_GROUP,
+        group,
+        new GroupDescription(loop, group, onDone, onFailure)::describeShards,
+        onFailure);
+  }
+
+  private void describeShards(GroupDefinition definition) {
+    GroupState state = definition.state();
     response.setGroup(group).addAllMembers(state.getMembers());
     for (int shard = 0; shard < loop.getTopology().getShardCount(); shard++) {
       DescribeGroupResponse.Shard.Builder row =
@@ -54,7 +69,11 @@ final class GroupDescription {
           .send(
               GroupPositions.Command.READ,
               SubscribeRequest.getDefaultInstance(),
-              start -> measureLag(row.setToken(start.getToken()), onFailure));
+              stored -> {
+                boolean isStored = StreamErrors.countStartFields(stored) > 0;
+                SubscribeRequest start = isStored ? stored : definition.getStart(row.getShard());
+                measureLag(row.setToken(start.getToken()), onFailure);
+              });
     }
   }
 
@@ -89,7 +108,7 @@ final class GroupDescription {
                   && row.getLagChanges() > 0) {
                 probeExpiry(row, reply.position(), reply.nextIndex(), onFailure);
               } else {
-                row.setExpiresInMs(computeRemainingMs(token, reply.items()));
+                setTimes(row, token, reply.items());
                 counter.succeed();
               }
             },
@@ -103,16 +122,17 @@ final class GroupDescription {
             });
   }
 
-  private long computeRemainingMs(ResumeToken token, Slice items) {
+  private void setTimes(DescribeGroupResponse.Shard.Builder row, ResumeToken token, Slice items) {
     if (token.isInSnapshot()) {
-      return loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
+      row.setExpiresInMs(loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis());
+      return;
     }
-    if (items.isEmpty()) {
-      return retentionMs;
+    if (!items.isEmpty()) {
+      WireReader input = new WireReader(items.array(), items.offset(), items.length());
+      input.readVarint();
+      long commitTimeMs = input.readMessage(Change.parser()).getCommitTimeMs();
+      row.setLagMs(Math.max(0, loop.getWallTimeMs() - commitTimeMs));
     }
-    WireReader input = new WireReader(items.array(), items.offset(), items.length());
-    input.readVarint();
-    long ageMs = loop.getWallTimeMs() - input.readMessage(Change.parser()).getCommitTimeMs();
-    return Math.clamp(retentionMs - ageMs, 0, retentionMs);
+    row.setExpiresInMs(Math.max(0, retentionMs - row.getLagMs()));
   }
 }

@@ -15,11 +15,13 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -41,20 +43,18 @@ final class GroupEndpoints {
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
     endpoints.register(AcknowledgeRequest.class, groups::acknowledge);
-    endpoints.register(
-        ListGroupsRequest.class,
-        (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
+    endpoints.register(ListGroupsRequest.class, (_, context) -> groups.listGroups(context));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
     endpoints.register(DeleteGroupRequest.class, groups::deleteGroup);
   }
 
-  /** Sends a command whose reply is the state of {@code group}. */
+  /** Sends a command whose reply is the definition of {@code group}. */
   static void callCoordinator(
       EngineLoop loop,
       MessageType type,
       String group,
-      Consumer<GroupState> onReply,
+      Consumer<GroupDefinition> onReply,
       Consumer<ErrorDetail> onFailure) {
     StreamErrors.checkName("group", group);
     StreamCalls.callLeader(
@@ -62,7 +62,7 @@ final class GroupEndpoints {
         loop.getTopology().getMetadataShard(),
         type,
         output -> output.writeString(group),
-        reply -> onReply.accept(GroupState.decode(reply.readBytes())),
+        reply -> onReply.accept(GroupDefinition.readFrom(reply)),
         onFailure);
   }
 
@@ -71,10 +71,29 @@ final class GroupEndpoints {
     StreamErrors.checkName("member_id", request.getMemberId());
     SubscribeRequest start =
         createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
-    forwardToCoordinator(
+    Consumer<SortedMap<Integer, ResumeToken>> createGroup =
+        tokens ->
+            forwardToCoordinator(
+                StreamCalls.JOIN_GROUP,
+                output ->
+                    output
+                        .writeMessage(request)
+                        .writeMessage(start)
+                        .writeBytes(GroupDefinition.encodeTokens(tokens.values())),
+                context);
+    StreamCalls.callLeader(
+        loop,
+        loop.getTopology().getMetadataShard(),
         StreamCalls.JOIN_GROUP,
         output -> output.writeMessage(request).writeMessage(start),
-        context);
+        reply -> {
+          if (reply.hasRemaining()) {
+            context.respond(reply.array(), reply.position(), reply.remaining());
+          } else {
+            resolveTokens(listAllShards(), start, createGroup, context);
+          }
+        },
+        context::fail);
   }
 
   private void leaveGroup(LeaveGroupRequest request, RequestContext context) {
@@ -95,13 +114,18 @@ final class GroupEndpoints {
         .acknowledge(token, () -> context.respond(EMPTY_RESPONSE, 0, 0));
   }
 
-  private void describeGroup(DescribeGroupRequest request, RequestContext context) {
-    callCoordinator(
+  private void listGroups(RequestContext context) {
+    StreamCalls.callLeader(
         loop,
-        StreamCalls.GET_GROUP,
-        request.getGroup(),
-        state -> new GroupDescription(loop, request.getGroup(), context).describeShards(state),
+        loop.getTopology().getMetadataShard(),
+        StreamCalls.LIST_GROUPS,
+        _ -> {},
+        reply -> context.respond(reply.readMessage(ListGroupsResponse.parser())),
         context::fail);
+  }
+
+  private void describeGroup(DescribeGroupRequest request, RequestContext context) {
+    GroupDescription.describeGroup(loop, request.getGroup(), context::respond, context::fail);
   }
 
   private void resetGroup(ResetGroupRequest request, RequestContext context) {
@@ -120,7 +144,9 @@ final class GroupEndpoints {
         loop,
         StreamCalls.FENCE_GROUP,
         request.getGroup(),
-        state -> resetShards(request.getGroup(), state.getGeneration(), shards, start, context),
+        definition ->
+            resetShards(
+                request.getGroup(), definition.state().getGeneration(), shards, start, context),
         context::fail);
   }
 
@@ -141,22 +167,40 @@ final class GroupEndpoints {
                 starts,
                 () -> context.respond(EMPTY_RESPONSE, 0, 0),
                 context);
-    CompletionCounter counter = new CompletionCounter(shards.size(), writeStarts, context::fail);
+    if (StartResolver.dependsOnCallTime(start)) {
+      resolveTokens(
+          shards,
+          start,
+          tokens -> {
+            tokens.forEach(
+                (shard, token) ->
+                    starts.put(
+                        shard, SubscribeRequest.newBuilder().setToken(token.encode()).build()));
+            writeStarts.run();
+          },
+          context);
+    } else {
+      shards.forEach(shard -> starts.put(shard, start));
+      writeStarts.run();
+    }
+  }
+
+  private void resolveTokens(
+      List<Integer> shards,
+      SubscribeRequest start,
+      Consumer<SortedMap<Integer, ResumeToken>> onResolved,
+      RequestContext context) {
+    SortedMap<Integer, ResumeToken> tokensByShard = new TreeMap<>();
+    CompletionCounter counter =
+        new CompletionCounter(shards.size(), () -> onResolved.accept(tokensByShard), context::fail);
     for (int shard : shards) {
-      if (start.getFrom() == SubscribeRequest.From.SNAPSHOT
-          || start.getFrom() == SubscribeRequest.From.EARLIEST) {
-        // A token for either would expire soon, so the next owner resolves them.
-        starts.put(shard, start);
-        counter.succeed();
-      } else {
-        new StartResolver(loop, shard, counter::fail)
-            .resolveStart(
-                start,
-                token -> {
-                  starts.put(shard, SubscribeRequest.newBuilder().setToken(token.encode()).build());
-                  counter.succeed();
-                });
-      }
+      new StartResolver(loop, shard, counter::fail)
+          .resolveStart(
+              start,
+              token -> {
+                tokensByShard.put(shard, token);
+                counter.succeed();
+              });
     }
   }
 
@@ -168,8 +212,8 @@ final class GroupEndpoints {
         loop,
         StreamCalls.FENCE_GROUP,
         group,
-        state -> {
-          long epoch = state.getGeneration();
+        definition -> {
+          long epoch = definition.state().getGeneration();
           Runnable deleteState =
               () ->
                   forwardToCoordinator(

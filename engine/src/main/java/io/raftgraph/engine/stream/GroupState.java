@@ -84,6 +84,14 @@ final class GroupState {
     return assignments;
   }
 
+  /**
+   * Returns whether {@code member} was removed and may still be handling its former shards. One
+   * whose handler is blocked never applies a later generation, and so gets no shard again.
+   */
+  boolean mustReleaseFormerShards(String member, long appliedGeneration) {
+    return !members.contains(member) && appliedGeneration > 0 && appliedGeneration < generation;
+  }
+
   /** Adds {@code member}, and reassigns its shards revoked up to {@code appliedGeneration}. */
   void addMember(String member, long appliedGeneration) {
     boolean isNew = members.add(member);

@@ -27,7 +27,7 @@ final class HistoryScheduler {
   private static final int MAX_QUEUE_LENGTH = 8192;
   static final int MIN_READ_BYTES = 4 << 10;
 
-  /** Reads shrink as the queue grows, so that each reader gets a turn well within a heartbeat. */
+  /** Reads shrink as the queue grows, so that each reader is served well within a heartbeat. */
   private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);

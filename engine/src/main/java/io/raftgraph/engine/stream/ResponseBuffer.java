@@ -17,26 +17,22 @@ final class ResponseBuffer {
 
   private final EngineLoop loop;
   private final WireWriter response = new WireWriter();
-  private final Slice responseView = new Slice();
+
   private final Runnable flushTask = this::flush;
 
-  /** The receiver of {@code response}; null while that is empty. */
-  private @Nullable StreamSubscriber receiver;
+  /** The sender of {@code response}; null while that is empty. */
+  private @Nullable ResponseSender sender;
 
   ResponseBuffer(EngineLoop loop) {
     this.loop = loop;
   }
 
   /**
-   * Sends the encoded {@code batch} to {@code transport} by the end of the cycle, and returns its
-   * size with the id.
+   * Sends the encoded {@code batch} through {@code callSender} by the end of the cycle, and returns
+   * its size with the id.
    */
-  int appendBatch(StreamSubscriber transport, long subscriptionId, Slice batch) {
-    if (!transport.equals(receiver)) {
-      flush();
-      receiver = transport;
-      loop.runAtCycleEnd(flushTask);
-    }
+  int appendBatch(ResponseSender callSender, long subscriptionId, Slice batch) {
+    beginResponse(callSender);
     int idBytes =
         CodedOutputStream.computeUInt64Size(
             StreamBatch.SUBSCRIPTION_ID_FIELD_NUMBER, subscriptionId);
@@ -52,10 +48,19 @@ final class ResponseBuffer {
     return idBytes + batch.length();
   }
 
+  /** Sends a response through {@code callSender} by the end of the cycle, even without a batch. */
+  void beginResponse(ResponseSender callSender) {
+    if (!callSender.equals(sender)) {
+      flush();
+      sender = callSender;
+      loop.runAtCycleEnd(flushTask);
+    }
+  }
+
   void flush() {
-    if (receiver != null) {
-      receiver.onBatch(responseView.wrap(response));
-      receiver = null;
+    if (sender != null) {
+      sender.sendResponse(response);
+      sender = null;
       response.clear();
     }
   }

@@ -83,7 +83,7 @@ final class SnapshotPins {
     if (current != null) {
       pin = new SnapshotPin(current.index(), nowMs, nowMs + leaseMs, true);
     } else if (recent != null && !mustBeCurrent) {
-      // With its own creation time, a chain of bootstraps could hold one index for ever.
+      // With its own creation time, a chain of bootstraps could hold one index indefinitely.
       pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true);
     } else {
       evictViewIfFull(replica, pins);

@@ -29,6 +29,14 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
     }
   }
 
+  /**
+   * Returns whether a group must resolve {@code start} when it is requested. The other starts are
+   * left to each shard's next owner, because their tokens would expire soon.
+   */
+  static boolean dependsOnCallTime(SubscribeRequest start) {
+    return start.hasFromTimeMs() || start.getFrom() == SubscribeRequest.From.LATEST;
+  }
+
   void findLatest(Consumer<ResumeToken> onResolved) {
     StreamCalls.callLeader(
         loop, shard, StreamCalls.FIND_LATEST, _ -> {}, readToken(onResolved), onFailure);
@@ -83,11 +91,12 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
         loop,
         StreamCalls.GET_GROUP,
         group,
-        state -> {
+        definition -> {
+          GroupState state = definition.state();
           if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != epoch) {
             onFailure.accept(StreamErrors.createFencedError(shard, epoch));
           } else {
-            positions.send(GroupPositions.Command.CLAIM, state.getStart(), onClaimed);
+            positions.send(GroupPositions.Command.CLAIM, definition.getStart(shard), onClaimed);
           }
         },
         onFailure);

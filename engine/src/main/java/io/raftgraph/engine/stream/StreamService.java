@@ -11,8 +11,10 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class StreamService {
   private final CatchUpQueue catchUpQueue;
   private final ResponseBuffer responseBuffer;
   private final Map<Integer, TailReader> tailReadersByShard = new TreeMap<>();
+  private final Set<SubscriptionSet> openSets = new LinkedHashSet<>();
   private final int batchBytes;
   private final int maxSubscriptionCount;
   private final Counter sentBatches;
@@ -60,9 +63,7 @@ public final class StreamService {
     SharedStreamState sharedState = nodeServices.get(SharedStreamState.class);
     StreamService service = new StreamService(loop, sharedState);
     loop.getServices().add(StreamService.class, service);
-    loop.scheduleRepeating(
-        FetchService.TICK_INTERVAL_NS,
-        () -> service.tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats));
+    loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
     FetchService.install(loop, sharedState);
     PositionFinder.install(loop);
     LostSnapshotCheck.install(loop);
@@ -98,7 +99,25 @@ public final class StreamService {
    * {@link EngineLoop#runCycle} must follow the calls of the set.
    */
   public SubscriptionSet createSubscriptionSet(StreamSubscriber transport) {
-    return new SubscriptionSet(this, new LingerTimer(this, loop), responseBuffer, transport);
+    loop.refreshClock();
+    loop.markActive();
+    SubscriptionSet set =
+        new SubscriptionSet(this, new LingerTimer(this, loop), responseBuffer, transport);
+    openSets.add(set);
+    return set;
+  }
+
+  void onSetClosed(SubscriptionSet set) {
+    openSets.remove(set);
+  }
+
+  private void runTick() {
+    tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats);
+    if (subscriptionCount > 0) {
+      loop.markActive();
+      // After the heartbeats, which make a keepalive unnecessary.
+      loop.runAtCycleEnd(() -> List.copyOf(openSets).forEach(SubscriptionSet::sendKeepaliveIfDue));
+    }
   }
 
   void startSubscription(Subscription subscription) {
@@ -148,7 +167,7 @@ public final class StreamService {
   void onSubscriptionClosed(Subscription subscription) {
     subscriptionCount--;
     sharedState.subscriptionCount().decrementAndGet();
-    catchUpQueue.removeTurn(subscription);
+    catchUpQueue.removeTask(subscription);
   }
 
   void countError(@Nullable ErrorDetail error) {

@@ -61,6 +61,12 @@ public final class StreamSettings {
           "10s",
           "The silence after which a member of a consumer group loses its shards.");
 
+  static final Setting<Duration> PROCESSING_TIMEOUT =
+      Setting.ofDuration(
+          "stream.group.processing.timeout",
+          "1m",
+          "The time after which a member that has changes to handle and acknowledges none loses its shards to the other members.");
+
   public static final List<Setting<?>> SETTINGS =
       List.of(
           LINGER,
@@ -73,7 +79,8 @@ public final class StreamSettings {
           MAX_LAG,
           SNAPSHOT_LEASE,
           SNAPSHOT_MAX_TIME,
-          SESSION_TIMEOUT);
+          SESSION_TIMEOUT,
+          PROCESSING_TIMEOUT);
 
   private StreamSettings() {}
 }

@@ -21,6 +21,9 @@ public interface StreamSubscriber {
    */
   void onBatch(Slice batch);
 
+  /** Reports that the next batch holds changes or snapshot rows. */
+  default void markActive() {}
+
   /**
    * Ends the stream, after an {@code END} batch if {@code error} is null. Not called after {@link
    * Subscription#cancel}.

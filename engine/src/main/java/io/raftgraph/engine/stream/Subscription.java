@@ -25,7 +25,7 @@ public final class Subscription {
   /**
    * What a start counts against {@code stream.catch_up.rate}: its calls and a small first batch.
    */
-  private static final int START_COST_BYTES = 2 * CatchUpQueue.MIN_TURN_BYTES;
+  private static final int START_COST_BYTES = 2 * CatchUpQueue.MIN_TASK_BYTES;
 
   /** For this long after it was caught up, a subscription counts as live traffic. */
   private static final long LIVE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(1000);
@@ -91,7 +91,7 @@ public final class Subscription {
   void start() {
     checkRequest();
     ChangeFilter filter = ChangeFilter.fromRequest(request);
-    service.getCatchUpQueue().addTurn(this, START_COST_BYTES, () -> resolveStart(filter));
+    service.getCatchUpQueue().addTask(this, START_COST_BYTES, () -> resolveStart(filter));
   }
 
   /** Fetches a batch as soon as the call's linger interval allows. */
@@ -193,7 +193,7 @@ public final class Subscription {
         ? new FetchRequest(
             start, nextIndex, Math.max(0, heartbeatDeadlineNs - loop.getNowNs()), fetchOptions)
         : new FetchRequest(
-            start, nextIndex, 0, fetchOptions.limitBytes(CatchUpQueue.MIN_TURN_BYTES));
+            start, nextIndex, 0, fetchOptions.limitBytes(CatchUpQueue.MIN_TASK_BYTES));
   }
 
   private void handleFailure(ErrorDetail error) {
@@ -240,6 +240,7 @@ public final class Subscription {
     }
     boolean hasItems = !reply.items().isEmpty();
     if (hasItems) {
+      subscriber.markActive();
       sendBatch(
           previous.isInSnapshot() ? StreamBatch.Type.SNAPSHOT_ROWS : StreamBatch.Type.CHANGES,
           reply.items(),
@@ -287,7 +288,7 @@ public final class Subscription {
     } else if (loop.getNowNs() < liveDeadlineNs) {
       loop.runNextCycle(this::fetchBatch);
     } else if (!isClosed) {
-      service.getCatchUpQueue().addTurn(this, reply.items().length(), fetchTask);
+      service.getCatchUpQueue().addTask(this, reply.items().length(), fetchTask);
     }
   }
 

@@ -15,8 +15,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The subscriptions of one {@code SubscribeMany} call. Each has its own credit, and they take turns
- * on the call's transport. Confined to the loop that created it.
+ * The subscriptions of one {@code SubscribeMany} call. Each has its own credit, and they share the
+ * call's transport in round robin. Confined to the loop that created it.
  */
 public final class SubscriptionSet {
   /** No call sends this much, and adding a command's credit to it cannot overflow. */
@@ -26,9 +26,10 @@ public final class SubscriptionSet {
   private final LingerTimer lingerTimer;
   private final ResponseBuffer responseBuffer;
   private final StreamSubscriber transport;
+  private final ResponseSender sender;
   private final Map<Long, Member> membersById = new LinkedHashMap<>();
 
-  /** The members that wait for the transport, in the order of their turns. */
+  /** The members that wait for the transport, oldest first. */
   private final SequencedSet<Member> blockedMembers = new LinkedHashSet<>();
 
   private boolean hasLastRequest;
@@ -42,6 +43,7 @@ public final class SubscriptionSet {
     this.lingerTimer = lingerTimer;
     this.responseBuffer = responseBuffer;
     this.transport = transport;
+    this.sender = new ResponseSender(service.getLoop(), transport);
   }
 
   /**
@@ -79,7 +81,14 @@ public final class SubscriptionSet {
     membersById.values().forEach(member -> member.subscription.cancel());
     membersById.clear();
     blockedMembers.clear();
+    service.onSetClosed(this);
     responseBuffer.flush();
+  }
+
+  void sendKeepaliveIfDue() {
+    if (!membersById.isEmpty() && sender.isKeepaliveDue()) {
+      responseBuffer.beginResponse(sender);
+    }
   }
 
   private void executeCommand(SubscriptionCommand command) {
@@ -117,6 +126,7 @@ public final class SubscriptionSet {
 
   private void closeIfFinished() {
     if (hasLastRequest && membersById.isEmpty()) {
+      service.onSetClosed(this);
       responseBuffer.flush();
       transport.onClose(null);
     }
@@ -144,8 +154,13 @@ public final class SubscriptionSet {
     }
 
     @Override
+    public void markActive() {
+      sender.markActive();
+    }
+
+    @Override
     public void onBatch(Slice batch) {
-      creditBytes -= responseBuffer.appendBatch(transport, id, batch);
+      creditBytes -= responseBuffer.appendBatch(sender, id, batch);
     }
 
     @Override

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerGroupIT {
   private static TestCluster cluster;
@@ -115,6 +117,57 @@ class ConsumerGroupIT {
           });
       assertThat(handler.changes).isEmpty();
     }
+  }
+
+  @Test
+  void joinFromLatestFixesThePositionBeforeItReturns() {
+    JsonNode assignments =
+        cluster
+            .sendPost(
+                1,
+                "/v1/join_group",
+                "{\"group\":\"fixed\",\"member_id\":\"m\",\"from\":\"LATEST\"}")
+            .parseJson()
+            .get("assignments");
+    List<String> keys = writeVertices(cluster, "fixed", 0, 40);
+
+    JsonNode description =
+        cluster.sendPost(2, "/v1/describe_group", "{\"group\":\"fixed\"}").parseJson();
+    assertThat(description.findValues("lag_changes").stream().mapToLong(JsonNode::asLong).sum())
+        .isEqualTo(keys.size());
+    List<String> deliveredKeys = new ArrayList<>();
+    for (JsonNode assignment : assignments) {
+      String path =
+          "/v1/shards/%s/changes?follow=false&group=fixed&epoch=%s"
+              .formatted(assignment.get("shard"), assignment.get("epoch"));
+      deliveredKeys.addAll(
+          extractValues(parseLines(cluster.sendGet(3, path).body()), "/vertex/key"));
+    }
+    assertThat(deliveredKeys).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerFromLatestGetsEveryWriteAfterItsStartReturns(boolean hasGroup) {
+    String label = "immediate-" + hasGroup;
+    RecordingHandler handler = new RecordingHandler();
+    ConsumerBuilder builder =
+        ChangeConsumer.newBuilder(cluster.getClient())
+            .setLabels(label)
+            .setStart(StartPosition.latest());
+    try (ChangeConsumer _ = (hasGroup ? builder.setGroup(label) : builder).start(handler)) {
+      List<String> keys = writeVertices(cluster, label, 0, 100);
+      waitUntilAsserted(
+          () -> assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys));
+    }
+  }
+
+  @Test
+  void refusedStartTimeCreatesNoGroup() {
+    String request = "{\"group\":\"future\",\"member_id\":\"m\",\"from_time_ms\":9000000000000000}";
+    assertThat(cluster.sendPost(1, "/v1/join_group", request).getErrorCode())
+        .isEqualTo("INVALID_ARGUMENT");
+    assertThat(cluster.sendPost(1, "/v1/list_groups", "{}").body()).doesNotContain("future");
   }
 
   @Test
@@ -282,7 +335,8 @@ class ConsumerGroupIT {
 
   private static List<String> consumeWithCommand() {
     CommandResult result =
-        cluster.runCommand("stream", "--group=cli", "--from=latest", "--follow=false");
+        cluster.runCommand(
+            "stream", "--group=cli", "--labels=cli", "--from=latest", "--follow=false");
     return extractValues(parseLines(result.requireSuccess().output()), "/vertex/key");
   }
 }

@@ -1,0 +1,159 @@
+package io.raftgraph.engine.stream;
+
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
+import io.raftgraph.protocol.v1.Problem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Samples the consumer groups on the leader of the metadata group. It reports their lag, and
+ * enforces {@code stream.group.processing.timeout} from the acknowledged tokens, so that the
+ * timeout holds indefinitelyy kind of client.
+ */
+final class GroupMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
+  private static final int SAMPLES_PER_TIMEOUT = 6;
+  private static final long MIN_SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private record GroupGauge(MultiGauge gauge, ToDoubleFunction<GroupProgress> value) {}
+
+  private final EngineLoop loop;
+  private final Duration processingTimeout;
+  private final List<GroupGauge> gauges = new ArrayList<>();
+  private final Map<String, GroupProgress> progressByGroup = new TreeMap<>();
+  private boolean isSampling;
+
+  private GroupMonitor(EngineLoop loop) {
+    this.loop = loop;
+    this.processingTimeout = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT);
+  }
+
+  static void install(EngineLoop loop) {
+    GroupMonitor monitor = new GroupMonitor(loop);
+    monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
+    monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
+    monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
+    loop.scheduleRepeating(
+        Math.clamp(
+            monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
+            MIN_SAMPLE_INTERVAL_NS,
+            MAX_SAMPLE_INTERVAL_NS),
+        monitor::sampleGroups);
+  }
+
+  private void addGauge(String name, ToDoubleFunction<GroupProgress> value) {
+    gauges.add(new GroupGauge(MultiGauge.builder(name).register(loop.getMeterRegistry()), value));
+  }
+
+  private List<Problem> findProblems() {
+    return progressByGroup.entrySet().stream()
+        .filter(entry -> entry.getValue().isFallingBehind())
+        .map(
+            entry ->
+                Problem.newBuilder()
+                    .setDescription(
+                        "Consumer group "
+                            + entry.getKey()
+                            + " is "
+                            + entry.getValue().getLagMs() / 1000
+                            + " s behind, and its lag is growing.")
+                    .setRemedy(
+                        "Restart its blocked members, or add members. `raftgraph group describe "
+                            + entry.getKey()
+                            + "` names the owners.")
+                    .build())
+        .toList();
+  }
+
+  private void sampleGroups() {
+    if (isSampling) {
+      return;
+    }
+    int metadataShard = loop.getTopology().getMetadataShard();
+    isSampling = true;
+    if (loop.getTopology().getLeader(metadataShard) == loop.getNodeId()) {
+      StreamCalls.callLeader(
+          loop,
+          metadataShard,
+          StreamCalls.LIST_GROUPS,
+          _ -> {},
+          reply -> sampleListedGroups(reply.readMessage(ListGroupsResponse.parser())),
+          _ -> sampleListedGroups(ListGroupsResponse.getDefaultInstance()));
+    } else {
+      sampleListedGroups(ListGroupsResponse.getDefaultInstance());
+    }
+  }
+
+  private void sampleListedGroups(ListGroupsResponse listing) {
+    List<String> groups =
+        listing.getGroupsList().stream().map(ListGroupsResponse.Group::getGroup).toList();
+    progressByGroup.keySet().retainAll(Set.copyOf(groups));
+    sampleNextGroup(groups.iterator());
+  }
+
+  /** Describes one group at a time, because each description reads every shard. */
+  private void sampleNextGroup(Iterator<String> groups) {
+    if (!groups.hasNext()) {
+      isSampling = false;
+      gauges.forEach(this::updateGauge);
+      return;
+    }
+    String group = groups.next();
+    GroupDescription.describeGroup(
+        loop,
+        group,
+        description -> {
+          recordSample(description);
+          sampleNextGroup(groups);
+        },
+        _ -> {
+          progressByGroup.remove(group);
+          sampleNextGroup(groups);
+        });
+  }
+
+  private void recordSample(DescribeGroupResponse description) {
+    String group = description.getGroup();
+    GroupProgress progress =
+        progressByGroup.computeIfAbsent(group, _ -> new GroupProgress(processingTimeout));
+    progress.addSample(description, loop.getNowNs());
+    for (String member : progress.findStalledMembers(loop.getNowNs())) {
+      LOG.warn(
+          "group {}: removing member {}, whose acknowledgements are overdue by {}",
+          group,
+          member,
+          StreamSettings.PROCESSING_TIMEOUT.key());
+      // After a failure, the next sample repeats the call.
+      StreamCalls.callLeader(
+          loop,
+          loop.getTopology().getMetadataShard(),
+          StreamCalls.LEAVE_GROUP,
+          output -> output.writeString(group).writeString(member),
+          _ -> {},
+          _ -> {});
+    }
+  }
+
+  private void updateGauge(GroupGauge gauge) {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    progressByGroup.forEach(
+        (group, progress) ->
+            rows.add(
+                MultiGauge.Row.of(Tags.of("group", group), gauge.value().applyAsDouble(progress))));
+    gauge.gauge().register(rows, true);
+  }
+}
