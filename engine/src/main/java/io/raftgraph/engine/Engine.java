@@ -72,7 +72,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop, clock);
       Verification.install(loop);
       MembershipService.install(loop);
-      StreamService.install(loop);
+      StreamService.install(loop, clock);
     }
     replicas.start(isNewCluster);
   }

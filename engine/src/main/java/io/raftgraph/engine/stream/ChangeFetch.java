@@ -57,6 +57,8 @@ final class ChangeFetch implements HistoryScheduler.Read {
       }
     } catch (RaftGraphException e) {
       caller.fail(e.getDetail());
+    } catch (RuntimeException e) {
+      caller.redirect(StreamErrors.recordScanFailure(replica.getLoop(), replica.getShard(), e));
     }
   }
 

@@ -55,9 +55,7 @@ final class GroupCoordinator {
   }
 
   static void install(EngineLoop loop) {
-    if (!loop.equals(loop.getNode().getControlLoop())) {
-      return;
-    }
+
     GroupCoordinator coordinator = new GroupCoordinator(loop);
     LeaderCommand.register(loop, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
     LeaderCommand.register(
@@ -82,7 +80,6 @@ final class GroupCoordinator {
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
         coordinator::expireSessions);
-    GroupMonitor.install(loop);
   }
 
   /** Replies nothing if the caller must repeat the request with the tokens of a new group. */

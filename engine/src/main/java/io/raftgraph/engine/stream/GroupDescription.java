@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.store.Slice;
@@ -19,6 +20,7 @@ final class GroupDescription {
       new FetchOptions(ChangeFilter.ALL, Long.MAX_VALUE, 1, "", 0, false);
 
   private final EngineLoop loop;
+  private final ClusterClock clock;
   private final String group;
   private final long retentionMs;
   private final DescribeGroupResponse.Builder response = DescribeGroupResponse.newBuilder();
@@ -26,10 +28,12 @@ final class GroupDescription {
 
   private GroupDescription(
       EngineLoop loop,
+      ClusterClock clock,
       String group,
       Consumer<DescribeGroupResponse> onDone,
       Consumer<ErrorDetail> onFailure) {
     this.loop = loop;
+    this.clock = clock;
     this.group = group;
     this.retentionMs = loop.getServices().get(RetentionPolicies.class).getPolicy().getTimeMs();
     this.counter =
@@ -39,6 +43,7 @@ final class GroupDescription {
 
   static void describeGroup(
       EngineLoop loop,
+      ClusterClock clock,
       String group,
       Consumer<DescribeGroupResponse> onDone,
       Consumer<ErrorDetail> onFailure) {
@@ -46,7 +51,7 @@ final class GroupDescription {
         loop,
         StreamCalls.GET_GROUP,
         group,
-        new GroupDescription(loop, group, onDone, onFailure)::describeShards,
+        new GroupDescription(loop, clock, group, onDone, onFailure)::describeShards,
         onFailure);
   }
 
@@ -131,7 +136,7 @@ final class GroupDescription {
       WireReader input = new WireReader(items.array(), items.offset(), items.length());
       input.readVarint();
       long commitTimeMs = input.readMessage(Change.parser()).getCommitTimeMs();
-      row.setLagMs(Math.max(0, loop.getWallTimeMs() - commitTimeMs));
+      row.setLagMs(Math.max(0, clock.getTimeMs() - commitTimeMs));
     }
     row.setExpiresInMs(Math.max(0, retentionMs - row.getLagMs()));
   }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -32,13 +33,15 @@ final class GroupEndpoints {
   private static final byte[] EMPTY_RESPONSE = new byte[0];
 
   private final EngineLoop loop;
+  private final ClusterClock clock;
 
-  private GroupEndpoints(EngineLoop loop) {
+  private GroupEndpoints(EngineLoop loop, ClusterClock clock) {
     this.loop = loop;
+    this.clock = clock;
   }
 
-  static void install(EngineLoop loop) {
-    GroupEndpoints groups = new GroupEndpoints(loop);
+  static void install(EngineLoop loop, ClusterClock clock) {
+    GroupEndpoints groups = new GroupEndpoints(loop, clock);
     Endpoints endpoints = loop.getEndpoints();
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
@@ -125,7 +128,8 @@ final class GroupEndpoints {
   }
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {
-    GroupDescription.describeGroup(loop, request.getGroup(), context::respond, context::fail);
+    GroupDescription.describeGroup(
+        loop, clock, request.getGroup(), context::respond, context::fail);
   }
 
   private void resetGroup(ResetGroupRequest request, RequestContext context) {

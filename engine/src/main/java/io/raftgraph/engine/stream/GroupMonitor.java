@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
@@ -32,21 +33,24 @@ final class GroupMonitor {
   private record GroupGauge(MultiGauge gauge, ToDoubleFunction<GroupProgress> value) {}
 
   private final EngineLoop loop;
+  private final ClusterClock clock;
   private final Duration processingTimeout;
   private final List<GroupGauge> gauges = new ArrayList<>();
   private final Map<String, GroupProgress> progressByGroup = new TreeMap<>();
   private boolean isSampling;
 
-  private GroupMonitor(EngineLoop loop) {
+  private GroupMonitor(EngineLoop loop, ClusterClock clock) {
     this.loop = loop;
+    this.clock = clock;
     this.processingTimeout = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT);
   }
 
-  static void install(EngineLoop loop) {
-    GroupMonitor monitor = new GroupMonitor(loop);
+  static void install(EngineLoop loop, ClusterClock clock) {
+    GroupMonitor monitor = new GroupMonitor(loop, clock);
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
     monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
     monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
+    loop.getNode().addProblemSource(monitor::findProblems);
     loop.scheduleRepeating(
         Math.clamp(
             monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
@@ -115,6 +119,7 @@ final class GroupMonitor {
     String group = groups.next();
     GroupDescription.describeGroup(
         loop,
+        clock,
         group,
         description -> {
           recordSample(description);

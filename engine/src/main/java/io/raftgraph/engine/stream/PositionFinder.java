@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -12,7 +13,6 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
@@ -25,7 +25,7 @@ final class PositionFinder {
 
   private PositionFinder() {}
 
-  static void install(EngineLoop loop) {
+  static void install(EngineLoop loop, ClusterClock clock) {
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.registerCallHandler(
         StreamCalls.FIND_LATEST,
@@ -39,7 +39,9 @@ final class PositionFinder {
             getEarliest(replica).writeTo(caller.reply());
           }
         });
-    replicas.registerCallHandler(StreamCalls.FIND_TIME, PositionFinder::handleFindTime);
+    replicas.registerCallHandler(
+        StreamCalls.FIND_TIME,
+        (replica, caller, input) -> handleFindTime(replica, caller, input.readLong(), clock));
   }
 
   /**
@@ -70,9 +72,9 @@ final class PositionFinder {
         replica.getState().getNextSequence() - 1);
   }
 
-  private static void handleFindTime(Replica replica, Caller caller, WireReader input) {
-    long timeMs = input.readLong();
-    if (timeMs > replica.getLoop().getWallTimeMs() + MAX_FUTURE_TIME_MS) {
+  private static void handleFindTime(
+      Replica replica, Caller caller, long timeMs, ClusterClock clock) {
+    if (timeMs > clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");

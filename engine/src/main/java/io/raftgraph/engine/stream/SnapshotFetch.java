@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphView;
@@ -17,19 +18,17 @@ import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One fetch of snapshot rows on a replica. A reply without rows whose position has left the
  * snapshot marks the snapshot's end.
  */
 final class SnapshotFetch implements HistoryScheduler.Read {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
 
   /** What a row that the filter drops counts against the budget. */
   private static final int SKIPPED_ROW_BYTES = 32;
 
+  private final EngineLoop loop;
   private final Caller caller;
   private final FetchOptions options;
   private final SnapshotCursor start;
@@ -38,7 +37,8 @@ final class SnapshotFetch implements HistoryScheduler.Read {
   private final WireWriter output = new WireWriter();
   private ResumeToken position;
 
-  private SnapshotFetch(Caller caller, FetchRequest request, SnapshotView view) {
+  private SnapshotFetch(EngineLoop loop, Caller caller, FetchRequest request, SnapshotView view) {
+    this.loop = loop;
     this.caller = caller;
     this.options = request.options();
     this.position = request.position();
@@ -68,7 +68,7 @@ final class SnapshotFetch implements HistoryScheduler.Read {
         return;
       }
       history.checkCapacity();
-      history.submitRead(new SnapshotFetch(caller, request, view));
+      history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
       return;
     }
     String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
@@ -127,13 +127,7 @@ final class SnapshotFetch implements HistoryScheduler.Read {
     } else if (failure instanceof RaftGraphException refusal) {
       caller.fail(refusal.getDetail());
     } else {
-      LOG.warn(
-          "shard {}: a stream cannot read the snapshot at index {}",
-          position.shard(),
-          position.index(),
-          failure);
-      caller.redirect(
-          StreamErrors.createUnavailableError(position.shard(), "can read the snapshot of token"));
+      caller.redirect(StreamErrors.recordScanFailure(loop, position.shard(), failure));
     }
   }
 

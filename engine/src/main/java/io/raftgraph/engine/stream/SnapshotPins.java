@@ -32,17 +32,17 @@ final class SnapshotPins {
   private final long leaseMs;
   private final long maxTimeMs;
 
-  private SnapshotPins(EngineLoop loop, SnapshotViews views) {
-    this.clock = loop.getServices().get(ClusterClock.class);
+  private SnapshotPins(EngineLoop loop, ClusterClock clock, SnapshotViews views) {
+    this.clock = clock;
     this.views = views;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
   }
 
-  static void install(EngineLoop loop) {
+  static void install(EngineLoop loop, ClusterClock clock) {
     SnapshotViews views = new SnapshotViews();
     loop.getServices().add(SnapshotViews.class, views);
-    SnapshotPins pins = new SnapshotPins(loop, views);
+    SnapshotPins pins = new SnapshotPins(loop, clock, views);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(views);
     LeaderCommand.register(

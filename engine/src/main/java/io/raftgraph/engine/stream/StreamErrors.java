@@ -1,5 +1,6 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -86,6 +87,14 @@ final class StreamErrors {
     return Errors.createDetail(
         ErrorCode.UNAVAILABLE,
         "no reachable replica of shard " + shard + " " + reason + "; retry on another node");
+  }
+
+  /**
+   * Reports {@code cause} in {@code status}. The error ends the stream if no other replica serves
+   * it.
+   */
+  static ErrorDetail recordScanFailure(EngineLoop loop, int shard, Exception cause) {
+    return loop.getNode().getFailures().recordFailure("a stream of shard " + shard, cause);
   }
 
   static ErrorDetail createFencedError(int shard, long epoch) {

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Services;
 import io.raftgraph.graph.store.Slice;
@@ -55,7 +56,7 @@ public final class StreamService {
   }
 
   /** Installs streams and consumer groups on {@code loop}. Loops are installed in index order. */
-  public static void install(EngineLoop loop) {
+  public static void install(EngineLoop loop, ClusterClock clock) {
     Services nodeServices = loop.getNode().getServices();
     if (loop.getIndex() == 0) {
       nodeServices.add(SharedStreamState.class, SharedStreamState.create(loop));
@@ -65,12 +66,16 @@ public final class StreamService {
     loop.getServices().add(StreamService.class, service);
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
     FetchService.install(loop, sharedState);
-    PositionFinder.install(loop);
+
+    PositionFinder.install(loop, clock);
     LostSnapshotCheck.install(loop);
-    SnapshotPins.install(loop);
+    SnapshotPins.install(loop, clock);
     GroupPositions.install(loop);
-    GroupCoordinator.install(loop);
-    GroupEndpoints.install(loop);
+    if (loop.equals(loop.getNode().getControlLoop())) {
+      GroupCoordinator.install(loop);
+      GroupMonitor.install(loop, clock);
+    }
+    GroupEndpoints.install(loop, clock);
   }
 
   /** Returns the encoded {@code ERROR} batch of {@code error}. */

@@ -2,7 +2,6 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,9 @@ final class TailReader {
     LogScanner scanner = new LogScanner(request);
     try {
       tail.getCache().scanEntries(scanner, output);
-    } catch (RaftGraphException _) {
+    } catch (RuntimeException _) {
+      // The fetch that follows reports the error.
+
       return null;
     }
     if (!scanner.isFull()

@@ -1,9 +1,12 @@
 package io.raftgraph.testing.simulation;
 
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -14,6 +17,7 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -303,6 +307,33 @@ class StreamFailureTest {
                 .error
                 .getCode())
         .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
+  void exceptionInAScanFailsOnlyTheStreamAndIsReported() throws ClassNotFoundException {
+    RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
+    for (Machine machine : cluster.getMachines()) {
+      subscribe(machine, From.LATEST);
+    }
+    for (Machine machine : cluster.getMachines()) {
+      // Only the tail cache gets the malformed entry.
+      Replica replica = machine.process.findReplica(0);
+      Object fetchService =
+          replica
+              .getLoop()
+              .getServices()
+              .get(Class.forName("io.raftgraph.engine.stream.FetchService"));
+      Entry entry =
+          new Entry(
+              replica.getAppliedIndex() + 1, replica.getTerm(), Entry.COMMAND, new byte[] {1, -1});
+      ((ReplicaListener) fetchService).onEntryApplied(replica, entry);
+    }
+    runUntil(() -> subscriber.isClosed);
+
+    assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(follower.process.getLoops().getFirst().getNode().listProblems())
+        .anyMatch(problem -> problem.getDescription().contains("a stream of shard 0"));
+    putVertex("later");
   }
 
   @Test

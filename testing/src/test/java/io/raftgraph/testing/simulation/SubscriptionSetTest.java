@@ -110,7 +110,7 @@ class SubscriptionSetTest {
   }
 
   @Test
-  void subscriptionsTakeTurnsOnASlowTransport() {
+  void subscriptionsShareASlowTransportInRoundRobin() {
     writeVertices(0, 10, 10_000);
     transport.writableResponseCount = 0;
     executeCommands(createOpen(1, 0), createOpen(2, 0), createOpen(3, 0));
@@ -144,6 +144,27 @@ class SubscriptionSetTest {
     // At the first rate of 256 KiB/s, the 1.5 MB would take almost 6 s in all.
     scheduler.runFor(2 * SECOND_NS);
     assertThat(getSequences(2)).isEqualTo(getSequences(1));
+  }
+
+  @Test
+  void eachResponseArrivesWithinTheStatedIntervalAndIdleCallsSendFew() {
+    executeCommands(createOpen(1, 0), createOpen(2, 1).setCreditBytes(1));
+    runUntil(() -> !transport.responses.isEmpty());
+    List<Integer> intervalsMs = new ArrayList<>();
+    for (long endNs = scheduler.getNowNs() + 20 * SECOND_NS; scheduler.getNowNs() < endNs; ) {
+      intervalsMs.add(transport.responses.getLast().getNextResponseMs());
+      transport.responses.clear();
+      for (int elapsedMs = 0; transport.responses.isEmpty(); elapsedMs++) {
+        assertThat(elapsedMs).isLessThan(intervalsMs.getLast() + 5);
+        scheduler.runFor(Scheduler.MILLISECOND_NS);
+      }
+    }
+    assertThat(intervalsMs).isSorted().containsOnly(200, 1000);
+    assertThat(Collections.frequency(intervalsMs, 1000)).isBetween(14, 21);
+
+    writeVertices(0, 1, 0);
+    runUntil(() -> !getSequences(1).isEmpty());
+    assertThat(transport.responses.getLast().getNextResponseMs()).isEqualTo(200);
   }
 
   @Test
