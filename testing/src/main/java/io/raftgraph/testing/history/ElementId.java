@@ -2,17 +2,19 @@ package io.raftgraph.testing.history;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.VertexId;
 
 /**
- * A vertex or an edge half of the {@link Workload}, whose edges share one label and key.
+ * A vertex or an edge half.
  *
  * @param owner the vertex whose shard holds the element
  * @param neighbor the other end of an edge half; {@code owner} for a vertex
  */
-record ElementId(Kind kind, VertexId owner, VertexId neighbor) {
+record ElementId(Kind kind, VertexId owner, VertexId neighbor, String label, String key) {
   enum Kind {
     VERTEX,
     OUT_HALF,
@@ -20,11 +22,15 @@ record ElementId(Kind kind, VertexId owner, VertexId neighbor) {
   }
 
   static ElementId ofVertex(VertexId vertex) {
-    return new ElementId(Kind.VERTEX, vertex, vertex);
+    return new ElementId(Kind.VERTEX, vertex, vertex, "", "");
   }
 
-  static ElementId ofOutHalf(VertexId source, VertexId target) {
-    return new ElementId(Kind.OUT_HALF, source, target);
+  static ElementId ofOutHalf(VertexId source, String label, VertexId target, String key) {
+    return new ElementId(Kind.OUT_HALF, source, target, label, key);
+  }
+
+  static ElementId ofOutHalf(Edge edge) {
+    return ofOutHalf(edge.getSource(), edge.getLabel(), edge.getTarget(), edge.getKey());
   }
 
   static ElementId of(Change change) {
@@ -33,18 +39,19 @@ record ElementId(Kind kind, VertexId owner, VertexId neighbor) {
 
   static ElementId of(Change.Operation operation, VertexId vertex, Edge edge) {
     return switch (operation) {
-      case PUT_OUT_EDGE, DELETE_OUT_EDGE -> ofOutHalf(edge.getSource(), edge.getTarget());
-      case PUT_IN_EDGE, DELETE_IN_EDGE ->
-          ofOutHalf(edge.getSource(), edge.getTarget()).getOtherHalf();
+      case PUT_OUT_EDGE, DELETE_OUT_EDGE -> ofOutHalf(edge);
+      case PUT_IN_EDGE, DELETE_IN_EDGE -> ofOutHalf(edge).getOtherHalf();
       default -> ofVertex(vertex);
     };
   }
 
   static ElementId of(Mutation mutation) {
     VertexId owner = Mutations.getDecidingVertex(mutation);
+    PutEdge put = mutation.getPutEdge();
+    DeleteEdge delete = mutation.getDeleteEdge();
     return switch (mutation.getKindCase()) {
-      case PUT_EDGE -> ofOutHalf(owner, mutation.getPutEdge().getTarget());
-      case DELETE_EDGE -> ofOutHalf(owner, mutation.getDeleteEdge().getTarget());
+      case PUT_EDGE -> ofOutHalf(owner, put.getLabel(), put.getTarget(), put.getKey());
+      case DELETE_EDGE -> ofOutHalf(owner, delete.getLabel(), delete.getTarget(), delete.getKey());
       default -> ofVertex(owner);
     };
   }
@@ -53,7 +60,9 @@ record ElementId(Kind kind, VertexId owner, VertexId neighbor) {
     return new ElementId(
         kind == Kind.OUT_HALF ? Kind.IN_HALF : Kind.OUT_HALF,
         /* owner= */ neighbor,
-        /* neighbor= */ owner);
+        /* neighbor= */ owner,
+        label,
+        key);
   }
 
   @Override
@@ -61,7 +70,9 @@ record ElementId(Kind kind, VertexId owner, VertexId neighbor) {
     return kind
         + "("
         + owner.getKey()
-        + (kind == Kind.VERTEX ? "" : ", " + neighbor.getKey())
+        + (kind == Kind.VERTEX
+            ? ""
+            : ", %s, %s/%s, '%s'".formatted(label, neighbor.getLabel(), neighbor.getKey(), key))
         + ")";
   }
 }

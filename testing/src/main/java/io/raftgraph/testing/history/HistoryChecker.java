@@ -4,6 +4,9 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ReplicaDigest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
+import io.raftgraph.protocol.v1.VerifyReplicasResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +26,7 @@ public final class HistoryChecker {
   public static void checkHistory(History history, List<List<Change>> changesByShard) {
     List<Operation> operations = history.getOperations();
     operations.forEach(HistoryChecker::checkErrorCode);
+    operations.forEach(HistoryChecker::checkVerification);
     CommittedLog log = new CommittedLog(changesByShard);
     WriteChecker writes = new WriteChecker(log, operations);
     writes.checkWrites();
@@ -45,6 +49,22 @@ public final class HistoryChecker {
     }
     checks.sort(Comparator.comparingLong(TimedCheck::timeNs));
     checks.forEach(timedCheck -> timedCheck.check().run());
+  }
+
+  private static void checkVerification(Operation operation) {
+    if (operation.result() instanceof VerifyEdgesResponse response
+        && response.getMismatchesCount() > 0) {
+      throw new PromiseViolation("P8", "the halves of edges differ:", operation);
+    }
+    if (operation.result() instanceof VerifyReplicasResponse response
+        && response.getReplicasList().stream()
+                .map(ReplicaDigest::getDigest)
+                .filter(digest -> !digest.isEmpty())
+                .distinct()
+                .count()
+            > 1) {
+      throw new PromiseViolation("P7", "replicas differ:", operation);
+    }
   }
 
   private static void checkErrorCode(Operation operation) {

@@ -2,29 +2,32 @@ package io.raftgraph.testing.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Message;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Consistency;
-import io.raftgraph.protocol.v1.Direction;
-import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.ShardRead;
+import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
-import io.raftgraph.protocol.v1.Vertex;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +46,15 @@ final class LinearizabilityChecker {
   private final EdgeChecker edges;
   private final Map<String, Map<Integer, Long>> sequencesByBookmark = new HashMap<>();
 
-  /** What a read must include: all that was committed before a time, and a bookmark's writes. */
-  private record Requirement(Operation operation, String promise, long sinceNs, String bookmark) {}
+  /** The last edge before the page that a token starts. */
+  private final Map<String, StepSelection.Half> pageStartsByToken = new HashMap<>();
+
+  /**
+   * What a read must include: all that was committed before a time per shard, and a bookmark's
+   * writes.
+   */
+  private record Requirement(
+      Operation operation, String promise, IntToLongFunction sinceNs, String bookmark) {}
 
   LinearizabilityChecker(
       CommittedLog log, List<ShardTimeline> timelines, WriteChecker writes, EdgeChecker edges) {
@@ -61,13 +71,24 @@ final class LinearizabilityChecker {
     } else if (operation.result() instanceof GetResponse response) {
       checkGet(operation, (GetRequest) operation.request(), response);
     } else if (operation.result() instanceof TraverseResponse response) {
-      checkEdgeList(operation, (TraverseRequest) operation.request(), response);
+      checkTraversal(operation, (TraverseRequest) operation.request(), response);
+    } else if (operation.result() instanceof FindPathsResponse response) {
+      FindPathsRequest request = (FindPathsRequest) operation.request();
+      long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : Long.MAX_VALUE;
+      createTraversalChecker(
+              createRequirement(
+                  operation,
+                  request.getConsistency(),
+                  maxLagMs,
+                  request.getBookmark(),
+                  response.getShardsList()))
+          .checkPathSearch(request, response);
     }
   }
 
   private void checkWrite(Operation operation, WriteRequest request) {
     Requirement requirement =
-        new Requirement(operation, "P2", writes.getFirstAttempt(request).startNs(), "");
+        new Requirement(operation, "P2", _ -> writes.getFirstAttempt(request).startNs(), "");
     if (operation.hasFailedWith(ErrorCode.CONDITION_FAILED)) {
       PutVertex put = request.getMutations(0).getPutVertex();
       placeRead(
@@ -118,10 +139,12 @@ final class LinearizabilityChecker {
   }
 
   private void checkGet(Operation operation, GetRequest request, GetResponse response) {
+    GetRequest.EdgeId edge = request.getEdge();
     ElementId element =
         request.hasVertex()
             ? ElementId.ofVertex(request.getVertex())
-            : ElementId.ofOutHalf(request.getEdge().getSource(), request.getEdge().getTarget());
+            : ElementId.ofOutHalf(
+                edge.getSource(), edge.getLabel(), edge.getTarget(), edge.getKey());
     long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : Long.MAX_VALUE;
     placeRead(
         createRequirement(
@@ -129,7 +152,7 @@ final class LinearizabilityChecker {
             request.getConsistency(),
             maxLagMs,
             request.getBookmark(),
-            response.getShards(0)),
+            response.getShardsList()),
         element,
         state ->
             state == null
@@ -139,9 +162,8 @@ final class LinearizabilityChecker {
                     && hasContent(state, response.getPropertiesList(), response.getTimestampMs()));
   }
 
-  private void checkEdgeList(
+  private void checkTraversal(
       Operation operation, TraverseRequest request, TraverseResponse response) {
-    boolean isOut = request.getSteps(0).getDirection() == Direction.OUT;
     long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : Long.MAX_VALUE;
     Requirement requirement =
         createRequirement(
@@ -149,37 +171,82 @@ final class LinearizabilityChecker {
             request.getConsistency(),
             maxLagMs,
             request.getBookmark(),
-            response.getShards(0));
-    Map<VertexId, Edge> edgesByNeighbor = new HashMap<>();
-    for (Edge edge : response.getEdgesList()) {
-      edgesByNeighbor.put(isOut ? edge.getTarget() : edge.getSource(), edge);
-    }
-    boolean returnsEdges = request.getResult() == TraverseRequest.Result.EDGES;
-    for (Vertex neighbor : returnsEdges ? List.<Vertex>of() : response.getVerticesList()) {
-      edgesByNeighbor.put(
-          Elements.createVertexId(neighbor.getLabel(), neighbor.getKey()),
-          Edge.getDefaultInstance());
-    }
-    int explainedCount = 0;
-    for (ElementId element : log.getElementsOf(request.getStart(0))) {
-      if (element.kind() == (isOut ? ElementId.Kind.OUT_HALF : ElementId.Kind.IN_HALF)) {
-        Edge edge = edgesByNeighbor.get(element.neighbor());
-        explainedCount += edge == null ? 0 : 1;
-        placeRead(
-            requirement,
-            element,
-            state ->
-                state == null
-                    ? edge == null
-                    : edge != null
-                        && (!returnsEdges
-                            || hasContent(state, edge.getPropertiesList(), edge.getTimestampMs())));
+            response.getShardsList());
+    TraversalChecker checker = createTraversalChecker(requirement);
+    if (request.getPageSize() > 0) {
+      List<StepSelection.Half> page =
+          checker.checkPage(request, response, pageStartsByToken.get(request.getPageToken()));
+      if (response.hasNextPageToken()) {
+        pageStartsByToken.put(response.getNextPageToken(), page.getLast());
       }
+      return;
     }
-    if (explainedCount != response.getEdgesCount() + response.getVerticesCount()
-        || response.getTruncated()) {
-      throw new PromiseViolation("P11", "unknown, repeated or truncated edges in", operation);
+    checker.checkTraversal(request, response);
+    if (readsWholeEdgeList(request) && !response.getTruncated()) {
+      placeEdgeList(requirement, request, response);
     }
+  }
+
+  private TraversalChecker createTraversalChecker(Requirement requirement) {
+    Operation operation = requirement.operation();
+    return new TraversalChecker(
+        operation,
+        requirement.promise(),
+        new ReadWindow(
+            log,
+            shard -> getLowestSequence(requirement, shard),
+            shard -> timelines.get(shard).getHighestSequence(operation.endNs())));
+  }
+
+  private static boolean readsWholeEdgeList(TraverseRequest request) {
+    Step step = request.getSteps(0);
+    return request.getStartCount() == 1
+        && request.getStepsCount() == 1
+        && !request.getExcludeStart()
+        && (request.getResult() == TraverseRequest.Result.EDGES
+            || request.getResult() == TraverseRequest.Result.VERTICES)
+        && !(step.hasFromMs() || step.hasToMs() || step.hasEdgeFilter() || step.hasVertexFilter());
+  }
+
+  /** Places the read at the lowest sequence at which the whole list had the returned content. */
+  private void placeEdgeList(
+      Requirement requirement, TraverseRequest request, TraverseResponse response) {
+    boolean returnsEdges = request.getResult() == TraverseRequest.Result.EDGES;
+    Set<Message> returned = new HashSet<>();
+    response
+        .getEdgesList()
+        .forEach(edge -> returned.add(edge.toBuilder().clearProperties().build()));
+    response
+        .getVerticesList()
+        .forEach(
+            vertex -> returned.add(Elements.createVertexId(vertex.getLabel(), vertex.getKey())));
+    List<ElementId> halves =
+        log.getElementsOf(request.getStart(0)).stream()
+            .filter(element -> StepSelection.matchesIdentity(element, request.getSteps(0)))
+            .toList();
+    int shard = log.getShard(ElementId.ofVertex(request.getStart(0)));
+    for (long sequence = getLowestSequence(requirement, shard); sequence != Long.MAX_VALUE; ) {
+      Set<Message> expected = new HashSet<>();
+      long nextSequence = Long.MAX_VALUE;
+      for (ElementId half : halves) {
+        Change state = log.getState(half, sequence);
+        if (state != null) {
+          expected.add(returnsEdges ? state.getEdge() : half.neighbor());
+        }
+        nextSequence =
+            Math.min(
+                nextSequence,
+                Objects.requireNonNullElse(
+                    log.getTimeline(half).higherKey(sequence), Long.MAX_VALUE));
+      }
+      if (expected.equals(returned)
+          && timelines.get(shard).observeSequence(sequence, requirement.operation().endNs())) {
+        return;
+      }
+      sequence = nextSequence;
+    }
+    throw new PromiseViolation(
+        requirement.promise(), "no instant explains the edge list of", requirement.operation());
   }
 
   static boolean hasContent(Change state, List<Property> properties, long timestampMs) {
@@ -192,20 +259,25 @@ final class LinearizabilityChecker {
       Consistency consistency,
       long maxLagMs,
       String bookmark,
-      ShardRead read) {
+      List<ShardRead> reads) {
     if (consistency == Consistency.LEADER) {
-      return new Requirement(operation, "P2", operation.startNs(), bookmark);
+      return new Requirement(operation, "P2", _ -> operation.startNs(), bookmark);
     }
-    if (read.getLagMs() > maxLagMs) {
-      throw new PromiseViolation("P3", "lag_ms exceeds max_lag_ms in", operation);
+    Map<Integer, Long> sinceNsByShard = new HashMap<>();
+    for (ShardRead read : reads) {
+      if (read.getLagMs() > maxLagMs) {
+        throw new PromiseViolation("P3", "lag_ms exceeds max_lag_ms in", operation);
+      }
+      long lagNs = TimeUnit.MILLISECONDS.toNanos(Math.min(read.getLagMs(), Integer.MAX_VALUE));
+      sinceNsByShard.put(read.getShard(), operation.startNs() - lagNs);
     }
-    long lagNs = TimeUnit.MILLISECONDS.toNanos(Math.min(read.getLagMs(), Integer.MAX_VALUE));
-    return new Requirement(operation, "P3", operation.startNs() - lagNs, bookmark);
+    return new Requirement(
+        operation, "P3", shard -> sinceNsByShard.getOrDefault(shard, Long.MIN_VALUE + 1), bookmark);
   }
 
   private long getLowestSequence(Requirement requirement, int shard) {
     return Math.max(
-        timelines.get(shard).getCommittedSequence(requirement.sinceNs()),
+        timelines.get(shard).getCommittedSequence(requirement.sinceNs().applyAsLong(shard)),
         sequencesByBookmark.getOrDefault(requirement.bookmark(), Map.of()).getOrDefault(shard, 0L));
   }
 

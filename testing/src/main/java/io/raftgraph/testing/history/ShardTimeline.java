@@ -32,6 +32,20 @@ final class ShardTimeline {
     return requireNonNull(observedSequences.lowerEntry(timeNs)).getValue();
   }
 
+  /** Returns the highest sequence that may have been committed by {@code timeNs}. */
+  long getHighestSequence(long timeNs) {
+    int low = 0;
+    for (int high = earliestTimesNs.length; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (earliestTimesNs[middle] <= timeNs) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /**
    * Records that {@code sequence} was committed by {@code timeNs}. Times must not decrease.
    *

@@ -8,7 +8,9 @@ import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates random writes and reads of a few contended elements, for an empty cluster. Thread-safe.
@@ -29,7 +32,11 @@ public final class Workload {
   public static final String WRITER_PROPERTY = "writer";
   static final String COUNT_PROPERTY = "count";
 
-  private static final String EDGE_LABEL = "transfer";
+  static final String VERTEX_LABEL = "account";
+  static final String EDGE_LABEL = "transfer";
+
+  /** Every timestamp is below this, and so exceeds any TTL, or is in the future. */
+  static final int OLD_TIMESTAMP_LIMIT_MS = 8;
 
   /** Enough for compressed entries and for mirror batches that wait. */
   private static final int BULK_MUTATION_COUNT = 32;
@@ -40,12 +47,13 @@ public final class Workload {
   private final Map<VertexId, Long> observedVersions = new HashMap<>();
   private String bookmark = "";
   private int writeCount;
+  private @Nullable EvolvingRequests evolvingRequests;
 
   public Workload(RandomGenerator random, int vertexCount, int timeoutMs) {
     this.random = random;
     this.timeoutMs = timeoutMs;
     for (int i = 0; i < vertexCount; i++) {
-      vertices.add(Elements.createVertexId("account", "a" + i));
+      vertices.add(Elements.createVertexId(VERTEX_LABEL, "a" + i));
     }
   }
 
@@ -53,19 +61,29 @@ public final class Workload {
     return requestId + "/" + mutationIndex;
   }
 
-  /** Returns a {@link WriteRequest}, a {@link GetRequest} or a {@link TraverseRequest}. */
+  /**
+   * Makes half of the requests {@link EvolvingRequests}.
+   *
+   * @param futureTimeMs a time after the end of the run; no TTL may delete an edge with this
+   *     timestamp
+   */
+  public synchronized void addEvolvingRequests(int shardCount, long futureTimeMs) {
+    evolvingRequests = new EvolvingRequests(random, this, shardCount, futureTimeMs);
+  }
+
+  /**
+   * Returns a {@link WriteRequest}, a {@link GetRequest}, a {@link TraverseRequest}, or one of
+   * {@link #addEvolvingRequests}.
+   */
   public synchronized Message createRequest() {
+    if (evolvingRequests != null && random.nextBoolean()) {
+      return evolvingRequests.createRequest();
+    }
     int choice = random.nextInt(10);
     if (choice < 5) {
       return createWrite();
     }
-    GetRequest.Builder get = GetRequest.newBuilder().setTimeoutMs(timeoutMs);
-    if (random.nextBoolean()) {
-      get.setConsistency(Consistency.FOLLOWER).setBookmark(random.nextInt(3) == 0 ? bookmark : "");
-      if (random.nextInt(3) == 0) {
-        get.setMaxLagMs(random.nextInt(1, 500));
-      }
-    }
+    GetRequest.Builder get = createReadOptions();
     if (choice < 7) {
       TraverseRequest traversal =
           createTraversal(get, pickVertex(), random.nextBoolean() ? Direction.OUT : Direction.IN);
@@ -80,6 +98,9 @@ public final class Workload {
 
   /** Learns versions and bookmarks for later requests from a completed operation. */
   public synchronized void observeOperation(Operation operation) {
+    if (evolvingRequests != null) {
+      evolvingRequests.observeOperation(operation);
+    }
     if (operation.result() instanceof WriteResponse response) {
       bookmark = response.getBookmark();
     } else if (operation.result() instanceof GetResponse response
@@ -90,13 +111,13 @@ public final class Workload {
 
   /** Returns a put of each vertex. */
   public synchronized List<Message> createWritesOfAllVertices() {
-    List<Message> requests = new ArrayList<>();
-    for (VertexId vertex : vertices) {
-      WriteRequest.Builder write = beginWrite();
-      addPutVertex(write, vertex);
-      requests.add(write.build());
-    }
-    return requests;
+    return vertices.stream().map(this::createPutVertex).toList();
+  }
+
+  public synchronized Message createPutVertex(VertexId vertex) {
+    WriteRequest.Builder write = beginWrite();
+    addPutVertex(write, vertex);
+    return write.build();
   }
 
   /** Returns reads that together cover every vertex and both halves of every edge. */
@@ -110,6 +131,18 @@ public final class Workload {
       requests.add(createTraversal(get, vertex, Direction.IN));
     }
     return requests;
+  }
+
+  /** Returns a request that has only a consistency, a bookmark, a maximum lag and a timeout. */
+  GetRequest.Builder createReadOptions() {
+    GetRequest.Builder get = GetRequest.newBuilder().setTimeoutMs(timeoutMs);
+    if (random.nextBoolean()) {
+      get.setConsistency(Consistency.FOLLOWER).setBookmark(random.nextInt(3) == 0 ? bookmark : "");
+      if (random.nextInt(3) == 0) {
+        get.setMaxLagMs(random.nextInt(1, 500));
+      }
+    }
+    return get;
   }
 
   private WriteRequest createWrite() {
@@ -132,7 +165,7 @@ public final class Workload {
     return write.build();
   }
 
-  private WriteRequest.Builder beginWrite() {
+  WriteRequest.Builder beginWrite() {
     return WriteRequest.newBuilder().setRequestId("w" + ++writeCount).setTimeoutMs(timeoutMs);
   }
 
@@ -143,17 +176,20 @@ public final class Workload {
     } else if (choice < 5) {
       write.addMutations(Mutations.deleteEdge(vertex, EDGE_LABEL, pickVertex(), ""));
     } else {
-      List<Property> properties = createProperties(write);
-      write
-          .addMutationsBuilder()
-          .getPutEdgeBuilder()
-          .setSource(vertex)
-          .setLabel(EDGE_LABEL)
-          .setTarget(pickVertex())
-          .setTimestampMs(random.nextInt(8))
-          .addAllProperties(properties)
-          .addIncrements(Elements.createProperty(COUNT_PROPERTY, 1L));
+      addPutEdge(
+          write,
+          PutEdge.newBuilder()
+              .setSource(vertex)
+              .setLabel(EDGE_LABEL)
+              .setTarget(pickVertex())
+              .setTimestampMs(random.nextInt(OLD_TIMESTAMP_LIMIT_MS)));
     }
+  }
+
+  void addPutEdge(WriteRequest.Builder write, PutEdge.Builder put) {
+    put.addAllProperties(createProperties(write))
+        .addIncrements(Elements.createProperty(COUNT_PROPERTY, 1L));
+    write.addMutationsBuilder().setPutEdge(put);
   }
 
   private PutVertex.Builder addPutVertex(WriteRequest.Builder write, VertexId vertex) {
@@ -169,25 +205,34 @@ public final class Workload {
   private List<Property> createProperties(WriteRequest.Builder write) {
     String writer = formatWriter(write.getRequestId(), write.getMutationsCount());
     int paddingLength = random.nextInt(random.nextInt(20) == 0 ? 600 : 8);
-    return List.of(
-        Elements.createProperty("padding", "x".repeat(paddingLength)),
-        Elements.createProperty(WRITER_PROPERTY, writer));
+    List<Property> properties =
+        new ArrayList<>(
+            evolvingRequests == null ? List.of() : evolvingRequests.createExtraProperties());
+    properties.add(Elements.createProperty("padding", "x".repeat(paddingLength)));
+    properties.add(Elements.createProperty(WRITER_PROPERTY, writer));
+    return properties;
   }
 
   private static TraverseRequest createTraversal(
       GetRequest.Builder options, VertexId start, Direction direction) {
+    return beginTraversal(options)
+        .addStart(start)
+        .setResult(TraverseRequest.Result.EDGES)
+        .addSteps(Step.newBuilder().setDirection(direction))
+        .build();
+  }
+
+  static TraverseRequest.Builder beginTraversal(GetRequest.Builder options) {
     TraverseRequest.Builder traversal =
         TraverseRequest.newBuilder()
-            .addStart(start)
-            .setResult(TraverseRequest.Result.EDGES)
             .setConsistency(options.getConsistency())
             .setBookmark(options.getBookmark())
             .setTimeoutMs(options.getTimeoutMs());
-    traversal.addStepsBuilder().setDirection(direction);
+
     if (options.hasMaxLagMs()) {
       traversal.setMaxLagMs(options.getMaxLagMs());
     }
-    return traversal.build();
+    return traversal;
   }
 
   /**
@@ -200,7 +245,7 @@ public final class Workload {
     return traversal.build();
   }
 
-  private VertexId pickVertex() {
+  VertexId pickVertex() {
     return vertices.get(random.nextInt(vertices.size()));
   }
 }

@@ -3,6 +3,8 @@ package io.raftgraph.testing.history;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Property;
@@ -11,10 +13,12 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,8 @@ final class WriteChecker {
   /** The highest version that a delete of each element has reported. */
   private final Map<ElementId, Long> lastDeleteVersions = new HashMap<>();
 
+  private final Set<String> labelsWithTtl = new HashSet<>();
+
   WriteChecker(CommittedLog log, List<Operation> operations) {
     this.log = log;
     for (Operation operation : operations) {
@@ -40,6 +46,10 @@ final class WriteChecker {
         attemptsByRequestId
             .computeIfAbsent(request.getRequestId(), _ -> new ArrayList<>())
             .add(operation);
+      } else if (operation.request() instanceof EdgeTtl ttl
+          && ttl.getTtlMs() > 0
+          && !operation.hasFailedWith(ErrorCode.CONDITION_FAILED)) {
+        labelsWithTtl.add(ttl.getLabel());
       }
     }
   }
@@ -181,6 +191,10 @@ final class WriteChecker {
         hasCause =
             precedesDeleteOfOwner(element, change)
                 || precedesDeleteOfOwner(element.getOtherHalf(), change);
+      } else if (change.getCause() == Change.Cause.EXPIRY) {
+        hasCause =
+            labelsWithTtl.contains(element.label())
+                && change.getEdge().getTimestampMs() < Workload.OLD_TIMESTAMP_LIMIT_MS;
       } else {
         hasCause = remainingDeleteCount-- > 0;
       }
@@ -213,7 +227,7 @@ final class WriteChecker {
     return getProperty(properties, Workload.COUNT_PROPERTY).getIntegerValue();
   }
 
-  private static Property getProperty(PropertyMap properties, String name) {
+  static Property getProperty(PropertyMap properties, String name) {
     for (Property property : properties.getPropertiesList()) {
       if (property.getName().equals(name)) {
         return property;

@@ -7,10 +7,16 @@ import com.google.protobuf.Parser;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
+import io.raftgraph.protocol.v1.VerifyReplicasRequest;
+import io.raftgraph.protocol.v1.VerifyReplicasResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.history.History;
@@ -89,6 +95,9 @@ final class ClientConnection implements RequestContext {
           case WriteRequest _ -> WriteResponse.parser();
           case GetRequest _ -> GetResponse.parser();
           case TraverseRequest _ -> TraverseResponse.parser();
+          case FindPathsRequest _ -> FindPathsResponse.parser();
+          case VerifyEdgesRequest _ -> VerifyEdgesResponse.parser();
+          case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
           default -> Empty.parser();
         };
     completeRequest(

@@ -2,11 +2,14 @@ package io.raftgraph.testing.simulation;
 
 import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.Operation;
 import io.raftgraph.testing.history.Workload;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Sends the {@link Workload} to random nodes, retries writes, and records every attempt. */
 final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
-  private static final int REQUEST_TIMEOUT_MS = 500;
+  static final int REQUEST_TIMEOUT_MS = 500;
   static final long DEFAULT_THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
   private static final long RETRY_DELAY_NS = 20 * Scheduler.MILLISECOND_NS;
 
@@ -44,6 +47,19 @@ final class Clients {
     running = true;
     for (int i = 0; i < cluster.profile.clientCount(); i++) {
       sendNextRequest();
+    }
+  }
+
+  /** From now on, changes the think time and each machine's CPU time about once per second. */
+  void varyLoad() {
+    if (running) {
+      thinkTimeNs = DEFAULT_THINK_TIME_NS * scheduler.drawElement(List.of(1, 8, 8, 8, 32, 256)) / 8;
+      scheduler.scheduleRandomly(
+          Scheduler.SECOND_NS / (thinkTimeNs < DEFAULT_THINK_TIME_NS ? 4 : 1), this::varyLoad);
+    }
+    for (Machine machine : cluster.getMachines()) {
+      machine.cpuStepNs =
+          running ? scheduler.drawElement(List.of(0, 0, 1, 20)) * Scheduler.MICROSECOND_NS : 0;
     }
   }
 
@@ -122,6 +138,15 @@ final class Clients {
           case WriteResponse response when response.getDuplicate() -> "duplicate";
           default -> "ok";
         };
-    return (operation.request() instanceof WriteRequest ? "write." : "read.") + outcome;
+    String kind =
+        switch (operation.request()) {
+          case WriteRequest _ -> "write";
+          case TraverseRequest traversal when !traversal.getPageToken().isEmpty() ->
+              "read.later_page";
+          case TraverseRequest traversal when traversal.getStepsCount() > 1 -> "read.multi_hop";
+          case GetRequest _, TraverseRequest _ -> "read";
+          default -> operation.request().getDescriptorForType().getName();
+        };
+    return kind + "." + outcome;
   }
 }

@@ -118,6 +118,13 @@ final class Convergence {
     return obstacles;
   }
 
+  static void checkInternalErrors(SimulatedCluster cluster) {
+    if (cluster.internalErrorCount > 0 || sumCounters(cluster, "raftgraph.internal.errors") > 0) {
+      throw new PromiseViolation(
+          "errors", "an exception ended a request or a task; --log INFO shows it");
+    }
+  }
+
   /** Compares the graphs of each shard's replicas. Requires that no obstacle remains. */
   static void checkDigests(SimulatedCluster cluster) {
     Topology topology = cluster.findNewestTopology().orElseThrow();

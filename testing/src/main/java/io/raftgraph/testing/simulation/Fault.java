@@ -18,6 +18,11 @@ enum Fault {
   PAUSE,
   /** The wall clock jumps in either direction. */
   CLOCK_JUMP,
+  /** The wall clocks of a majority or of all nodes are wrong by up to a year, for some seconds. */
+  MAJORITY_CLOCK_JUMP,
+  SLOW_CPU,
+  /** All traffic of one node is delayed. */
+  SLOW_NETWORK,
   ISOLATION,
   /** Random pairs of nodes lose their link. */
   PARTIAL_PARTITION,

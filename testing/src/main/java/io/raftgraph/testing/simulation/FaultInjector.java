@@ -1,9 +1,12 @@
 package io.raftgraph.testing.simulation;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -12,8 +15,31 @@ final class FaultInjector {
   private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
   static final int MAX_ADDED_NODES = 2;
 
-  /** Below the deduplication window, which is defined by cluster time. */
+  /** Bounds the offsets that are never corrected, which cluster time may follow. */
   private static final long MAX_CLOCK_OFFSET_MS = 60_000;
+
+  private static final List<Duration> TEMPORARY_CLOCK_ERRORS =
+      List.of(Duration.ofMinutes(10), Duration.ofDays(2), Duration.ofDays(365));
+
+  /** The faults that leave other nodes healthy. A full disk does not: its shards refuse puts. */
+  private static final List<Fault> NODE_FAULTS =
+      List.of(
+          Fault.CRASH,
+          Fault.POWER_LOSS,
+          Fault.FAILED_FSYNC,
+          Fault.SLOW_DISK,
+          Fault.BIT_ROT,
+          Fault.WIPED_DISK,
+          Fault.PAUSE,
+          Fault.CLOCK_JUMP,
+          Fault.MAJORITY_CLOCK_JUMP,
+          Fault.SLOW_CPU,
+          Fault.SLOW_NETWORK,
+          Fault.ISOLATION,
+          Fault.PARTIAL_PARTITION,
+          Fault.ONE_WAY_PARTITION,
+          Fault.CONNECTION_RESET,
+          Fault.GRACEFUL_RESTART);
 
   final DiskDamage damage;
 
@@ -41,6 +67,23 @@ final class FaultInjector {
             startRandomFaults();
           }
         });
+  }
+
+  /** Injects long faults of {@link #NODE_FAULTS} at random times, only into {@code machines}. */
+  void startFaultsOn(List<Machine> machines) {
+    if (healed) {
+      return;
+    }
+    Fault fault = scheduler.drawElement(NODE_FAULTS);
+    Machine machine = scheduler.drawElement(machines);
+    if (injectFault(
+        fault,
+        machine,
+        scheduler.drawDelayNs(MEAN_DURATION_NS * scheduler.drawElement(List.of(1, 10))))) {
+      cluster.coverage.increment("fault.of_minority." + fault);
+    }
+    scheduler.scheduleRandomly(
+        3 * cluster.profile.faultIntervalNs(), () -> startFaultsOn(machines));
   }
 
   /** Ends all faults. A pause, a scheduled crash or a failing fsync may still take effect once. */
@@ -76,6 +119,14 @@ final class FaultInjector {
       }
       case CLOCK_JUMP ->
           machine.wallClockOffsetMs = random.nextLong(-MAX_CLOCK_OFFSET_MS, MAX_CLOCK_OFFSET_MS);
+      case SLOW_CPU -> {
+        machine.extraCpuStepNs = random.nextLong(300 * Scheduler.MICROSECOND_NS);
+        undoAfter(2 * durationNs, () -> machine.extraCpuStepNs = 0);
+      }
+      case SLOW_NETWORK -> {
+        machine.extraNetworkDelayNs = random.nextLong(100 * Scheduler.MILLISECOND_NS);
+        undoAfter(2 * durationNs, () -> machine.extraNetworkDelayNs = 0);
+      }
       case ISOLATION, PARTIAL_PARTITION, ONE_WAY_PARTITION -> cutLinks(fault, machine, durationNs);
       case CONNECTION_RESET -> network.resetConnections(machine);
       case MESSAGE_LOSS -> {
@@ -117,6 +168,7 @@ final class FaultInjector {
 
   private boolean injectConditionalFault(Fault fault, Machine machine, long durationNs) {
     return switch (fault) {
+      case MAJORITY_CLOCK_JUMP -> shiftClocks(machine, 3 * durationNs);
       case BIT_ROT -> damage.flipBit(machine);
       case WIPED_DISK -> damage.wipeDisk(machine, durationNs);
       case ROLLED_BACK_DISK -> damage.restoreBackup(machine, durationNs);
@@ -148,6 +200,32 @@ final class FaultInjector {
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of a process");
     }
+  }
+
+  /**
+   * Shifts all clocks, or all but that of {@code machine}, once the nodes have agreed on a time.
+   */
+  private boolean shiftClocks(Machine machine, long durationNs) {
+    if (!cluster.getProcesses().stream()
+        .allMatch(
+            process ->
+                process
+                    .getLoops()
+                    .getFirst()
+                    .getServices()
+                    .get(ClusterClock.class)
+                    .isConfirmed())) {
+      return false;
+    }
+    long errorMs =
+        scheduler.drawElement(TEMPORARY_CLOCK_ERRORS).toMillis()
+            * (scheduler.drawChance(0.7) ? 1 : -1);
+    for (Machine shifted :
+        scheduler.drawChance(0.5) ? cluster.getMachines() : cluster.getOtherMachines(machine)) {
+      shifted.wallClockOffsetMs = errorMs;
+      undoAfter(durationNs, () -> shifted.wallClockOffsetMs = 0);
+    }
+    return true;
   }
 
   private void cutLinks(Fault fault, Machine machine, long durationNs) {

@@ -4,9 +4,13 @@ import java.util.List;
 
 /** Selects the runs of each seed. */
 enum Focus {
-  /** An ordinary run, and for every tenth seed an override run and an idle run. */
+  /** An ordinary run, and for every tenth seed an override run, an idle run and a minority run. */
   MIXED,
   OVERRIDES,
+  /** An ordinary run with new labels, long edge lists, TTLs and traversals of several hops. */
+  TRAVERSALS,
+  /** A run in which only a minority has faults, and every shard must make progress throughout. */
+  MINORITY,
   /** A run with so few requests that groups become quiescent and nodes idle. */
   IDLE,
   /** An ordinary run in which about half of the faults damage a disk. */
@@ -19,16 +23,22 @@ enum Focus {
   void runSeed(long seed, Coverage coverage) {
     switch (this) {
       case MIXED -> {
-        Simulation.runSeed(seed, coverage, List.of());
+        Simulation.runSeed(seed, coverage, List.of(), Simulation.EVOLVING_PROBABILITY);
         if (seed % SEEDS_PER_EXTRA_RUN == 0) {
           OverrideSimulation.runSeed(seed, coverage);
           Simulation.runIdleSeed(seed, coverage);
+          Simulation.runMinoritySeed(seed, coverage);
         }
       }
+      case TRAVERSALS -> Simulation.runSeed(seed, coverage, List.of(), 1);
+      case MINORITY -> Simulation.runMinoritySeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage);
       case OVERRIDES -> OverrideSimulation.runSeed(seed, coverage);
-      case DISK_DAMAGE -> Simulation.runSeed(seed, coverage, DiskDamage.FAULTS);
-      case MEMBERSHIP -> Simulation.runSeed(seed, coverage, List.of(Fault.MEMBERSHIP_CHANGE));
+      case DISK_DAMAGE ->
+          Simulation.runSeed(seed, coverage, DiskDamage.FAULTS, Simulation.EVOLVING_PROBABILITY);
+      case MEMBERSHIP ->
+          Simulation.runSeed(
+              seed, coverage, List.of(Fault.MEMBERSHIP_CHANGE), Simulation.EVOLVING_PROBABILITY);
     }
   }
 }

@@ -18,6 +18,15 @@ final class Machine {
   long wallClockOffsetMs;
   long diskDelayNs;
 
+  /** The CPU time between two reads of the monotonic clock. */
+  long cpuStepNs;
+
+  /** Added to {@link #cpuStepNs} by a fault. */
+  long extraCpuStepNs;
+
+  /** Added by a fault to the delay of each batch that the node sends or receives. */
+  long extraNetworkDelayNs;
+
   boolean stallsWalSyncs;
   boolean stallsBackgroundTasks;
 

@@ -93,7 +93,7 @@ final class Network {
     }
   }
 
-  void sendBatch(int senderId, int receiverId, byte[] batch) {
+  void sendBatch(int senderId, int receiverId, byte[] batch, long sendDelayNs) {
     for (WireReader reader = new WireReader(batch); reader.hasRemaining(); skipMessage(reader)) {
       sentMessageCounts[senderId]++;
     }
@@ -101,7 +101,11 @@ final class Network {
     if (link.cutCount > 0 || scheduler.drawChance(lossProbability)) {
       return;
     }
-    long delayNs = scheduler.drawDelayNs(cluster.profile.networkDelayNs());
+    long delayNs =
+        scheduler.drawDelayNs(cluster.profile.networkDelayNs())
+            + sendDelayNs
+            + cluster.getMachine(senderId).extraNetworkDelayNs
+            + cluster.getMachine(receiverId).extraNetworkDelayNs;
     if (scheduler.drawChance(delayProbability)) {
       delayNs += scheduler.drawDelayNs(scheduler.drawChance(0.5) ? LONG_DELAY_NS : delayNs);
     } else {

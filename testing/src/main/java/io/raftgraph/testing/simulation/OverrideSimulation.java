@@ -68,6 +68,7 @@ final class OverrideSimulation {
         cluster,
         clients,
         () -> Stream.concat(findUndeliveredOutboxes().stream(), findDifferingMaps()).toList());
+    Convergence.checkInternalErrors(cluster);
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
     OverrideChecker.checkHistories(cluster);

@@ -62,11 +62,12 @@ record Profile(
         Arrays.stream(Fault.values())
             .filter(fault -> fault == Fault.CRASH || scheduler.drawChance(0.4))
             .toList();
+    int shardCount = scheduler.drawChance(0.1) ? random.nextInt(4, 17) : random.nextInt(1, 4);
     return new Profile(
         replicaCount + scheduler.drawElement(List.of(0, 0, 1, 2)),
-        random.nextInt(1, 4),
+        shardCount,
         replicaCount,
-        scheduler.drawChance(0.15) ? 32 : random.nextInt(2, 9),
+        scheduler.drawChance(shardCount > 3 ? 0.6 : 0.15) ? 32 : random.nextInt(2, 9),
         random.nextInt(2, 7),
         scheduler.drawElement(List.of(50, 500, 3000)) * Scheduler.MICROSECOND_NS,
         scheduler.drawElement(List.of(100, 1000, 8000)) * Scheduler.MICROSECOND_NS,

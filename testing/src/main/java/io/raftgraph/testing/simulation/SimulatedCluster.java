@@ -35,6 +35,9 @@ final class SimulatedCluster implements AutoCloseable {
   final Network network;
   final CommitObserver observer;
 
+  /** The unexpected exceptions that the processes survived which have ended since. */
+  long internalErrorCount;
+
   private final List<Machine> machines = new ArrayList<>();
   private final boolean logsEvents = LOG.isInfoEnabled();
 

@@ -57,6 +57,10 @@ final class SimulatedProcess implements Platform {
   private boolean exited;
   private boolean walWriterBusy;
   private int pauseCount;
+  private boolean isRunningAction;
+
+  /** The CPU time of the running action. The process and its output are delayed by it. */
+  private long actionCpuNs;
 
   SimulatedProcess(SimulatedCluster cluster, Machine machine) {
     this.cluster = cluster;
@@ -147,10 +151,16 @@ final class SimulatedProcess implements Platform {
       return;
     }
     cluster.setLogContext(machine);
+    isRunningAction = true;
     try {
       action.run();
     } catch (RuntimeException | Error e) {
       halt(e);
+    }
+    isRunningAction = false;
+    if (actionCpuNs > 0) {
+      pause(actionCpuNs);
+      actionCpuNs = 0;
     }
     if (haltCause != null && !exited) {
       cluster.onHalted(machine, haltCause);
@@ -177,6 +187,7 @@ final class SimulatedProcess implements Platform {
     while (!pendingFrees.isEmpty()) {
       pendingFrees.removeLast().run();
     }
+    cluster.internalErrorCount += (long) meterRegistry.counter("raftgraph.internal.errors").count();
     meterRegistry.forEachMeter(
         meter -> {
           if (meter instanceof Counter counter) {
@@ -192,7 +203,10 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public long getMonotonicTimeNs() {
-    return scheduler.getNowNs() + monotonicOffsetNs;
+    if (isRunningAction) {
+      actionCpuNs += machine.cpuStepNs + machine.extraCpuStepNs;
+    }
+    return scheduler.getNowNs() + monotonicOffsetNs + actionCpuNs;
   }
 
   @Override
@@ -228,7 +242,7 @@ final class SimulatedProcess implements Platform {
   @Override
   public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
     if (isAlive()) {
-      cluster.network.sendBatch(machine.nodeId, nodeId, Arrays.copyOf(batch, length));
+      cluster.network.sendBatch(machine.nodeId, nodeId, Arrays.copyOf(batch, length), actionCpuNs);
     }
   }
 

@@ -5,17 +5,26 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.testing.history.HistoryChecker;
 import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One run: load under faults, a healed phase that must make progress, and the checks. */
 final class Simulation implements AutoCloseable {
   static final long FAULT_PHASE_NS = 12 * Scheduler.SECOND_NS;
 
+  /** The share of runs whose workload has evolving requests, which cost several times as much. */
+  static final double EVOLVING_PROBABILITY = 0.3;
+
   private static final long IDLE_THINK_TIME_NS = 10 * Scheduler.SECOND_NS;
 
   /** By how much the fault phase and the intervals between faults are longer in an idle run. */
   private static final int IDLE_TIME_FACTOR = 8;
+
+  private static final int MAX_CONSUMER_COUNT = 6;
 
   final SimulatedCluster cluster;
   final Clients clients;
@@ -39,19 +48,23 @@ final class Simulation implements AutoCloseable {
 
   private void startConsumers() {
     int shardCount = cluster.profile.shardCount();
-    for (int i = 0; i <= shardCount; i++) {
-      consumers.add(new SimulatedConsumer(cluster, clients.history, i % shardCount));
+    int firstShard =
+        shardCount < MAX_CONSUMER_COUNT ? 0 : cluster.scheduler.getRandom().nextInt(shardCount);
+    for (int i = 0; i < Math.min(shardCount + 1, MAX_CONSUMER_COUNT); i++) {
+      consumers.add(new SimulatedConsumer(cluster, clients.history, (firstShard + i) % shardCount));
     }
   }
 
   /** Runs {@code seed} and returns its {@link Scheduler#getTraceHash}, or throws what it found. */
-  static long runSeed(long seed, Coverage coverage, List<Fault> frequentFaultChoices) {
+  static long runSeed(
+      long seed, Coverage coverage, List<Fault> frequentFaultChoices, double evolvingProbability) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile = Profile.draw(scheduler);
     if (!frequentFaultChoices.isEmpty()) {
       profile = profile.withFrequentFault(scheduler.drawElement(frequentFaultChoices));
     }
     try (Simulation simulation = new Simulation(scheduler, profile, coverage)) {
+      simulation.diversifyLoad(evolvingProbability);
       simulation.faults.startRandomFaults();
       scheduler.runFor(FAULT_PHASE_NS);
       simulation.healAndCheck();
@@ -60,6 +73,48 @@ final class Simulation implements AutoCloseable {
           .filter(entry -> entry.type() == Entry.COMMAND)
           .forEach(entry -> coverage.increment("shard_0.entries.format_" + entry.payload()[0]));
       return scheduler.getTraceHash();
+    }
+  }
+
+  /** Only a minority of the machines has faults, so every shard must make progress throughout. */
+  static void runMinoritySeed(long seed, Coverage coverage) {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
+    Profile profile =
+        Stream.generate(() -> Profile.draw(scheduler))
+            .filter(drawn -> drawn.replicaCount() > 1)
+            .findFirst()
+            .orElseThrow();
+    // MESSAGE_DELAY in the profile would make clients abandon requests.
+    profile = profile.withFaults(profile.faultIntervalNs(), List.of(Fault.CRASH));
+    try (Simulation simulation = new Simulation(scheduler, profile, coverage)) {
+      SimulatedCluster cluster = simulation.cluster;
+      simulation.diversifyLoad(EVOLVING_PROBABILITY);
+      List<Machine> machines = new ArrayList<>(cluster.getMachines());
+      Collections.shuffle(machines, scheduler.getRandom());
+      int faultyCount = profile.replicaCount() / 2;
+      List<Machine> healthyMachines = machines.subList(faultyCount, machines.size());
+      List<ProgressProbe> probes =
+          IntStream.range(0, profile.shardCount())
+              .mapToObj(
+                  shard -> new ProgressProbe(cluster, simulation.clients, healthyMachines, shard))
+              .toList();
+      probes.forEach(ProgressProbe::start);
+      scheduler.runFor(Scheduler.SECOND_NS);
+      simulation.faults.startFaultsOn(machines.subList(0, faultyCount));
+      scheduler.runFor(FAULT_PHASE_NS);
+      probes.forEach(ProgressProbe::stop);
+      simulation.healAndCheck();
+    }
+  }
+
+  private void diversifyLoad(double evolvingProbability) {
+    Scheduler scheduler = cluster.scheduler;
+    if (scheduler.drawChance(evolvingProbability)) {
+      clients.workload.addEvolvingRequests(
+          cluster.profile.shardCount(), scheduler.getTrueTimeMs() + TimeUnit.HOURS.toMillis(1));
+    }
+    if (scheduler.drawChance(0.5)) {
+      clients.varyLoad();
     }
   }
 
@@ -86,6 +141,7 @@ final class Simulation implements AutoCloseable {
       clients.workload.createReadsOfAllElements(consistency).forEach(clients::sendUntilSuccessful);
     }
     Convergence.awaitSettlement(cluster, clients, this::findObstacles);
+    Convergence.checkInternalErrors(cluster);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);

@@ -24,6 +24,12 @@ class SimulationTest {
         .containsKeys(
             "fault.in_idle_cluster",
             "override.accepted",
+            "FindPathsRequest.ok",
+            "VerifyEdgesRequest.ok",
+            "probe.succeeded_within_seconds.1",
+            "raftgraph.expiry.edges",
+            "read.later_page.ok",
+            "read.multi_hop.ok",
             "raft.configuration_changes",
             "raftgraph.checkpoints.recycled.files",
             "raftgraph.repair.backfilled.segments",
@@ -45,9 +51,9 @@ class SimulationTest {
   @Test
   void seedDeterminesRun() {
     for (long seed = 1; seed <= 10; seed++) {
-      assertThat(Simulation.runSeed(seed, new Coverage(), List.of()))
+      assertThat(Simulation.runSeed(seed, new Coverage(), List.of(), 0.5))
           .as("the trace hash of seed %d", seed)
-          .isEqualTo(Simulation.runSeed(seed, new Coverage(), List.of()));
+          .isEqualTo(Simulation.runSeed(seed, new Coverage(), List.of(), 0.5));
     }
   }
 }
