@@ -104,8 +104,10 @@ final class DeletionQueue implements SystemValueListener {
   }
 
   private void startTask(String key) {
-    if (!isClosed) {
-      leader.runOrQuarantine(() -> new DeletionTask(this, leader, key).runStep());
+    if (!isClosed
+        && !Deletions.createGuard(leader)
+            .runStep(() -> new DeletionTask(this, leader, key).runStep())) {
+      onTaskFailed(key);
     }
   }
 }

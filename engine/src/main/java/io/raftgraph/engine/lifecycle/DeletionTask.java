@@ -52,8 +52,8 @@ final class DeletionTask {
       failAttempt();
     } else if (isScanComplete) {
       finishDeletion();
-    } else {
-      leader.runOrQuarantine(this::deleteNextEdges);
+    } else if (!Deletions.createGuard(leader).runStep(this::deleteNextEdges)) {
+      failAttempt();
     }
   }
 

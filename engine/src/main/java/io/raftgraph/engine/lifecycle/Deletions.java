@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestKey;
@@ -45,13 +46,20 @@ public final class Deletions {
     queues.get(leader).awaitCompletion(Deletion.getKeyPrefix(request), deadlineNs, waiter);
   }
 
+  static TaskGuard createGuard(Replica leader) {
+    return new TaskGuard(leader, "a stepwise delete");
+  }
+
   private static void deleteBatch(Replica leader, Caller caller, WireReader request) {
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
     MirrorSender sender = leader.getLoop().getServices().get(Mirrors.class).getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
-    leader.getEvaluator().deleteEdgesAtVersions(request);
+    if (!createGuard(leader)
+        .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(request), caller)) {
+      return;
+    }
     LeaderCalls.awaitCommit(
         leader,
         caller,

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
@@ -122,8 +123,10 @@ final class ExpiredEdgeCount {
 
   private record Page(Replica leader, long term, Caller caller, long nowMs) {
     void runStep(Runnable step) {
-      if (!leader.isLeader() || leader.getTerm() != term || !leader.runOrQuarantine(step)) {
+      if (!leader.isLeader() || leader.getTerm() != term) {
         caller.redirect();
+      } else {
+        new TaskGuard(leader, "a count of expired edges").runStep(step, caller);
       }
     }
 

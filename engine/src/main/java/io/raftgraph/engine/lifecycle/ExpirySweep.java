@@ -5,10 +5,10 @@ import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
-import io.raftgraph.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -28,6 +28,7 @@ final class ExpirySweep {
   private final ExpiryPacer pacer;
   private List<EdgeTtl> lastPassTtls = List.of();
   private long nextPassNs;
+  private int sliceEdgeCount;
   private boolean isClosed;
 
   private ExpirySweep(Replica leader, ClusterClock clock, ExpiryPacer pacer) {
@@ -84,15 +85,16 @@ final class ExpirySweep {
       schedulePoll();
       return;
     }
-    int edgeCount;
-    try {
-      edgeCount = leader.isWritable() ? deleteExpiredEdges(scan) : 0;
-    } catch (CorruptFileException e) {
-      leader.quarantine(e);
+    sliceEdgeCount = 0;
+    if (leader.isWritable()
+        && !new TaskGuard(leader, "the expiry")
+            .runStep(() -> sliceEdgeCount = deleteExpiredEdges(scan))) {
+      lastPassTtls = scan.getTtls();
+      schedulePoll();
       return;
     }
     long nextSliceNs =
-        Math.max(loop.getNowNs() + MIN_SLICE_INTERVAL_NS, pacer.reserveSlice(edgeCount));
+        Math.max(loop.getNowNs() + MIN_SLICE_INTERVAL_NS, pacer.reserveSlice(sliceEdgeCount));
     Runnable scheduleSlice =
         () -> loop.schedule(nextSliceNs - loop.getNowNs(), () -> runSlice(scan));
     leader.awaitCommit(Waiter.of(scheduleSlice, scheduleSlice));

@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.RowCursor;
@@ -205,8 +206,10 @@ final class EdgePageCheck {
   private static void awaitLeaderRead(Replica replica, Caller caller, Runnable onReady) {
     Runnable onRead =
         () -> {
-          if (!replica.isLeader() || !replica.runOrQuarantine(onReady)) {
+          if (!replica.isLeader()) {
             caller.redirect();
+          } else {
+            new TaskGuard(replica, "a verification").runStep(onReady, caller);
           }
         };
     replica.awaitLeaderRead(Waiter.of(onRead, caller::redirect));

@@ -10,6 +10,7 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.FrozenState;
 import io.raftgraph.graph.store.GraphDigest;
@@ -18,6 +19,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -101,7 +103,12 @@ final class ReplicaDigests implements ReplicaListener {
                     Platform.Pool.BULK,
                     () -> computeDigest(frozen),
                     digest::complete,
-                    digest::completeExceptionally),
+                    failure -> {
+                      if (!(failure instanceof CorruptFileException)) {
+                        new TaskGuard(replica, "a digest").recordFailure(failure);
+                      }
+                      digest.completeExceptionally(failure);
+                    }),
             () -> {
               loop.getNode().getPlatform().freeInBackground(frozen::close);
               digest.cancel(false);

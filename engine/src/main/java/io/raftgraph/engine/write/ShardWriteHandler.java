@@ -8,12 +8,16 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.storage.file.CorruptFileException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Deduplicates and evaluates the parts of requests that reach the leaders of one loop. */
 final class ShardWriteHandler {
@@ -62,7 +66,7 @@ final class ShardWriteHandler {
       window.resetFutureTimes(leader);
       window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
       admission.checkCapacity(leader, sender, summary);
-      outcome = leader.getEvaluator().evaluate(identity, request);
+      outcome = evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
       caller.reply();
@@ -70,6 +74,17 @@ final class ShardWriteHandler {
     }
     leader.awaitCommit(
         new PendingReply(leader, sender, caller, identity, outcome, summary, deadlineNs));
+  }
+
+  private static @Nullable RequestOutcome evaluateRequest(
+      Replica leader, RequestIdentity identity, WireReader request) {
+    try {
+      return leader.getEvaluator().evaluate(identity, request);
+    } catch (CorruptFileException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      throw new RaftGraphException(new TaskGuard(leader, "a write").recordFailure(e));
+    }
   }
 
   private void expireOutcomes() {

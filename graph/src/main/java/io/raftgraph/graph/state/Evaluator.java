@@ -112,7 +112,7 @@ public final class Evaluator {
 
   /**
    * Evaluates the remaining mutations of {@code input} atomically and logs the outcome, also if it
-   * is a rejection. The request must have no outcome yet.
+   * is a rejection. The request must have no outcome yet. An exception leaves no effect.
    *
    * @return null if a vertex is being deleted; nothing is logged, and the request may be retried
    */
@@ -136,13 +136,14 @@ public final class Evaluator {
       }
       deletions.startStaged(identity);
     } catch (RejectedException e) {
-      entry.rollBack(startSize, startSequence);
-      changes.rollBack(startSequence);
-      deletions.discardStaged();
+      rollBack(startSize, startSequence);
       if (e.getRejection() == Rejection.DELETION_IN_PROGRESS) {
         return null;
       }
       results.setRejection(e.getRejection(), mutationIndex);
+    } catch (RuntimeException e) {
+      rollBack(startSize, startSequence);
+      throw e;
     }
     RequestOutcome outcome = new RequestOutcome(identity, Slice.of(results.toByteArray()));
     logOutcome(outcome);
@@ -171,16 +172,23 @@ public final class Evaluator {
 
   /**
    * Evaluates the conditional {@code DELETE_EDGE} mutations of {@code input}, skipping those whose
-   * condition fails. Idempotent, so it needs no outcome.
+   * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
    */
   public void deleteEdgesAtVersions(WireReader input) {
     openEntry();
     callCount++;
-    for (int prefetchedEnd = 0; input.hasRemaining(); ) {
-      if (input.position() >= prefetchedEnd) {
-        prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+    int startSize = entry.size();
+    long startSequence = entry.nextSequence();
+    try {
+      for (int prefetchedEnd = 0; input.hasRemaining(); ) {
+        if (input.position() >= prefetchedEnd) {
+          prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+        }
+        mutations.deleteEdgeAtVersion(mutation.decode(input));
       }
-      mutations.deleteEdgeAtVersion(mutation.decode(input));
+    } catch (RuntimeException e) {
+      rollBack(startSize, startSequence);
+      throw e;
     }
   }
 
@@ -284,6 +292,12 @@ public final class Evaluator {
     if (pending != null && pending.version() == update.version()) {
       pendingSystemValues.remove(update.key());
     }
+  }
+
+  private void rollBack(int entrySize, long sequence) {
+    entry.rollBack(entrySize, sequence);
+    changes.rollBack(sequence);
+    deletions.discardStaged();
   }
 
   private void logOutcomeExpiry(long timeMs) {

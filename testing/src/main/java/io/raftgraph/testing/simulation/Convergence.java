@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.GraphDigest;
@@ -119,7 +120,7 @@ final class Convergence {
   }
 
   static void checkInternalErrors(SimulatedCluster cluster) {
-    if (cluster.internalErrorCount > 0 || sumCounters(cluster, "raftgraph.internal.errors") > 0) {
+    if (cluster.internalErrorCount > 0 || sumCounters(cluster, NodeFailures.COUNTER_NAME) > 0) {
       throw new PromiseViolation(
           "errors", "an exception ended a request or a task; --log INFO shows it");
     }

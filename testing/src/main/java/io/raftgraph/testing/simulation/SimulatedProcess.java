@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.NodeConfig;
+import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
@@ -187,7 +188,7 @@ final class SimulatedProcess implements Platform {
     while (!pendingFrees.isEmpty()) {
       pendingFrees.removeLast().run();
     }
-    cluster.internalErrorCount += (long) meterRegistry.counter("raftgraph.internal.errors").count();
+    cluster.internalErrorCount += (long) meterRegistry.counter(NodeFailures.COUNTER_NAME).count();
     meterRegistry.forEachMeter(
         meter -> {
           if (meter instanceof Counter counter) {

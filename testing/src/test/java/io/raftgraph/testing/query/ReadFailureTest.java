@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
-import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Consistency;
@@ -21,9 +20,7 @@ import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.simulation.BlockingCluster;
-import java.lang.reflect.Field;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -41,8 +38,6 @@ final class ReadFailureTest {
           .addSteps(Step.newBuilder().addLabels("transfer"))
           .build();
 
-  private final Map<Integer, Object> removedDictionaries = new HashMap<>();
-
   @ParameterizedTest
   @EnumSource(names = {"LEADER", "FOLLOWER"})
   void exceptionInTheStoreFailsOneRequestAndAppearsInTheStatus(Consistency consistency) {
@@ -50,9 +45,9 @@ final class ReadFailureTest {
       TraverseRequest request = TRAVERSAL.toBuilder().setConsistency(consistency).build();
       writeEdges(cluster, 0, 10);
 
-      swapDictionaries(cluster);
+      cluster.swapDictionaries(SHARD);
       assertFails(() -> cluster.traverse(request), ErrorCode.INTERNAL, "NullPointer");
-      swapDictionaries(cluster);
+      cluster.swapDictionaries(SHARD);
 
       assertThat(
               cluster
@@ -75,9 +70,9 @@ final class ReadFailureTest {
 
       CompletableFuture<byte[]> response =
           cluster.send(leader, TRAVERSAL.toBuilder().setConsistency(Consistency.FOLLOWER).build());
-      loop.execute(() -> runAfterCycles(loop, 200, () -> swapDictionaries(cluster)));
+      loop.execute(() -> runAfterCycles(loop, 200, () -> cluster.swapDictionaries(SHARD)));
       cluster.runUntil(response::isDone);
-      swapDictionaries(cluster);
+      cluster.swapDictionaries(SHARD);
 
       assertThat(response.exceptionNow())
           .isInstanceOf(RaftGraphException.class)
@@ -124,20 +119,6 @@ final class ReadFailureTest {
   private static void runAfterCycles(EngineLoop loop, int cycleCount, Runnable action) {
     loop.runNextCycle(
         cycleCount == 0 ? action : () -> runAfterCycles(loop, cycleCount - 1, action));
-  }
-
-  /** Removes the label dictionary of each replica, so that its reads throw, or puts it back. */
-  private void swapDictionaries(BlockingCluster cluster) {
-    try {
-      Field labels = GraphView.class.getDeclaredField("labels");
-      labels.setAccessible(true);
-      for (int nodeId = 1; nodeId <= BlockingCluster.NODE_COUNT; nodeId++) {
-        GraphView graph = cluster.getReplica(nodeId, SHARD).getState().getGraph();
-        labels.set(graph, removedDictionaries.put(nodeId, labels.get(graph)));
-      }
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("GraphView.labels is not accessible", e);
-    }
   }
 
   private static void writeEdges(BlockingCluster cluster, int firstTarget, int endTarget) {

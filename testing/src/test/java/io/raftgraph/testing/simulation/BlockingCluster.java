@@ -10,6 +10,7 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Change;
@@ -25,10 +26,12 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +79,7 @@ public final class BlockingCluster implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
+  private final Map<Integer, Object> removedDictionaries = new HashMap<>();
   private final List<Runnable> linkRepairs = new ArrayList<>();
 
   public BlockingCluster(long seed, Map<String, String> settings) {
@@ -188,6 +192,23 @@ public final class BlockingCluster implements AutoCloseable {
 
   public void crashNode(int nodeId, Duration downtime) {
     cluster.crashNode(cluster.getMachine(nodeId), downtime.toNanos());
+  }
+
+  /**
+   * Removes the label dictionary of each replica of {@code shard}, so that its reads throw, or puts
+   * it back.
+   */
+  public void swapDictionaries(int shard) {
+    try {
+      Field labels = GraphView.class.getDeclaredField("labels");
+      labels.setAccessible(true);
+      for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+        GraphView graph = getReplica(nodeId, shard).getState().getGraph();
+        labels.set(graph, removedDictionaries.put(nodeId, labels.get(graph)));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("GraphView.labels is not accessible", e);
+    }
   }
 
   public void runFor(Duration duration) {
