@@ -8,6 +8,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import signal
 import string
 import subprocess
@@ -168,10 +169,10 @@ def write_history(directory):
 
     for number in range(3):
         write_phase(f"all-nodes-{number}", 100 * number, 70, expected)
-    wait_until(lambda: len(list(directory.glob("cluster/**/*.snapshot"))) >= 3 * SHARD_COUNT)
+    wait_until(lambda: len(list(directory.glob("**/*.snapshot"))) >= 3 * SHARD_COUNT)
     tokens = [read_stream(shard, "from=latest")[-1]["token"] for shard in range(SHARD_COUNT)]
     create_group(tokens)
-    kill_nodes(directory / "cluster/cluster.json", [3])
+    kill_nodes(directory / "cluster.json", [3])
     write_mutations([{"delete_vertex": {"vertex": ACCOUNTS.pop()}}])
     write_phase("two-nodes", 300, 70, expected)
     # The checkpoints after those bulk writes precede the last phase, which is too small for one.
@@ -193,25 +194,31 @@ def write_history(directory):
         expected["reads"].append(record_call("get", {"vertex": vertex}, "found", "properties", "version"))
         edges = {"start": [vertex], "steps": [{"direction": "BOTH"}], "result": "EDGES"}
         expected["reads"].append(record_call("traverse", edges, "edges"))
-    expected["edge_count"] = json.loads(
-        run_command("backup", f"--dir={directory / 'backup'}", "--format=json")
-    )["edge_count"]
-    run_command("export", str(directory / "export.jsonl"))
     return expected
 
 
-def create_fixture(directory):
-    cluster_option = f"--dir={directory / 'cluster'}"
-    cluster_file = directory / "cluster/cluster.json"
+def create_fixture(running_directory, directory):
+    cluster_option = f"--dir={running_directory}"
     settings = [f"--set={key}={value}" for key, value in SETTINGS.items()]
     run_command("cluster", "start", cluster_option, f"--shards={SHARD_COUNT}", f"--base-port={BASE_PORT}", *settings)
     try:
-        (directory / "expected.json").write_text(json.dumps(write_history(directory)))
+        expected = write_history(running_directory)
         # The last entries are then only in the WAL.
-        kill_nodes(cluster_file, [1, 2])
+        kill_nodes(running_directory / "cluster.json", [1, 2])
+        run_command("cluster", "stop", cluster_option)
+        shutil.copytree(running_directory, directory / "cluster")
+
+        # A backup starts a checkpoint, so it follows the copy.
+        run_command("cluster", "start", cluster_option)
+        expected["edge_count"] = json.loads(
+            run_command("backup", f"--dir={directory / 'backup'}", "--format=json")
+        )["edge_count"]
+        run_command("export", str(directory / "export.jsonl"))
+        (directory / "expected.json").write_text(json.dumps(expected))
     finally:
         run_command("cluster", "stop", cluster_option)
 
+    cluster_file = directory / "cluster/cluster.json"
     cluster = json.loads(cluster_file.read_text())
     cluster["detached"] = False
     cluster["jvm_options"] = ["-Xmx512m", "-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-ea:io.raftgraph..."]
@@ -225,4 +232,4 @@ def create_fixture(directory):
 
 
 with tempfile.TemporaryDirectory() as temporary_directory:
-    create_fixture(Path(temporary_directory))
+    create_fixture(Path(temporary_directory, "running"), Path(temporary_directory, "archived"))

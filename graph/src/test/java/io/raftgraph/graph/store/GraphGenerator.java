@@ -13,8 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
-/** Draws graph elements: a few long lists, many short ones, and the extremes of each field. */
+/**
+ * Draws graph elements: a few long lists, many short ones, and the extremes of each field. New
+ * labels and property names appear throughout a run, so older layers lack their symbols.
+ */
 final class GraphGenerator {
   /** Includes labels that are too long for the dictionary. */
   private static final List<String> LABELS =
@@ -29,9 +34,12 @@ final class GraphGenerator {
 
   private static final List<VertexId> COLLIDING_VERTICES = findHashCollisions();
 
+  private static final int MEAN_DRAWS_PER_NAME = 120;
+
   private final Random random;
   private final int timestampMode;
   private long clockMs = 1_700_000_000_000L;
+  private String newestName = "m";
 
   GraphGenerator(Random random, int timestampMode) {
     this.random = random;
@@ -45,13 +53,13 @@ final class GraphGenerator {
   VertexId nextVertex() {
     return random.nextInt(8) == 0
         ? pickElement(COLLIDING_VERTICES)
-        : createVertexId(pickElement(LABELS), nextKey(60));
+        : createVertexId(nextLabel(), nextKey(60));
   }
 
   ListName nextList() {
     EdgeDirection direction = pickElement(List.of(EdgeDirection.values()));
     return random.nextInt(3) == 0
-        ? new ListName(nextVertex(), direction, pickElement(LABELS))
+        ? new ListName(nextVertex(), direction, nextLabel())
         : new ListName(COLLIDING_VERTICES.getFirst(), direction, "paid");
   }
 
@@ -73,7 +81,9 @@ final class GraphGenerator {
 
   PropertyMap nextProperties() {
     PropertyMap.Builder properties = PropertyMap.newBuilder();
-    for (String name : PROPERTY_NAMES) {
+    SortedSet<String> names = new TreeSet<>(PROPERTY_NAMES);
+    names.add(nextRecentName());
+    for (String name : names) {
       Property.Builder property = Property.newBuilder().setName(name);
       switch (random.nextInt(name.length() > 100 ? 100 : 12)) {
         case 0 -> property.setIntegerValue(random.nextLong() >> random.nextInt(64));
@@ -90,6 +100,18 @@ final class GraphGenerator {
       properties.addProperties(property);
     }
     return properties.build();
+  }
+
+  private String nextLabel() {
+    return random.nextInt(3) == 0 ? nextRecentName() : pickElement(LABELS);
+  }
+
+  /** Returns the newest name, or sometimes a new one that sorts anywhere among the others. */
+  private String nextRecentName() {
+    if (random.nextInt(MEAN_DRAWS_PER_NAME) == 0) {
+      newestName = Integer.toString(random.nextInt(1 << 30), Character.MAX_RADIX);
+    }
+    return newestName;
   }
 
   private String nextKey(int distinctCount) {
