@@ -128,17 +128,15 @@ final class LargeReadAdmission {
 
   private void grantPermits() {
     while (!waiters.isEmpty() && hasFreePermit()) {
-      endWait(waiters.remove());
+      Waiter waiter = waiters.remove();
+      // The last waiter may try with less time, because it displaces no other.
+      endWait(waiter, waiters.isEmpty() || !hasExpired(waiter));
     }
   }
 
-  private void endWait(Waiter waiter) {
+  private void endWait(Waiter waiter, boolean isAdmitted) {
     waitingBytes -= waiter.usedBytes;
-    if (hasExpired(waiter)) {
-      waiter.onDecision.accept(null);
-    } else {
-      waiter.onDecision.accept(createPermit(waiter.timeoutNs));
-    }
+    waiter.onDecision.accept(isAdmitted ? createPermit(waiter.timeoutNs) : null);
   }
 
   private boolean hasExpired(Waiter waiter) {
@@ -156,7 +154,7 @@ final class LargeReadAdmission {
     for (int count = waiters.size(); count > 0; count--) {
       Waiter waiter = waiters.remove();
       if (hasExpired(waiter)) {
-        endWait(waiter);
+        endWait(waiter, false);
       } else {
         waiters.add(waiter);
       }

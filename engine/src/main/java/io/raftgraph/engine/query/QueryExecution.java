@@ -259,7 +259,7 @@ final class QueryExecution {
         budget.getReservedBytes(),
         permit -> {
           if (permit == null) {
-            fail(LargeReadAdmission.REFUSAL);
+            run(() -> fail(LargeReadAdmission.REFUSAL));
           } else {
             budget.setPermit(permit);
             run(part);
