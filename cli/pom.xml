@@ -9,6 +9,10 @@
   <artifactId>raftgraph-cli</artifactId>
   <description>The raftgraph command.</description>
 
+  <properties>
+    <native.artifacts>zstd-jni,netty-transport-native-epoll,grpc-netty-shaded</native.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.raftgraph</groupId>
@@ -94,6 +98,31 @@
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <silent>true</silent>
+            </configuration>
+          </execution>
+          <!-- Otherwise each library extracts itself to the temporary directory, which may be noexec. -->
+          <execution>
+            <id>unpack-x86_64</id>
+            <phase>package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>linux/amd64/*.so,**/*epoll_x86_64.so,**/*linux_x86_64.so</includes>
+              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native/x86_64</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
+          <execution>
+            <id>unpack-aarch64</id>
+            <phase>package</phase>
+            <goals><goal>unpack-dependencies</goal></goals>
+            <configuration>
+              <includeArtifactIds>${native.artifacts}</includeArtifactIds>
+              <includes>linux/aarch64/*.so,**/*epoll_aarch_64.so,**/*linux_aarch_64.so</includes>
+              <fileMappers><org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/></fileMappers>
+              <outputDirectory>${project.build.directory}/lib/native/aarch64</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
         </executions>

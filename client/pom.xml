@@ -18,18 +18,10 @@
       <groupId>io.raftgraph</groupId>
       <artifactId>raftgraph-protocol</artifactId>
     </dependency>
+    <!-- Shaded, because applications pin their own Netty: Spring Boot 3 has 4.1, and gRPC needs 4.2. -->
     <dependency>
       <groupId>io.grpc</groupId>
-      <artifactId>grpc-netty</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <artifactId>grpc-netty-shaded</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -73,10 +73,16 @@ groups:
       - alert: CapacityLow
         expr: >-
           disk_free_bytes{job="raftgraph"} / disk_total_bytes < 0.2
+          or raftgraph_graph_memory_ratio > 0.8
           or raftgraph_memory_limit_ratio > 0.8
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has used 80% of its disk or graph memory"}
+
+      - alert: CertificateExpiring
+        expr: raftgraph_certificate_expiry_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
 
       - alert: OutboxBacklog
         expr: sum by (instance) (raftgraph_outbox_bytes) > 8e6

@@ -3,6 +3,7 @@ package io.raftgraph.cli;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.client.RaftGraphClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ public record ClientCredentials(@Nullable Path caCertificate, @Nullable String t
     ClientBuilder builder = RaftGraphClient.newBuilder(addresses);
     if (token != null) {
       builder.setToken(token);
+    }
+    if (caCertificate != null && Files.notExists(caCertificate)) {
+      throw new CommandException("cannot read the CA certificate: no such file: " + caCertificate);
     }
     try {
       return caCertificate == null ? builder : builder.setTrustedCertificates(caCertificate);

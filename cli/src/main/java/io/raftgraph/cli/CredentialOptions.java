@@ -1,5 +1,6 @@
 package io.raftgraph.cli;
 
+import io.raftgraph.server.config.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

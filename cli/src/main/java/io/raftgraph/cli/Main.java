@@ -30,6 +30,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.server.LibraryPreloader;
 import io.raftgraph.server.config.ConfigurationException;
+import io.raftgraph.server.config.FileErrors;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.json.ProtoJson;
 import java.io.FileDescriptor;

@@ -1,6 +1,6 @@
 package io.raftgraph.client;
 
-import io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;

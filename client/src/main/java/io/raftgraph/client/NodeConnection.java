@@ -1,7 +1,7 @@
 package io.raftgraph.client;
 
 import io.grpc.ManagedChannel;
-import io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;

@@ -2,7 +2,7 @@ package io.raftgraph.client;
 
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
-import io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;

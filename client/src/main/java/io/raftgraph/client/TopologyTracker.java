@@ -1,6 +1,6 @@
 package io.raftgraph.client;
 
-import io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.ErrorCode;

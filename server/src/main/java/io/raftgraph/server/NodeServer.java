@@ -23,9 +23,11 @@ import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
+import io.raftgraph.server.metrics.ShardMetrics;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.CredentialStore;
+import io.raftgraph.server.security.NodeCertificate;
 import io.raftgraph.server.security.TlsContexts;
 import io.raftgraph.server.stream.GrpcStreamHandlers;
 import io.raftgraph.server.stream.HttpSubscriber;
@@ -123,15 +125,21 @@ public final class NodeServer {
     CredentialStore.install(engine.getNode(), api.authenticator());
     engine.getNode().getLoops().forEach(readiness::watchLoop);
     ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
-    ReplicaMetrics.install(engine.getNode());
+    ShardMetrics shardMetrics = new ShardMetrics(config.settings());
+    ReplicaMetrics.install(engine.getNode(), shardMetrics);
     CollectorTimerSlack.install(engine.getNode().getControlLoop());
     platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);
+    registry.getPrometheusRegistry().register(shardMetrics);
     ProcessMetrics.register(registry, directories.getDataDirectory());
     starter.onServing();
-    if (api.tls() == null) {
+    NodeCertificate certificate = api.tls() == null ? null : api.tls().certificate();
+    NodeCertificate.registerExpiryGauge(certificate, registry);
+    if (certificate == null) {
       ConnectionWarmUp.start(config.settings().get(ServerSettings.GRPC.listenAddress()).resolve());
+    } else {
+      certificate.scheduleExpiryWarnings(api.loops().get(0).getIoLoop());
     }
     if (starter.isFounder() && api.loops().size() == Runtime.getRuntime().availableProcessors()) {
       startWriteWarmUp();

@@ -70,6 +70,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void clientDoesNotDependOnTheApplicationsNetty() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPackages(Stream.of("protocol", "client")))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty..", "io.grpc.netty")
+        .check(CLASSES);
+  }
+
+  @Test
   void simulatedCodeUsesNoClockThreadOrSocket() {
     noClasses()
         .that()

@@ -16,10 +16,14 @@ import picocli.CommandLine.Option;
 @Command(
     name = "force-leader",
     description = {
-      "Make one replica the only voter of a shard that has lost its majority for good.",
-      "Saved writes that this replica lacks are lost, the shard's resume tokens become invalid, and other replicas discard their data when they return."
+      "Make one replica the only voter of a shard that has permanently lost its majority.",
+      "Saved writes that this replica lacks are lost, the shard's resume tokens become invalid, and other replicas discard their data when they return.",
+      ForceLeaderCommand.WARNING
     })
 public final class ForceLeaderCommand implements Runnable {
+  static final String WARNING =
+      "The shard's other replicas must be stopped. A majority that is only cut off goes on serving the old history, and the writes that it saves are lost when the network heals.";
+
   @Option(
       names = "--shard",
       required = true,
@@ -43,6 +47,7 @@ public final class ForceLeaderCommand implements Runnable {
 
   @Override
   public void run() {
+    output.getErrorWriter().println("warning: " + WARNING);
     try (RaftGraphClient client = connection.connect()) {
       for (int shard : shards) {
         ForceLeaderResponse response =

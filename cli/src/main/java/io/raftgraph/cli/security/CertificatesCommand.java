@@ -77,11 +77,12 @@ public final class CertificatesCommand implements Callable<Integer> {
     for (List<String> hosts : hostsByNode) {
       authority.issueCertificate(hosts, validity);
       output.printf(
-          "%n# %s%nsecurity:%n  certificate: %s%n  private_key: %s%n  ca_certificate: %s%n",
+          "%n# %s: copy these three files from %s to the directory of raftgraph.yaml.%nsecurity:%n  certificate: %s%n  private_key: %s%n  ca_certificate: %s%n",
           hosts.getFirst(),
-          authority.getCertificateFile(hosts.getFirst()),
-          authority.getKeyFile(hosts.getFirst()),
-          authorityFile);
+          directory,
+          authority.getCertificateFile(hosts.getFirst()).getFileName(),
+          authority.getKeyFile(hosts.getFirst()).getFileName(),
+          authorityFile.getFileName());
       if (Files.exists(directory.resolve(ROOT_TOKEN_FILE))) {
         output.printf(
             "  root_token_hash: %s%n",

@@ -69,9 +69,14 @@ public final class Queries {
   public static void install(Node node) {
     TermReporter termReporter =
         new TermReporter(node.getLoops().getFirst().getTopology().getShardCount());
+    ShardReadCounters shardReadCounters =
+        new ShardReadCounters(
+            node.getPlatform().getMeterRegistry(),
+            node.getLoops().size(),
+            node.getControlLoop().getTopology().getShardCount());
     for (EngineLoop loop : node.getLoops()) {
       termReporter.register(loop);
-      QueryResources resources = new QueryResources(loop);
+      QueryResources resources = new QueryResources(loop, shardReadCounters);
       new ShardReadHandler(resources).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
       PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);

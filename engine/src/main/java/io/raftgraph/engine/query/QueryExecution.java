@@ -337,6 +337,7 @@ final class QueryExecution {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
     }
     shardReads.writeFields(response);
+    shardReads.countReads(resources.shardReadCounters, resources.loop.getIndex());
     if (budget.getExaminedEdgeCount() > 0) {
       response.writeVarintField(
           TraverseResponse.EDGES_EXAMINED_FIELD_NUMBER, budget.getExaminedEdgeCount());

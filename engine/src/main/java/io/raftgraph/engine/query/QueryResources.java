@@ -49,9 +49,12 @@ final class QueryResources {
   /** Scratch space of {@link Scatter}, by shard; all null between its uses. */
   final Scatter.@Nullable Partition[] partitionsByShard;
 
-  QueryResources(EngineLoop loop) {
+  final ShardReadCounters shardReadCounters;
+
+  QueryResources(EngineLoop loop, ShardReadCounters shardReadCounters) {
     Settings settings = loop.getSettings();
     this.loop = loop;
+    this.shardReadCounters = shardReadCounters;
     this.defaultTimeoutNs = settings.get(Queries.TIMEOUT).toNanos();
     this.maxEdgeCount = settings.get(Queries.MAX_EDGES_EXAMINED);
     this.sliceEdgeCount = settings.get(Queries.SLICE_EDGES);

@@ -53,6 +53,12 @@ final class ShardReadReport {
     }
   }
 
+  void countReads(ShardReadCounters counters, int loopIndex) {
+    for (int offset = 0; offset < valueCount; offset += 2) {
+      counters.countRead(loopIndex, (int) positions[offset]);
+    }
+  }
+
   private void addLag(int offset, long lagEntries, long lagMs) {
     if (offset >= lags.length) {
       lags = Arrays.copyOf(lags, positions.length);

@@ -1,5 +1,6 @@
 package io.raftgraph.server.grpc;
 
+import io.grpc.BindableService;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
@@ -11,6 +12,7 @@ import io.grpc.ServiceDescriptor;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -91,6 +93,7 @@ public final class GrpcServer {
         builder
             .addService(health.getHealthService())
             .addService(ProtoReflectionServiceV1.newInstance())
+            .addService(createAlphaReflection())
             .build();
     setReady(false);
   }
@@ -137,6 +140,12 @@ public final class GrpcServer {
   /** Refuses new connections and calls. Open calls continue until the loops stop. */
   public void stopAccepting() {
     server.shutdown();
+  }
+
+  /** Python's reflection client and older tools know only v1alpha. */
+  @SuppressWarnings("deprecation")
+  private static BindableService createAlphaReflection() {
+    return ProtoReflectionService.newInstance();
   }
 
   private static NettyServerBuilder createBuilder(ApiContext api) {

@@ -1,12 +1,14 @@
 package io.raftgraph.server.metrics;
 
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.segment.LogPosition;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -20,28 +22,40 @@ public final class ReplicaMetrics {
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final double MS_PER_SECOND = 1000;
 
-  private ReplicaMetrics() {}
+  private final Map<EngineLoop, Replicas> replicasByLoop = new LinkedHashMap<>();
+  private final MeterRegistry registry;
+
+  private ReplicaMetrics(Node node) {
+    registry = node.getPlatform().getMeterRegistry();
+    node.getLoops()
+        .forEach(loop -> replicasByLoop.put(loop, loop.getServices().get(Replicas.class)));
+  }
 
   /** Registers the gauges. Called before the loops run. */
-  public static void install(Node node) {
+  public static void install(Node node, ShardMetrics shardMetrics) {
+    ReplicaMetrics metrics = new ReplicaMetrics(node);
+    metrics.registerGauges();
+    metrics.replicasByLoop.forEach(
+        (loop, replicas) ->
+            loop.scheduleRepeating(
+                SAMPLE_INTERVAL_NS,
+                () -> shardMetrics.sampleReplicas(loop.getIndex(), replicas.getAll())));
+  }
+
+  private void registerGauges() {
     // An alert needs the series to exist before its first increment.
-    node.getPlatform().getMeterRegistry().counter("raftgraph.replicas.quarantined");
-    registerSum(node, "raftgraph.replicas", _ -> 1);
-    registerSum(node, "raftgraph.replicas.leading", replica -> replica.isLeader() ? 1 : 0);
-    registerSum(node, "raftgraph.replicas.recovering", replica -> replica.isCurrent() ? 0 : 1);
+    registry.counter("raftgraph.replicas.quarantined");
+    registerSum("raftgraph.replicas", _ -> 1);
+    registerSum("raftgraph.replicas.leading", replica -> replica.isLeader() ? 1 : 0);
+    registerSum("raftgraph.replicas.recovering", replica -> replica.isCurrent() ? 0 : 1);
     registerSum(
-        node,
-        "raftgraph.replicas.repairing",
-        replica -> replica.getRepairProgress() == null ? 0 : 1);
+        "raftgraph.replicas.repairing", replica -> replica.getRepairProgress() == null ? 0 : 1);
     registerSum(
-        node,
         "raftgraph.replicas.leaderless",
         replica -> replica.getRaft().leaderId() == Configuration.NO_NODE ? 1 : 0);
-    registerSum(
-        node, "raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
-    registerSum(node, "raftgraph.replica.lag.entries", Replica::getLagEntries);
+    registerSum("raftgraph.replicas.quiescent", replica -> replica.getRaft().isQuiescent() ? 1 : 0);
+    registerSum("raftgraph.replica.lag.entries", Replica::getLagEntries);
     registerGauge(
-        node,
         "raftgraph.retention.effective.seconds",
         ReplicaMetrics::getRetainedSeconds,
         values -> values.min().orElse(Double.POSITIVE_INFINITY));
@@ -55,30 +69,26 @@ public final class ReplicaMetrics {
         : (replica.getLoop().getWallTimeMs() - start.timeMs()) / MS_PER_SECOND;
   }
 
-  private static void registerSum(Node node, String name, ToDoubleFunction<Replica> value) {
-    registerGauge(node, name, value, DoubleStream::sum);
+  private void registerSum(String name, ToDoubleFunction<Replica> value) {
+    registerGauge(name, value, DoubleStream::sum);
   }
 
-  private static void registerGauge(
-      Node node,
-      String name,
-      ToDoubleFunction<Replica> value,
-      ToDoubleFunction<DoubleStream> aggregate) {
+  private void registerGauge(
+      String name, ToDoubleFunction<Replica> value, ToDoubleFunction<DoubleStream> aggregate) {
     Map<Integer, Double> samplesByLoop = new ConcurrentHashMap<>();
-    for (EngineLoop loop : node.getLoops()) {
-      Replicas replicas = loop.getServices().get(Replicas.class);
-      loop.scheduleRepeating(
-          SAMPLE_INTERVAL_NS,
-          () ->
-              samplesByLoop.put(
-                  loop.getIndex(),
-                  aggregate.applyAsDouble(replicas.getAll().stream().mapToDouble(value))));
-    }
+    replicasByLoop.forEach(
+        (loop, replicas) ->
+            loop.scheduleRepeating(
+                SAMPLE_INTERVAL_NS,
+                () ->
+                    samplesByLoop.put(
+                        loop.getIndex(),
+                        aggregate.applyAsDouble(replicas.getAll().stream().mapToDouble(value)))));
     Gauge.builder(
             name,
             () ->
                 aggregate.applyAsDouble(
                     samplesByLoop.values().stream().mapToDouble(Double::doubleValue)))
-        .register(node.getPlatform().getMeterRegistry());
+        .register(registry);
   }
 }

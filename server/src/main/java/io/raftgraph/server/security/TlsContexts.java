@@ -7,35 +7,50 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.raftgraph.server.config.ConfigurationException;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
-import java.io.File;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The TLS configuration of each kind of connection of a node. */
 public record TlsContexts(
-    SslContext grpc, SslContext http, SslContext peerServer, SslContext peerClient) {
+    SslContext grpc,
+    SslContext http,
+    SslContext peerServer,
+    SslContext peerClient,
+    NodeCertificate certificate) {
 
   /** Loads the files that {@code config} names. Returns null if TLS is not configured. */
   public static @Nullable TlsContexts load(ServerConfig config) {
     if (!config.isTlsEnabled()) {
       return null;
     }
-    File certificate = config.findPath(ServerSettings.TLS_CERTIFICATE).orElseThrow().toFile();
-    File key = config.findPath(ServerSettings.TLS_PRIVATE_KEY).orElseThrow().toFile();
-    File authority = config.findPath(ServerSettings.TLS_CA_CERTIFICATE).orElseThrow().toFile();
+    NodeCertificate certificate =
+        NodeCertificate.load(
+            config.findPath(ServerSettings.TLS_CERTIFICATE).orElseThrow(),
+            config.findPath(ServerSettings.TLS_PRIVATE_KEY).orElseThrow(),
+            Instant.now());
+    PrivateKey key = certificate.getKey();
+    List<X509Certificate> chain = certificate.getChain();
+    List<X509Certificate> authority =
+        NodeCertificate.readCertificates(
+            config.findPath(ServerSettings.TLS_CA_CERTIFICATE).orElseThrow());
     try {
       return new TlsContexts(
-          GrpcSslContexts.forServer(certificate, key).build(),
-          SslContextBuilder.forServer(certificate, key).build(),
-          SslContextBuilder.forServer(certificate, key)
+          GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain)).build(),
+          SslContextBuilder.forServer(key, chain).build(),
+          SslContextBuilder.forServer(key, chain)
               .trustManager(authority)
               .clientAuth(ClientAuth.REQUIRE)
               .build(),
           SslContextBuilder.forClient()
-              .keyManager(certificate, key)
+              .keyManager(key, chain)
               .trustManager(authority)
               .endpointIdentificationAlgorithm("HTTPS")
-              .build());
+              .build(),
+          certificate);
     } catch (SSLException | IllegalArgumentException e) {
       throw new ConfigurationException(
           "cannot load the files of the security.* settings: " + e.getMessage(), e);

@@ -23,6 +23,7 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
@@ -337,6 +338,14 @@ class ApiIT {
             .build());
     assertThat(reflection.read().hasFileDescriptorResponse()).isTrue();
     reflection.halfClose();
+    assertThat(
+            grpc.sendRequest(
+                ServerReflectionGrpc.getServerReflectionInfoMethod().toBuilder()
+                    .setFullMethodName(
+                        "grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo")
+                    .build(),
+                ServerReflectionRequest.newBuilder().setListServices("").build().toByteArray()))
+        .isEqualTo("OK");
 
     cluster.sendPost(1, "/v1/get", "{}");
     assertThat(cluster.sendGet(1, "/metrics").body())
@@ -354,6 +363,26 @@ class ApiIT {
           .startsWith("HTTP/1.1 200")
           .endsWith("\r\n\r\n");
     }
+  }
+
+  @Test
+  void sizeAndTrafficOfEachShardAreMeasured() {
+    VertexId vertex = createVertexId("account", "measured");
+    MutationResult result =
+        cluster.getClient().write(Mutations.putVertex(vertex, Map.of())).getResults(0);
+    GraphServiceGrpc.newBlockingStub(grpc.channel)
+        .get(GetRequest.newBuilder().setVertex(vertex).build());
+
+    String positiveSample = "\\{shard=\"" + result.getShard() + "\"} [1-9]";
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.sendGet(1, "/metrics").body())
+                    .containsPattern("raftgraph_shard_changes_total" + positiveSample)
+                    .containsPattern("raftgraph_shard_reads_total" + positiveSample)
+                    .containsPattern("raftgraph_shard_graph_bytes" + positiveSample)
+                    .containsPattern("raftgraph_graph_memory_ratio [0.]*[1-9]"));
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.server.config;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -7,10 +7,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 
 /** Describes I/O failures without the names of exception classes. */
-final class FileErrors {
+public final class FileErrors {
   private FileErrors() {}
 
-  static String describeFailure(IOException failure) {
+  public static String describeFailure(IOException failure) {
     return switch (failure) {
       case NoSuchFileException error -> "no such file: " + error.getFile();
       case AccessDeniedException error -> "permission denied: " + error.getFile();

@@ -1,0 +1,113 @@
+package io.raftgraph.testing.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.security.TlsContexts;
+import io.raftgraph.testing.process.CommandResult;
+import io.raftgraph.testing.process.HttpResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts nodes with the files and the settings that {@code admin certificates} produces. */
+class CertificatesIT {
+  @TempDir Path directory;
+
+  @Test
+  void printedSectionLoadsTheFilesBesideTheConfiguration() throws IOException {
+    Path configFile = installCertificates("730d");
+
+    assertThat(loadContexts(configFile)).isNotNull();
+  }
+
+  @Test
+  void expiredCertificateIsRefused() throws IOException {
+    Path configFile = installCertificates("1ms");
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> loadContexts(configFile))
+                    .hasMessageContainingAll("127.0.0.1.pem expired at", "--renew"));
+  }
+
+  @Test
+  void mismatchedInvalidAndMissingFilesAreNamed() throws IOException {
+    Path configFile = installCertificates("730d");
+    Path keyFile = configFile.resolveSibling("127.0.0.1.key");
+
+    Files.copy(configFile.resolveSibling("ca.key"), keyFile, StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(() -> loadContexts(configFile))
+        .hasMessageContaining(keyFile + " does not belong to the certificate");
+    Files.writeString(keyFile, "text");
+    assertThatThrownBy(() -> loadContexts(configFile))
+        .hasMessageContaining(keyFile + " holds no unencrypted PKCS #8");
+    Files.delete(keyFile);
+    assertThatThrownBy(() -> loadContexts(configFile))
+        .hasMessageEndingWith("no such file: " + keyFile);
+  }
+
+  @Test
+  void certificateThatExpiresSoonIsLoggedAndMeasured() throws IOException {
+    Path secrets = installCertificates("10d").getParent();
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient().trustManager(secrets.resolve("ca.pem").toFile()).build();
+    try (TestCluster cluster =
+            TestCluster.start(
+                directory.resolve("cluster"),
+                options ->
+                    options
+                        .setNodeCount(1)
+                        .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
+                        .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
+                        .putSetting("security.private_key", secrets + "/127.0.0.1.key")
+                        .putSetting("security.ca_certificate", secrets + "/ca.pem"));
+        HttpClient httpClient = HttpClient.newBuilder().sslContext(tls.context()).build()) {
+      URI uri =
+          URI.create("https://" + cluster.getLauncher().getNode(1).httpAddress() + "/metrics");
+
+      String metrics = HttpResult.send(httpClient, HttpRequest.newBuilder(uri)).body();
+
+      assertThat(metrics).containsPattern("raftgraph_certificate_expiry_seconds 86\\d{4}\\.0");
+      assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
+          .contains("127.0.0.1.pem is valid only until");
+    }
+  }
+
+  /** Returns the configuration file, which is in another directory than the issued files were. */
+  private Path installCertificates(String validity) throws IOException {
+    String output =
+        CommandResult.run(
+                "admin",
+                "certificates",
+                "--dir=" + directory.resolve("secrets"),
+                "--host=127.0.0.1",
+                "--validity=" + validity)
+            .requireSuccess()
+            .output();
+    Path installed = Files.move(directory.resolve("secrets"), directory.resolve("etc"));
+    return Files.writeString(
+        installed.resolve("raftgraph.yaml"),
+        "cluster: {name: test}\nnode: {id: 1, data_directory: data}\n"
+            + output.substring(output.indexOf('#')));
+  }
+
+  private static TlsContexts loadContexts(Path configFile) {
+    return TlsContexts.load(ServerConfig.load(configFile, Map.of(), false));
+  }
+}
