@@ -41,7 +41,7 @@ groups:
         annotations: {summary: "Replicas on {{ $labels.instance }} do not catch up"}
 
       - alert: CorruptionDetected
-        expr: increase(raftgraph_replicas_quarantined_total[1h]) > 0
+        expr: raftgraph_damaged_files_total > 0 unless raftgraph_damaged_files_total == raftgraph_damaged_files_total offset 1h
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found a corrupt file"}
 
@@ -68,7 +68,7 @@ groups:
         expr: histogram_quantile(0.99, rate(raftgraph_wal_fsync_duration_seconds_bucket[5m])) > 0.025
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The p99 of fsync on {{ $labels.instance }} is above 25 ms"}
+        annotations: {summary: "The p99 of WAL write and sync on {{ $labels.instance }} is above 25 ms"}
 
       - alert: CapacityLow
         expr: >-

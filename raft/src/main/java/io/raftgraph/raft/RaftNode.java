@@ -29,6 +29,14 @@ public final class RaftNode {
     notifier.notifyHost();
   }
 
+  /** Reports that the state which the node started with may have been rolled back. */
+  public void restartRecovery() {
+    if (!notifier.isStopped()) {
+      roles.startIncarnation(true);
+      notifier.notifyHost();
+    }
+  }
+
   /** Makes the node ignore all further events. */
   public void stop() {
     notifier.stop();

@@ -71,7 +71,9 @@ final class WalThread {
       mayPark = true;
       if (wal.writeBatch()) {
         mayPark = false;
-        fsyncTimer.record(wal::syncBatch);
+        wal.syncBatch();
+        // With direct I/O, a slow device delays the write as much as the sync.
+        fsyncTimer.record(System.nanoTime() - startNs, TimeUnit.NANOSECONDS);
         fsyncCounter.increment();
         pacer.pause(startNs, CYCLES_PER_SYNC);
       } else {

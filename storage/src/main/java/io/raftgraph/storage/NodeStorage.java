@@ -33,6 +33,8 @@ public final class NodeStorage implements AutoCloseable {
   private final DiskState diskState;
   private final WriteAheadLog wal;
   private final WalReuse reuse;
+  private final Set<String> damagedPaths = new TreeSet<>();
+  private final PeerGenerations peerGenerations;
   private final List<LoopStorage> loops = new ArrayList<>();
 
   /**
@@ -49,12 +51,12 @@ public final class NodeStorage implements AutoCloseable {
       RandomGenerator random,
       StorageHost host) {
     FileSystem.Lock lock = fileSystem.lock("lock");
-    WalRecovery walRecovery = new WalRecovery(fileSystem, witnessFileSystem);
+
     try {
-      return new NodeStorage(fileSystem, walRecovery, options, random, host, lock);
+      return new NodeStorage(fileSystem, witnessFileSystem, options, random, host, lock);
     } catch (RuntimeException e) {
       if (e instanceof UncheckedIOException && !(e instanceof StorageFullException)) {
-        walRecovery.invalidateWitness();
+        WalRecovery.deleteWitness(witnessFileSystem);
       }
       lock.close();
       throw e;
@@ -63,13 +65,14 @@ public final class NodeStorage implements AutoCloseable {
 
   private NodeStorage(
       FileSystem fileSystem,
-      WalRecovery walRecovery,
+      FileSystem witnessFileSystem,
       StorageOptions options,
       RandomGenerator random,
       StorageHost host,
       FileSystem.Lock lock) {
     this.host = host;
     this.lock = lock;
+    WalRecovery walRecovery = new WalRecovery(fileSystem, witnessFileSystem);
     Map<Integer, ShardWalState> walStates = new TreeMap<>();
     fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
         .filter(name -> name.matches("\\d{1,9}"))
@@ -85,6 +88,7 @@ public final class NodeStorage implements AutoCloseable {
     walStates
         .entrySet()
         .removeIf(state -> state.getValue().isEmpty() && !storedShards.contains(state.getKey()));
+    damagedPaths.addAll(walRecovery.getUnreadablePaths());
     if (diskState == DiskState.CORRUPT) {
       reportDataLoss(options, "wal");
     }
@@ -111,7 +115,8 @@ public final class NodeStorage implements AutoCloseable {
             host::runInBackground,
             host::wakeWalWriter,
             host::halt);
-    wal = walRecovery.startWal(records, walEnvironment, random);
+    wal = walRecovery.startWal(records, walEnvironment, random, host.getWallTimeMs());
+    peerGenerations = new PeerGenerations(witnessFileSystem);
 
     for (int loopIndex = 0; loopIndex < host.getLoopCount(); loopIndex++) {
       loops.add(new LoopStorage(loopIndex, host, wal, segmentEnvironment));
@@ -143,6 +148,9 @@ public final class NodeStorage implements AutoCloseable {
     LogPosition end = recovery.getEnd();
     // The WAL validates the other files: a missing, old or damaged one leaves a gap before it.
     boolean hasGap = !walState.isReachedBy(end.index(), end.term());
+    recovery.getDamages().stream()
+        .filter(damage -> hasGap || damage.isUnreadable())
+        .forEach(damage -> damagedPaths.add(damage.getPath()));
     if (hasGap) {
       reportDataLoss(options, directory);
     }
@@ -153,11 +161,14 @@ public final class NodeStorage implements AutoCloseable {
     return recovery.open(environment, diskState != DiskState.CURRENT);
   }
 
-  private static void reportDataLoss(StorageOptions options, String directory) {
+  private void reportDataLoss(StorageOptions options, String directory) {
     if (!options.isReplicated()) {
       throw new CorruptFileException(
           directory,
           "saved data is damaged or missing and there is no other replica; restore a backup");
+    }
+    if (damagedPaths.stream().noneMatch(path -> path.startsWith(directory + "/"))) {
+      damagedPaths.add(directory);
     }
     LOG.warn("Saved data in {} is damaged or missing; it will be repaired from peers", directory);
   }
@@ -167,8 +178,17 @@ public final class NodeStorage implements AutoCloseable {
     return diskState;
   }
 
+  /** Returns the files, or else the directories, in which recovery found damage. */
+  public Set<String> getDamagedPaths() {
+    return damagedPaths;
+  }
+
   public WriteAheadLog getWal() {
     return wal;
+  }
+
+  public PeerGenerations getPeerGenerations() {
+    return peerGenerations;
   }
 
   public LoopStorage getLoop(int loopIndex) {
@@ -192,6 +212,7 @@ public final class NodeStorage implements AutoCloseable {
   @Override
   public void close() {
     wal.close();
+    peerGenerations.close();
     loops.forEach(loop -> loop.getSegmentLogs().forEach(SegmentLog::close));
     lock.close();
   }

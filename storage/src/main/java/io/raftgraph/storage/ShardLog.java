@@ -105,6 +105,14 @@ public final class ShardLog {
     walState.advanceBase(index, term);
   }
 
+  /** Makes {@link #isCurrent} false. */
+  public void markNotCurrent() {
+    byte[] hardState = getHardState();
+    if (hardState != null) {
+      append(new WalRecord.SetHardState(shard, hardState, false));
+    }
+  }
+
   /** Discards the entries in the WAL and makes the replica not current. The hard state stays. */
   public long clear() {
     byte[] hardState = getHardState();

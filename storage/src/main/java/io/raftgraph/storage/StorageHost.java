@@ -1,6 +1,6 @@
 package io.raftgraph.storage;
 
-/** The threads of the node that owns a {@link NodeStorage}. Thread-safe. */
+/** The threads and the clock of the node that owns a {@link NodeStorage}. Thread-safe. */
 public interface StorageHost {
   int getLoopCount();
 
@@ -16,6 +16,8 @@ public interface StorageHost {
   default void runBulkTask(Runnable task) {
     runInBackground(task);
   }
+
+  long getWallTimeMs();
 
   /** Causes the WAL thread to run its group commit loop soon. */
   void wakeWalWriter();

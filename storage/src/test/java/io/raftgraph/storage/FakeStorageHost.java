@@ -107,6 +107,11 @@ final class FakeStorageHost implements StorageHost {
   }
 
   @Override
+  public long getWallTimeMs() {
+    return 0;
+  }
+
+  @Override
   public void wakeWalWriter() {
     writerAwake = true;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.storage.wal.WalRecovery.DiskState;
@@ -182,6 +183,39 @@ class NodeStorageTest {
       }
     }
     assertThat(detectedCount).isPositive();
+  }
+
+  @Test
+  void unreadableFileIsReplacedAndNeverYieldsACurrentReplicaWithLoss() {
+    commitEntries(60);
+    SimulatedFileSystem.Image diskImage = disk.captureImage();
+    SimulatedFileSystem.Image witnessImage = witness.captureImage();
+    for (String path : diskImage.files().keySet()) {
+      for (int offset : List.of(0, 300)) {
+        disk.restoreImage(diskImage);
+        witness.restoreImage(witnessImage);
+        disk.markUnreadable(path, offset);
+
+        restartNode();
+        assertThat(host.readAllEntries(0).size() == 60 || !host.getLog(0).isCurrent())
+            .as(path)
+            .isTrue();
+        commitEntries(20);
+        assertThat(restartNode()).as(path).isEqualTo(DiskState.CURRENT);
+        assertThat(host.getLog(0).isCurrent()).as(path).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void witnessWithoutAGenerationConfirmsNothing() {
+    commitEntries(5);
+    try (StorageFile file = witness.open("witness", FileSystem.OpenMode.WRITE)) {
+      file.truncate(24);
+    }
+
+    assertThat(restartNode()).isEqualTo(DiskState.UNCONFIRMED);
+    assertThat(host.readAllEntries(0)).hasSize(5);
   }
 
   private DiskState restartNode() {

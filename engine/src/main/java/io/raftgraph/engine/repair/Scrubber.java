@@ -90,6 +90,8 @@ final class Scrubber {
                     failure -> {
                       if (failure instanceof CorruptFileException corruption) {
                         replicas.quarantine(replica, corruption);
+                      } else {
+                        reportFailure(replica, failure);
                       }
                       onFinished.run();
                     }));
@@ -124,11 +126,22 @@ final class Scrubber {
                 .execute(
                     () -> replica.getLog().verifySegment(range.start()),
                     () -> scrubSegments(replica, ranges),
-                    _ -> scrubNextReplica()));
+                    failure -> {
+                      reportFailure(replica, failure);
+                      scrubNextReplica();
+                    }));
   }
 
   private void scheduleStep(ByteBudget pace, long byteCount, Runnable step) {
     loop.getMeterRegistry().counter("raftgraph.scrub.bytes").increment((double) byteCount);
     pace.schedule(loop, byteCount, step);
+  }
+
+  private void reportFailure(Replica replica, Exception failure) {
+    if (!replica.isClosed()) {
+      loop.getNode()
+          .getFailures()
+          .recordFailure("the scrub of shard " + replica.getShard(), failure);
+    }
   }
 }

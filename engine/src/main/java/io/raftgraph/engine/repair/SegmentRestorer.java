@@ -161,6 +161,7 @@ final class SegmentRestorer implements ReplicaListener {
   }
 
   private void replaceSegment(Replica replica, SegmentRange range) {
+    loop.getNode().getFailures().recordDamage(replica.getLog().getPath(range));
     if (replica.getLog().getSegmentRanges().getLast().start().equals(range.start())) {
       replica
           .getFileTasks()

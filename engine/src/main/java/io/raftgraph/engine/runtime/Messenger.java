@@ -39,6 +39,9 @@ public final class Messenger {
   /** The heap that a queued batch takes besides its messages. */
   private static final int QUEUED_BATCH_OVERHEAD_BYTES = 96;
 
+  /** Starts each loop's batch for a peer. Its body is the generation of the {@link SenderCheck}. */
+  private static final int STAMP_HEADER = MessageBatch.encodeHeader(0, 0, 0);
+
   private final EngineLoop loop;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final SharedBatches sharedBatches;
@@ -56,6 +59,7 @@ public final class Messenger {
   private final Counter byteCounter;
   private final Counter dropCounter;
   private int uncountedMessages;
+  private @Nullable SenderCheck senderCheck;
 
   Messenger(EngineLoop loop) {
     this.loop = loop;
@@ -78,6 +82,11 @@ public final class Messenger {
     handlers[type.id()] = handler;
   }
 
+  /** Called before the loop runs. */
+  public void setSenderCheck(SenderCheck senderCheck) {
+    this.senderCheck = senderCheck;
+  }
+
   /** Starts a message to the loop of {@code targetNode} that owns {@code shard}. */
   public WireWriter sendToShard(int targetNode, int shard, MessageType type) {
     return send(targetNode, shard, type);
@@ -96,7 +105,11 @@ public final class Messenger {
           .beginMessage(header);
     }
     uncountedMessages++;
-    return getBatch(targetNode, -1, type.isBulk()).beginMessage(header);
+    MessageBatch batch = getBatch(targetNode, -1, type.isBulk());
+    if (batch.size() == 0 && senderCheck != null) {
+      batch.beginMessage(STAMP_HEADER).writeLong(senderCheck.getGeneration());
+    }
+    return batch.beginMessage(header);
   }
 
   private int resolveLoop(int address) {
@@ -124,10 +137,21 @@ public final class Messenger {
   /** Handles the messages of {@code batch} that are for this loop, and forwards the others. */
   void dispatch(int senderNode, byte[] batch, int offset, int length) {
     WireReader messages = new WireReader(batch, offset, length);
+    boolean isSenderAccepted = true;
     while (messages.hasRemaining()) {
       int bodyLength = messages.readInt();
       int header = messages.readInt();
       int bodyOffset = messages.skip(bodyLength);
+      if (senderCheck != null) {
+        if (header == STAMP_HEADER) {
+          long generation = body.wrap(batch, bodyOffset, bodyLength).readLong();
+          isSenderAccepted = senderCheck.acceptSender(loop, senderNode, generation);
+          continue;
+        }
+        if (!isSenderAccepted && !senderCheck.isAlwaysAccepted(MessageBatch.getTypeId(header))) {
+          continue;
+        }
+      }
       int address = MessageBatch.getAddress(header);
       int targetLoop = resolveLoop(address);
       if (targetLoop != loopIndex) {

@@ -5,17 +5,20 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.Problem;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The unexpected exceptions that a node has survived, for its log, its metrics and {@code status}.
- * Only work that changes no replicated state may continue after one, such as a read or a background
- * scan. Thread-safe.
+ * The damaged files and unexpected exceptions that a node has survived, for its log, its metrics
+ * and {@code status}. Only work that changes no replicated state may continue after one, such as a
+ * read or a background scan. Thread-safe.
  */
 public final class NodeFailures {
   public static final String COUNTER_NAME = "raftgraph.internal.errors";
@@ -28,6 +31,8 @@ public final class NodeFailures {
   /** A task is listed for this long after its last failure. */
   private static final long RETENTION_NS = TimeUnit.HOURS.toNanos(1);
 
+  private static final int MAX_LISTED_PATHS = 8;
+
   private static final class TaskFailures {
     String exceptionName = "";
     long count;
@@ -38,12 +43,25 @@ public final class NodeFailures {
   private final int nodeId;
   private final Platform platform;
   private final Counter counter;
+  private final Counter damageCounter;
+  private final SequencedMap<String, Long> damageTimeNsByPath = new LinkedHashMap<>();
   private final Map<String, TaskFailures> failuresByTask = new TreeMap<>();
 
   NodeFailures(int nodeId, Platform platform) {
     this.nodeId = nodeId;
     this.platform = platform;
     this.counter = platform.getMeterRegistry().counter(COUNTER_NAME);
+    this.damageCounter = platform.getMeterRegistry().counter("raftgraph.damaged.files");
+  }
+
+  /** Records that {@code path} in the data directory is corrupt, unreadable or incomplete. */
+  public synchronized void recordDamage(String path) {
+    if (damageTimeNsByPath.putLast(path, platform.getMonotonicTimeNs()) == null) {
+      damageCounter.increment();
+    }
+    if (damageTimeNsByPath.size() > MAX_LISTED_PATHS) {
+      damageTimeNsByPath.pollFirstEntry();
+    }
   }
 
   /**
@@ -68,9 +86,25 @@ public final class NodeFailures {
             .formatted(task, failures.exceptionName, nodeId));
   }
 
-  /** Returns the tasks that failed within the last hour. */
+  /** Returns the tasks that failed, and the damage that was found, within the last hour. */
   synchronized List<Problem> listProblems() {
     long nowNs = platform.getMonotonicTimeNs();
+    List<Problem> problems = new ArrayList<>(listFailedTasks(nowNs));
+    damageTimeNsByPath.values().removeIf(timeNs -> nowNs - timeNs > RETENTION_NS);
+    if (!damageTimeNsByPath.isEmpty()) {
+      problems.add(
+          Problem.newBuilder()
+              .setSeverity(Problem.Severity.WARNING)
+              .setDescription(
+                  "Node %d found damaged or unreadable data in %s."
+                      .formatted(nodeId, String.join(", ", damageTimeNsByPath.keySet())))
+              .setRemedy("Check the node's disk. The data is repaired from other replicas.")
+              .build());
+    }
+    return problems;
+  }
+
+  private List<Problem> listFailedTasks(long nowNs) {
     failuresByTask.values().removeIf(failures -> nowNs - failures.lastFailureNs > RETENTION_NS);
     return failuresByTask.entrySet().stream()
         .map(

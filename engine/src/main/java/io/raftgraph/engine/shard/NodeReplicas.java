@@ -30,6 +30,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             ShardSettings.createStorageOptions(node.getConfig().settings(), replicaCount),
             platform.createRandom(),
             this);
+    storage.getDamagedPaths().forEach(node.getFailures()::recordDamage);
     node.getServices().add(NodeStorage.class, storage);
     node.getServices().add(PeerLiveness.class, new PeerLiveness(node));
     node.getServices().add(LeaderViews.class, new LeaderViews(node));
@@ -50,6 +51,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
       LeaderBalancer.install(loop);
       SystemValueCalls.install(loop);
     }
+    new WitnessCheck(node, storage, replicasByLoop).install();
   }
 
   /**
@@ -101,6 +103,11 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   @Override
   public void runBulkTask(Runnable task) {
     node.getPlatform().runInBackground(Platform.Pool.BULK, task);
+  }
+
+  @Override
+  public long getWallTimeMs() {
+    return node.getPlatform().getWallTimeMs();
   }
 
   @Override

@@ -189,6 +189,13 @@ public final class Replicas implements Topology.Listener {
     }
   }
 
+  /** Makes every replica recover, open or not, and submits that to the WAL before it returns. */
+  void restartRecovery() {
+    storage.getShardIds().forEach(shard -> storage.getShard(shard).markNotCurrent());
+    openReplicas.forEach(replica -> replica.getRaft().restartRecovery());
+    storage.flush();
+  }
+
   long getSyncedPosition() {
     return storage.getSyncedPosition();
   }
@@ -306,6 +313,7 @@ public final class Replicas implements Topology.Listener {
         "Shard {} has a damaged file and will be repaired from peers: {}",
         shard,
         cause.getMessage());
+    loop.getNode().getFailures().recordDamage(cause.getPath());
     loop.getMeterRegistry().counter("raftgraph.replicas.quarantined").increment();
     ShardLog log = storage.getShard(shard);
     loop.runInBackground(

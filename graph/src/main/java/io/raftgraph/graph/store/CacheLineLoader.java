@@ -1,5 +1,6 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.storage.file.MappingFaults;
 import org.agrona.UnsafeApi;
 
 /**
@@ -13,6 +14,7 @@ public final class CacheLineLoader {
   private final long[] ranges = new long[256];
 
   private int rangesLength;
+  private boolean hasMappedRanges;
 
   /** Keeps the compiler from removing the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -21,7 +23,7 @@ public final class CacheLineLoader {
   /** Does nothing if {@code start} is NULL. */
   void addRange(long start, int length) {
     if (rangesLength == ranges.length) {
-      loadAddresses();
+      loadRanges();
     }
     if (start != OffHeapArena.NULL && length > 0) {
       ranges[rangesLength++] = start;
@@ -41,7 +43,29 @@ public final class CacheLineLoader {
         VertexTable.guessHeaderOffset(snapshot, vertexHash), VertexHeader.FIRST_READ_BYTES, this);
   }
 
+  /** Declares that ranges up to the next {@link #loadAddresses} may be in a mapped file. */
+  void expectMappedRanges() {
+    hasMappedRanges = true;
+  }
+
   void loadAddresses() {
+    loadRanges();
+    hasMappedRanges = false;
+  }
+
+  private void loadRanges() {
+    try {
+      readCacheLines();
+      if (hasMappedRanges) {
+        MappingFaults.throwPendingFault();
+      }
+    } catch (InternalError _) {
+      // The read that uses the range reports the damage.
+      rangesLength = 0;
+    }
+  }
+
+  private void readCacheLines() {
     long[] bounds = ranges;
     int length = rangesLength;
     int sum = 0;

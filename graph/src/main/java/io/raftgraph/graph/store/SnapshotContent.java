@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.storage.file.ChecksummedFile;
 import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.MappingFaults;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -118,10 +119,26 @@ final class SnapshotContent {
    */
   void readUnits(long start, long end, byte[] target, CRC32C checksum) {
     checkRange(start, end - start);
+    try {
+      if (!copyAndVerify(start, end, target, checksum)) {
+        MappingFaults.throwPendingFault();
+        throw recordCorruption(
+            new CorruptFileException(
+                path, "checksum mismatch between offsets " + start + " and " + end));
+      }
+    } catch (InternalError e) {
+      throw recordCorruption(MappingFaults.toCorruption(path, e));
+    }
+  }
+
+  private boolean copyAndVerify(long start, long end, byte[] target, CRC32C checksum) {
     int length = Math.toIntExact(end - start);
     long firstUnit = start / UNIT_BYTES;
     int previous = firstUnit == 0 ? 0 : getChecksum(firstUnit - 1);
     int expected = getChecksum((end - 1) / UNIT_BYTES);
+    // A copy that faults must not leave the valid bytes of an earlier read of this range.
+    target[0]++;
+    target[length - 1]++;
     OffHeapArena.copyToHeap(address + start, target, length);
     // CRC32C cannot be seeded, but XORing the seed into the first four bytes is equivalent.
     int firstWord = ShortRanges.getInt(target, 0);
@@ -130,9 +147,7 @@ final class SnapshotContent {
     checksum.update(target, 0, length);
     ShortRanges.setInt(target, 0, firstWord);
     int unusedSeed = length < Integer.BYTES ? previous >>> (length * Byte.SIZE) : 0;
-    if (((int) checksum.getValue() ^ unusedSeed) != expected) {
-      throw recordCorruption(start, end);
-    }
+    return ((int) checksum.getValue() ^ unusedSeed) == expected;
   }
 
   /** Adds the memory that reading a range touches. Ignores a range outside the body. */
@@ -141,6 +156,7 @@ final class SnapshotContent {
       long firstUnit = offset / UNIT_BYTES;
       long lastUnit = (offset + length - 1) / UNIT_BYTES;
       long end = Math.min((lastUnit + 1) * UNIT_BYTES, sizeBytes);
+      loader.expectMappedRanges();
       loader.addRange(address + firstUnit * UNIT_BYTES, (int) (end - firstUnit * UNIT_BYTES));
       long seedUnit = Math.max(firstUnit - 1, 0);
       loader.addRange(
@@ -149,7 +165,10 @@ final class SnapshotContent {
     }
   }
 
-  /** Returns 8 bytes that may be damaged, or -1 outside the body. Only for prefetching. */
+  /**
+   * Returns 8 bytes that may be damaged, or -1 outside the body. Only for prefetching; see {@link
+   * MappingFaults}.
+   */
   long getUnverifiedLong(long offset) {
     return containsRange(offset, Long.BYTES) ? UnsafeApi.getLong(address + offset) : -1;
   }
@@ -162,12 +181,9 @@ final class SnapshotContent {
     return UnsafeApi.getInt(checksumsAddress + unit * Integer.BYTES);
   }
 
-  private CorruptFileException recordCorruption(long start, long end) {
-    var mismatch =
-        new CorruptFileException(
-            path, "checksum mismatch between offsets " + start + " and " + end);
-    corruption = mismatch;
-    return mismatch;
+  private CorruptFileException recordCorruption(CorruptFileException damage) {
+    corruption = damage;
+    return damage;
   }
 
   static long getChecksumBytes(long bodyBytes) {

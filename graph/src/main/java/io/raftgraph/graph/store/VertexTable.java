@@ -1,5 +1,7 @@
 package io.raftgraph.graph.store;
 
+import io.raftgraph.storage.file.MappingFaults;
+
 /**
  * A reusable reader of a snapshot's hash table from vertex hash to header offset. The table uses
  * linear probing without wrap-around and a monotonic home slot, so its slots are in scan order.
@@ -48,6 +50,16 @@ final class VertexTable {
    * Returns the first header offset of {@code hash}, or -1. Unverified, so only for prefetching.
    */
   static long guessHeaderOffset(Snapshot snapshot, int hash) {
+    try {
+      long headerOffset = readUnverifiedHeaderOffset(snapshot, hash);
+      MappingFaults.throwPendingFault();
+      return headerOffset;
+    } catch (InternalError _) {
+      return -1;
+    }
+  }
+
+  private static long readUnverifiedHeaderOffset(Snapshot snapshot, int hash) {
     SnapshotContent content = snapshot.content;
     long slotOffset = getHomeSlotOffset(snapshot, hash);
     while (Integer.compareUnsigned((int) content.getUnverifiedLong(slotOffset), hash) < 0) {

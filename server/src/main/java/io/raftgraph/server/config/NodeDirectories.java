@@ -6,6 +6,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
 import io.raftgraph.storage.file.SmallFiles;
+import io.raftgraph.storage.wal.WalRecovery;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -30,6 +31,7 @@ public final class NodeDirectories implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeDirectories.class);
   private static final String LOCK_FILE = "node.lock";
   private static final String IDENTITY_FILE = "node.identity";
+  private static final String WITNESS_LOCATION_FILE = "witness.location";
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final Path dataDirectory;
@@ -64,7 +66,9 @@ public final class NodeDirectories implements Closeable {
                   + " is locked by another process; stop that node or change 'node.data_directory'");
         }
         verifyIdentity(config);
-        return new NodeDirectories(dataDirectory, createWitnessDirectory(config), lockFile);
+        Path witnessDirectory = createWitnessDirectory(config).toRealPath();
+        deletePreviousWitness(new LocalFileSystem(dataDirectory), witnessDirectory);
+        return new NodeDirectories(dataDirectory, witnessDirectory, lockFile);
       } catch (IOException | RuntimeException e) {
         lockFile.close();
         throw e;
@@ -111,7 +115,8 @@ public final class NodeDirectories implements Closeable {
     expected.setProperty("format.version", "1");
     expected.setProperty(ServerSettings.CLUSTER_NAME.key(), config.getClusterName());
     expected.setProperty(ServerSettings.NODE_ID.key(), Integer.toString(config.getNodeId()));
-    byte[] content = readIdentity(fileSystem);
+    // Without the file, the engine still checks the node id, and the peers check the cluster id.
+    byte[] content = readIntactFile(fileSystem, IDENTITY_FILE);
     if (content == null) {
       var output = new ByteArrayOutputStream();
       expected.store(output, null);
@@ -133,13 +138,32 @@ public final class NodeDirectories implements Closeable {
     }
   }
 
+  /**
+   * Deletes the witness of the last start if it is in another directory, where it would go on
+   * matching a copy of this disk. Peers refuse it too, but not if they are restored with it.
+   */
+  private static void deletePreviousWitness(FileSystem dataFiles, Path witnessDirectory) {
+    byte[] content = readIntactFile(dataFiles, WITNESS_LOCATION_FILE);
+    Path previous = content == null ? null : Path.of(new String(content, UTF_8));
+    if (witnessDirectory.equals(previous)) {
+      return;
+    }
+    if (previous != null && Files.isDirectory(previous, LinkOption.NOFOLLOW_LINKS)) {
+      try {
+        WalRecovery.deleteWitness(new LocalFileSystem(previous));
+      } catch (UncheckedIOException e) {
+        LOG.warn("Cannot delete the stale witness: {}", e.getMessage());
+      }
+    }
+    SmallFiles.write(dataFiles, WITNESS_LOCATION_FILE, witnessDirectory.toString().getBytes(UTF_8));
+  }
+
   /** Returns null if the file is missing or damaged. */
-  private static byte @Nullable [] readIdentity(FileSystem fileSystem) {
+  private static byte @Nullable [] readIntactFile(FileSystem fileSystem, String path) {
     try {
-      return SmallFiles.read(fileSystem, IDENTITY_FILE);
+      return SmallFiles.read(fileSystem, path);
     } catch (CorruptFileException e) {
-      // The engine still checks the node id, and the peers check the cluster id.
-      LOG.warn("Replacing a damaged identity file: {}", e.getMessage());
+      LOG.warn("Replacing {}", e.getMessage());
       return null;
     }
   }

@@ -2,6 +2,7 @@ package io.raftgraph.storage.file;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 
 /**
@@ -115,13 +116,22 @@ public final class ChunkTable {
     }
   }
 
-  /** Verifies every chunk of {@code content}, which also faults in the pages of a mapping. */
+  /**
+   * Verifies every chunk of {@code content}, which also faults in the pages of a mapping. It reads
+   * a copy, because a fault inside the CRC32C intrinsic would crash the JVM.
+   */
   public void verifyContent(String path, MemorySegment content) {
+    byte[] chunk = new byte[getChunkLength(0)];
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
-      verifyChunk(
-          path,
-          chunkIndex,
-          content.asSlice(getChunkOffset(chunkIndex), getChunkLength(chunkIndex)).asByteBuffer());
+      int length = getChunkLength(chunkIndex);
+      try {
+        MemorySegment.copy(
+            content, ValueLayout.JAVA_BYTE, getChunkOffset(chunkIndex), chunk, 0, length);
+        MappingFaults.throwPendingFault();
+      } catch (InternalError e) {
+        throw MappingFaults.toCorruption(path, e);
+      }
+      verifyChunk(path, chunkIndex, ByteBuffer.wrap(chunk, 0, length));
     }
   }
 }

@@ -6,8 +6,9 @@ import java.util.List;
  * A directory tree. Paths are relative to its root and separated by {@code /}; the root is "".
  *
  * <p>Thread-safe. Failures are thrown as {@link java.io.UncheckedIOException}, a full disk as its
- * subclass {@link StorageFullException}. Creating, renaming or deleting a file is durable only
- * after {@link #syncDirectory}.
+ * subclass {@link StorageFullException}. A device error on a file that is opened read-only is
+ * damage, and is thrown as {@link CorruptFileException}. Creating, renaming or deleting a file is
+ * durable only after {@link #syncDirectory}.
  */
 public interface FileSystem {
   /** Alignment of positions, lengths and buffer addresses in {@link OpenMode#DIRECT_WRITE}. */
@@ -20,7 +21,13 @@ public interface FileSystem {
     /** Reads and writes; creates the file if it is missing, and never truncates it. */
     WRITE,
     /** Like {@link #WRITE}, but bypasses the page cache where the file system supports that. */
-    DIRECT_WRITE
+    DIRECT_WRITE,
+    /** Like {@link #READ}, with the alignment and caching of {@link #DIRECT_WRITE}. */
+    DIRECT_READ;
+
+    public boolean isReadOnly() {
+      return this == READ || this == DIRECT_READ;
+    }
   }
 
   /** An exclusive lock that ends with {@link #close} or with the process. */

@@ -12,11 +12,12 @@ final class LocalFile implements StorageFile {
   private final LocalFileSystem fileSystem;
   private final String path;
   private final FileChannel channel;
-  private final boolean isDirect;
+  private final FileSystem.OpenMode mode;
   private final AtomicLong unsyncedBytes = new AtomicLong();
 
-  LocalFile(LocalFileSystem fileSystem, String path, FileChannel channel, boolean isDirect) {
-    this.isDirect = isDirect;
+  LocalFile(
+      LocalFileSystem fileSystem, String path, FileChannel channel, FileSystem.OpenMode mode) {
+    this.mode = mode;
     this.fileSystem = fileSystem;
     this.path = path;
     this.channel = channel;
@@ -24,14 +25,14 @@ final class LocalFile implements StorageFile {
 
   @Override
   public long getSize() {
-    return fileSystem.execute(path, channel::size);
+    return executeRead(channel::size);
   }
 
   @Override
   public void read(long position, ByteBuffer target) {
     long end = position + target.remaining();
     while (target.hasRemaining()) {
-      if (fileSystem.execute(path, () -> channel.read(target, end - target.remaining())) < 0) {
+      if (executeRead(() -> channel.read(target, end - target.remaining())) < 0) {
         throw new CorruptFileException(path, "the file ends before offset " + end);
       }
     }
@@ -70,7 +71,8 @@ final class LocalFile implements StorageFile {
 
   @Override
   public void sync() {
-    if (unsyncedBytes.getAndSet(0) < LargeWrites.MIN_BYTES || isDirect) {
+    if (unsyncedBytes.getAndSet(0) < LargeWrites.MIN_BYTES
+        || mode == FileSystem.OpenMode.DIRECT_WRITE) {
       forceData();
     } else {
       fileSystem.largeWrites.runExclusively(this::forceData);
@@ -88,8 +90,7 @@ final class LocalFile implements StorageFile {
 
   @Override
   public MemorySegment map(Arena arena) {
-    return fileSystem.execute(
-        path, () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+    return executeRead(() -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
   }
 
   @Override
@@ -100,5 +101,11 @@ final class LocalFile implements StorageFile {
           channel.close();
           return channel;
         });
+  }
+
+  private <T> T executeRead(LocalFileSystem.IoOperation<T> operation) {
+    return mode.isReadOnly()
+        ? fileSystem.executeRead(path, operation)
+        : fileSystem.execute(path, operation);
   }
 }

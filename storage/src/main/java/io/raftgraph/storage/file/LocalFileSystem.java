@@ -13,27 +13,43 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A directory of the operating system's file system. */
+/**
+ * A directory of the operating system's file system. An operation that finds no free file
+ * descriptor has had no effect, so it waits for one, as it would for a slow disk.
+ */
 public final class LocalFileSystem implements FileSystem {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFileSystem.class);
 
   /** Java reports ENOSPC only as localized text, so a failure with less space is taken for it. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
+  private static final long DESCRIPTOR_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int RETRIES_PER_LOG_MESSAGE = 1000;
+
+  /** Initialized early, because that needs a file descriptor. */
+  private static final List<ErrorNumber> DESCRIPTOR_ERRORS =
+      List.of(ErrorNumber.EMFILE, ErrorNumber.ENFILE);
+
+  private static final List<ErrorNumber> DEVICE_ERRORS =
+      List.of(ErrorNumber.EIO, ErrorNumber.EBADMSG, ErrorNumber.EUCLEAN);
+
   final LargeWrites largeWrites = new LargeWrites();
 
   private final Path root;
 
-  /** By directory, because finding a block size reads the mount table. */
-  private final Map<Path, Optional<OpenOption>> directOptions = new ConcurrentHashMap<>();
+  /** By directory, because finding a block size reads the mount table. A failure is not cached. */
+  private final Map<Path, OpenOption> directOptions = new ConcurrentHashMap<>();
 
   interface IoOperation<T> {
     T run() throws IOException;
@@ -50,39 +66,44 @@ public final class LocalFileSystem implements FileSystem {
     Path file = root.resolve(path);
     FileChannel channel =
         switch (mode) {
-          case READ -> execute(path, () -> FileChannel.open(file, READ));
+          case DIRECT_READ -> executeRead(path, () -> openDirect(file, READ));
+          case READ -> executeRead(path, () -> FileChannel.open(file, READ));
           case WRITE -> allocate(path, () -> PrivateFiles.openFile(file, READ, WRITE, CREATE));
-          case DIRECT_WRITE -> allocate(path, () -> openDirect(file));
+          case DIRECT_WRITE -> allocate(path, () -> openDirect(file, READ, WRITE, CREATE));
         };
-    return new LocalFile(this, path, channel, mode == OpenMode.DIRECT_WRITE);
+    return new LocalFile(this, path, channel, mode);
   }
 
-  private FileChannel openDirect(Path file) throws IOException {
-    Optional<OpenOption> option =
-        directOptions.computeIfAbsent(
-            requireNonNull(file.getParent()), LocalFileSystem::findDirectOption);
+  private FileChannel openDirect(Path file, OpenOption... options) throws IOException {
+    Path directory = requireNonNull(file.getParent());
+    OpenOption option = directOptions.computeIfAbsent(directory, LocalFileSystem::findDirectOption);
+
     try {
-      if (option.isPresent()) {
-        return PrivateFiles.openFile(file, READ, WRITE, CREATE, option.get());
+      if (option != null) {
+        OpenOption[] allOptions = Arrays.copyOf(options, options.length + 1);
+        allOptions[options.length] = option;
+        return PrivateFiles.openFile(file, allOptions);
       }
     } catch (IOException | UnsupportedOperationException e) {
+      if (isCausedBy(e, DESCRIPTOR_ERRORS)) {
+        throw e;
+      }
       LOG.debug("Direct I/O is not available for {}", file, e);
     }
-    return PrivateFiles.openFile(file, READ, WRITE, CREATE);
+    return PrivateFiles.openFile(file, options);
   }
 
-  private static Optional<OpenOption> findDirectOption(Path directory) {
+  private static @Nullable OpenOption findDirectOption(Path directory) {
     try {
       if (BLOCK_SIZE % Files.getFileStore(directory).getBlockSize() == 0) {
         // Naming this JDK-specific type in source raises a javac warning that cannot be suppressed.
-        return Optional.of(
-            (OpenOption)
-                Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null));
+        return (OpenOption)
+            Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
       }
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException e) {
       LOG.debug("Direct I/O is not available in {}", directory, e);
     }
-    return Optional.empty();
+    return null;
   }
 
   @Override
@@ -159,7 +180,7 @@ public final class LocalFileSystem implements FileSystem {
   public FileSystem.Lock lock(String path) {
     FileChannel channel =
         allocate(path, () -> PrivateFiles.openFile(root.resolve(path), WRITE, CREATE));
-    LocalFile file = new LocalFile(this, path, channel, false);
+    LocalFile file = new LocalFile(this, path, channel, OpenMode.WRITE);
     if (!execute(path, () -> tryLock(channel))) {
       file.close();
       throw new UncheckedIOException(
@@ -187,11 +208,36 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   <T> T execute(String path, IoOperation<T> operation) {
-    try {
-      return operation.run();
-    } catch (IOException e) {
-      throw new UncheckedIOException("I/O failed on " + root.resolve(path) + ": " + e, e);
+    for (int retryCount = 0; ; retryCount++) {
+      try {
+        return operation.run();
+      } catch (IOException e) {
+        if (!isCausedBy(e, DESCRIPTOR_ERRORS)) {
+          throw new UncheckedIOException("I/O failed on " + root.resolve(path) + ": " + e, e);
+        }
+        if (retryCount % RETRIES_PER_LOG_MESSAGE == 0) {
+          LOG.error("Waiting for a free file descriptor; raise 'ulimit -n': {}", e.getMessage());
+        }
+        LockSupport.parkNanos(DESCRIPTOR_RETRY_NS);
+      }
     }
+  }
+
+  /** Executes an operation that only reads, for which a device error means a damaged file. */
+  <T> T executeRead(String path, IoOperation<T> operation) {
+    try {
+      return execute(path, operation);
+    } catch (UncheckedIOException e) {
+      IOException cause = requireNonNull(e.getCause());
+      throw isCausedBy(cause, DEVICE_ERRORS)
+          ? new CorruptFileException(path, "it cannot be read: " + cause.getMessage(), e)
+          : e;
+    }
+  }
+
+  private static boolean isCausedBy(Exception failure, List<ErrorNumber> errors) {
+    return failure instanceof IOException ioFailure
+        && errors.stream().anyMatch(error -> error.isCauseOf(ioFailure));
   }
 
   /** Executes an operation that needs disk space. */

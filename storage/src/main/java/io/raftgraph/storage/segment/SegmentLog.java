@@ -102,6 +102,11 @@ public final class SegmentLog implements AutoCloseable {
     return files.getSegments().stream().map(Segment::getRange).toList();
   }
 
+  /** Returns the file of one of {@link #getSegmentRanges}. */
+  public String getPath(SegmentRange segment) {
+    return Segment.formatPath(directory, segment.start().index() + 1);
+  }
+
   /** Returns the segments in which a read found damage. {@link #adopt} replaces them. */
   public List<SegmentRange> getCorruptRanges() {
     return files.getSegments().stream().filter(Segment::isCorrupt).map(Segment::getRange).toList();

@@ -28,6 +28,8 @@ public final class SegmentRecovery {
   private final String directory;
   private final LogPosition snapshotEnd;
   private final List<Segment> run = new ArrayList<>();
+  private final List<CorruptFileException> damages = new ArrayList<>();
+  private boolean isTailUnreadable;
 
   /** {@code snapshotIndex} and {@code snapshotTerm} are 0 if the shard has no snapshot. */
   public SegmentRecovery(
@@ -45,6 +47,11 @@ public final class SegmentRecovery {
   /** Returns the end of the verified committed log. */
   public LogPosition getEnd() {
     return run.isEmpty() ? snapshotEnd : run.getLast().getEnd();
+  }
+
+  /** Returns what did not verify, which includes a tail that a power loss has torn. */
+  public List<CorruptFileException> getDamages() {
+    return damages;
   }
 
   private void findConsecutiveSegments() {
@@ -72,6 +79,7 @@ public final class SegmentRecovery {
         run.add(segment);
         previousFileSize = file.getSize();
       } catch (CorruptFileException e) {
+        damages.add(e);
         LOG.warn("Ignoring {}", e.getMessage());
       }
     }
@@ -87,11 +95,13 @@ public final class SegmentRecovery {
         try {
           cursor.advanceToEnd();
         } catch (CorruptFileException e) {
+          damages.add(e);
           LOG.warn(
               "The verified log ends at index {}: {}",
               cursor.getPosition().index(),
               e.getMessage());
           run.subList(segmentIndex + 1, run.size()).clear();
+          isTailUnreadable = e.isUnreadable();
         }
         segment.setEnd(cursor.getPosition());
       }
@@ -128,14 +138,21 @@ public final class SegmentRecovery {
   }
 
   private void syncLastSegment(boolean rewrite) {
+    String path = run.getLast().getPath();
+    String targetPath = isTailUnreadable ? path + ChecksummedFileWriter.TEMPORARY_SUFFIX : path;
     long size = run.getLast().toFileOffset(getEnd());
-    try (StorageFile file = fileSystem.open(run.getLast().getPath(), FileSystem.OpenMode.WRITE)) {
-      file.truncate(size);
+    try (StorageFile source = fileSystem.open(path, FileSystem.OpenMode.READ);
+        StorageFile target = fileSystem.open(targetPath, FileSystem.OpenMode.WRITE)) {
+      target.truncate(size);
       int step = ChecksummedFileWriter.SYNC_INTERVAL_BYTES;
-      for (long offset = 0; rewrite && offset < size; offset += step) {
-        file.write(offset, file.readBuffer(offset, (int) Math.min(step, size - offset)));
+      for (long offset = 0; (rewrite || isTailUnreadable) && offset < size; offset += step) {
+        target.write(offset, source.readBuffer(offset, (int) Math.min(step, size - offset)));
       }
-      file.sync();
+      target.sync();
+    }
+    if (isTailUnreadable) {
+      fileSystem.rename(targetPath, path);
+      fileSystem.syncDirectory(directory);
     }
   }
 }

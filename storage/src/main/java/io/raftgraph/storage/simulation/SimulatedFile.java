@@ -43,6 +43,12 @@ final class SimulatedFile implements StorageFile {
       if (end > getSize()) {
         throw new CorruptFileException(path, "the file ends before offset " + end);
       }
+      if (inode.isUnreadable(position, end)) {
+        RuntimeException failure = SimulatedFileSystem.createFailure("simulated EIO on " + path);
+        throw mode.isReadOnly()
+            ? new CorruptFileException(path, "it cannot be read", failure)
+            : failure;
+      }
       target.put(inode.getArray(), (int) position, target.remaining());
     }
   }
@@ -50,8 +56,7 @@ final class SimulatedFile implements StorageFile {
   @Override
   public void write(long position, ByteBuffer source) {
     boolean aligned = (position | source.remaining()) % FileSystem.BLOCK_SIZE == 0;
-    if (mode == FileSystem.OpenMode.READ
-        || (mode == FileSystem.OpenMode.DIRECT_WRITE && !aligned)) {
+    if (mode.isReadOnly() || (mode == FileSystem.OpenMode.DIRECT_WRITE && !aligned)) {
       throw new IllegalArgumentException("invalid write to " + path + " in mode " + mode);
     }
     synchronized (fileSystem) {

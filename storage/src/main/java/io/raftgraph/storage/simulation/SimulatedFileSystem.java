@@ -65,7 +65,7 @@ public final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public synchronized StorageFile open(String path, OpenMode mode) {
-    if (mode != OpenMode.READ && !files.containsKey(path)) {
+    if (!mode.isReadOnly() && !files.containsKey(path)) {
       applyChange(new DirectoryChange(null, path, new SimulatedInode(new byte[0])));
     }
     return new SimulatedFile(this, path, getInode(path), mode);
@@ -230,6 +230,11 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Flips a random bit of {@code path} unless the file is empty. */
   public synchronized void flipRandomBit(String path, RandomGenerator random) {
     flipBit(path, random.nextLong(Math.max(1, (long) getInode(path).getSize() * Byte.SIZE)));
+  }
+
+  /** Makes every read of {@code path} fail that includes the byte at {@code offset}. */
+  public synchronized void markUnreadable(String path, long offset) {
+    getInode(path).markUnreadable(offset);
   }
 
   public synchronized Image captureImage() {

@@ -49,6 +49,7 @@ final class SimulatedInode {
   private final Content durable;
   private final List<BooleanSupplier> mappings = new ArrayList<>();
   private Content cached;
+  private long unreadableOffset = -1;
 
   SimulatedInode(byte[] content) {
     durable = new Content(content.clone());
@@ -129,5 +130,13 @@ final class SimulatedInode {
         content.bytes[position] ^= (byte) (1 << bitIndex);
       }
     }
+  }
+
+  void markUnreadable(long offset) {
+    unreadableOffset = offset;
+  }
+
+  boolean isUnreadable(long start, long end) {
+    return start <= unreadableOffset && unreadableOffset < end;
   }
 }

@@ -1,10 +1,13 @@
 package io.raftgraph.storage.wal;
 
 import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the whole blocks of a WAL file with direct I/O. The page cache holds none of them, and its
@@ -13,14 +16,23 @@ import java.util.Objects;
 final class WalFileReader implements AutoCloseable {
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  private final StorageFile file;
-  private final long size;
+  private final Consumer<CorruptFileException> onUnreadable;
   private final ByteBuffer window;
+  private @Nullable StorageFile file;
+  private long size;
   private long windowOffset;
 
-  WalFileReader(FileSystem fileSystem, String path) {
-    file = fileSystem.open(path, FileSystem.OpenMode.DIRECT_WRITE);
-    size = file.getSize() & -FileSystem.BLOCK_SIZE;
+  /**
+   * After it calls {@code onUnreadable}, the reader shows that part as zeros, or the file as empty.
+   */
+  WalFileReader(FileSystem fileSystem, String path, Consumer<CorruptFileException> onUnreadable) {
+    this.onUnreadable = onUnreadable;
+    try {
+      file = fileSystem.open(path, FileSystem.OpenMode.DIRECT_READ);
+      size = file.getSize() & -FileSystem.BLOCK_SIZE;
+    } catch (CorruptFileException e) {
+      onUnreadable.accept(e);
+    }
     window = WalFrames.allocateAligned((int) Math.min(size, MAX_READ_BYTES)).limit(0);
   }
 
@@ -48,15 +60,21 @@ final class WalFileReader implements AutoCloseable {
   private int moveWindowTo(long offset) {
     if (offset < windowOffset || offset >= windowOffset + window.limit()) {
       windowOffset = offset & -FileSystem.BLOCK_SIZE;
-      file.read(
-          windowOffset,
-          window.clear().limit((int) Math.min(window.capacity(), size - windowOffset)));
+      window.clear().limit((int) Math.min(window.capacity(), size - windowOffset));
+      try {
+        Objects.requireNonNull(file).read(windowOffset, window);
+      } catch (CorruptFileException e) {
+        window.put(0, new byte[window.limit()]);
+        onUnreadable.accept(e);
+      }
     }
     return (int) (offset - windowOffset);
   }
 
   @Override
   public void close() {
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 }

@@ -4,7 +4,9 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class WalRecovery {
   private final Witness.@Nullable Position witness;
   private final List<String> paths;
   private final List<String> replayedPaths = new ArrayList<>();
+  private final Set<String> unreadablePaths = new TreeSet<>();
   private long nextSequence;
 
   public WalRecovery(FileSystem fileSystem, FileSystem witnessFileSystem) {
@@ -59,7 +62,7 @@ public final class WalRecovery {
       return DiskState.CORRUPT;
     }
     if (witness == null) {
-      return DiskState.UNCONFIRMED;
+      return unreadablePaths.isEmpty() ? DiskState.UNCONFIRMED : DiskState.CORRUPT;
     }
     // If the witness still names the previous incarnation, the last start crashed before it sent
     // any message, and its first frame holds the recovery result of every replica.
@@ -67,14 +70,27 @@ public final class WalRecovery {
         witness.incarnation() == control.incarnation()
             ? nextSequence > witness.sequence()
             : witness.incarnation() == control.previousIncarnation() && nextSequence == 2;
-    return current ? DiskState.CURRENT : DiskState.ROLLED_BACK;
+    if (current) {
+      return DiskState.CURRENT;
+    }
+    return unreadablePaths.isEmpty() ? DiskState.ROLLED_BACK : DiskState.CORRUPT;
+  }
+
+  public Set<String> getUnreadablePaths() {
+    return unreadablePaths;
+  }
+
+  private void onUnreadable(CorruptFileException damage) {
+    if (unreadablePaths.add(damage.getPath())) {
+      LOG.warn("Replacing {}", damage.getMessage());
+    }
   }
 
   /** Returns false if the first unreadable frame is known to have been durable. */
   private boolean replayFiles(WalControl control, Consumer<WalRecord> consumer) {
     TreeMap<Long, String> pathsByFirstSequence = new TreeMap<>();
     for (String path : paths) {
-      try (WalFileReader file = new WalFileReader(fileSystem, path)) {
+      try (WalFileReader file = new WalFileReader(fileSystem, path, this::onUnreadable)) {
         WalFrames.Header header = WalFrames.readHeader(file, 0, control.incarnation());
         if (header != null && WalFrames.readRecords(file, 0, header) != null) {
           pathsByFirstSequence.put(header.sequence(), path);
@@ -86,7 +102,7 @@ public final class WalRecovery {
         path != null;
         path = pathsByFirstSequence.get(nextSequence)) {
       replayedPaths.add(path);
-      try (WalFileReader file = new WalFileReader(fileSystem, path)) {
+      try (WalFileReader file = new WalFileReader(fileSystem, path, this::onUnreadable)) {
         long endOffset = replayFile(file, control.incarnation(), consumer);
         if (!pathsByFirstSequence.containsKey(nextSequence)
             && hasLaterFrame(file, endOffset, control.incarnation())) {
@@ -126,8 +142,8 @@ public final class WalRecovery {
     return false;
   }
 
-  /** Deletes the witness, after an I/O failure during recovery. */
-  public void invalidateWitness() {
+  /** Deletes the witness, so that it confirms no disk again. */
+  public static void deleteWitness(FileSystem witnessFileSystem) {
     Witness.delete(witnessFileSystem);
   }
 
@@ -138,23 +154,34 @@ public final class WalRecovery {
    * crash leaves the old WAL intact. The witness is updated last.
    */
   public WriteAheadLog startWal(
-      List<WalRecord> records, WriteAheadLog.Environment environment, RandomGenerator random) {
+      List<WalRecord> records,
+      WriteAheadLog.Environment environment,
+      RandomGenerator random,
+      long wallTimeMs) {
     fileSystem.createDirectories(WalControl.DIRECTORY);
     // The control file that was read may have been renamed but not yet synced.
     fileSystem.syncDirectory(WalControl.DIRECTORY);
     WalControl control =
         new WalControl(random.nextLong() | 1, witness == null ? 0 : witness.incarnation(), 1);
     List<String> unusedPaths =
-        paths.stream().filter(path -> !replayedPaths.contains(path)).toList();
+        paths.stream()
+            .filter(path -> !replayedPaths.contains(path) && !unreadablePaths.contains(path))
+            .toList();
     WalFilePool pool = new WalFilePool(fileSystem, environment, control, unusedPaths);
     WalFileWriter writer = new WalFileWriter(fileSystem, pool, control.incarnation());
     writer.write(records, false);
     writer.sync();
     fileSystem.syncDirectory(WalControl.DIRECTORY);
     control.write(fileSystem);
+    replayedPaths.removeAll(unreadablePaths);
     pool.addFreeFiles(replayedPaths);
+    unreadablePaths.forEach(fileSystem::delete);
     Witness newWitness = new Witness(witnessFileSystem);
-    newWitness.update(control.incarnation(), 1);
-    return new WriteAheadLog(environment, pool, writer, newWitness);
+    long generation =
+        witness == null
+            ? Witness.createGeneration(wallTimeMs, control.incarnation())
+            : witness.generation();
+    newWitness.update(control.incarnation(), 1, generation);
+    return new WriteAheadLog(environment, pool, writer, newWitness, generation);
   }
 }

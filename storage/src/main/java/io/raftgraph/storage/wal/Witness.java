@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The durable end of the WAL, kept outside the data directory in storage that a reboot erases.
  *
  * <p>A disk that does not reach it was rolled back. The incarnation is random, so it also
- * identifies the node and its cluster.
+ * identifies the node and its cluster. The generation orders the witnesses that a node has had, so
+ * that its peers can refuse a stale one.
  */
 final class Witness implements AutoCloseable {
   private static final String PATH = "witness";
-  private static final int CHECKSUM_OFFSET = 20;
-  private static final int SIZE = 24;
+  private static final int CHECKSUM_OFFSET = 28;
+  private static final int SIZE = 32;
+  private static final int RANDOM_GENERATION_BITS = 16;
 
-  record Position(long incarnation, long sequence) {}
+  record Position(long incarnation, long sequence, long generation) {}
 
   private final FileSystem fileSystem;
   private final StorageFile file;
@@ -28,7 +30,7 @@ final class Witness implements AutoCloseable {
     this.file = fileSystem.open(PATH, FileSystem.OpenMode.WRITE);
   }
 
-  /** Returns null if the witness is missing or damaged. */
+  /** Returns null if the witness is missing, damaged, or of the format without a generation. */
   static @Nullable Position read(FileSystem fileSystem) {
     if (!fileSystem.exists(PATH)) {
       return null;
@@ -42,8 +44,14 @@ final class Witness implements AutoCloseable {
           content.getInt() == WalFrames.MAGIC
               && content.getInt(CHECKSUM_OFFSET)
                   == Buffers.computeChecksum(content, 0, CHECKSUM_OFFSET);
-      return valid ? new Position(content.getLong(), content.getLong()) : null;
+      return valid ? new Position(content.getLong(), content.getLong(), content.getLong()) : null;
     }
+  }
+
+  /** The time only makes it unlikely that a peer knows a higher generation and must raise this. */
+  static long createGeneration(long wallTimeMs, long incarnation) {
+    return (wallTimeMs << RANDOM_GENERATION_BITS)
+        | (incarnation >>> (Long.SIZE - RANDOM_GENERATION_BITS));
   }
 
   static void delete(FileSystem fileSystem) {
@@ -51,8 +59,13 @@ final class Witness implements AutoCloseable {
   }
 
   /** One write to memory-backed storage; the witness is never synced. */
-  void update(long incarnation, long sequence) {
-    buffer.clear().putInt(WalFrames.MAGIC).putLong(incarnation).putLong(sequence);
+  void update(long incarnation, long sequence, long generation) {
+    buffer
+        .clear()
+        .putInt(WalFrames.MAGIC)
+        .putLong(incarnation)
+        .putLong(sequence)
+        .putLong(generation);
     file.write(0, buffer.putInt(Buffers.computeChecksum(buffer, 0, CHECKSUM_OFFSET)).flip());
   }
 

@@ -56,8 +56,19 @@ public final class WriteAheadLog implements AutoCloseable {
   private volatile boolean switchRequested;
   private volatile boolean stalled;
   private volatile boolean stopped;
+  private volatile long witnessGeneration;
 
-  WriteAheadLog(Environment environment, WalFilePool pool, WalFileWriter writer, Witness witness) {
+  /** The witness generation that was set before the last written frame took its records. */
+  private long frameGeneration;
+
+  WriteAheadLog(
+      Environment environment,
+      WalFilePool pool,
+      WalFileWriter writer,
+      Witness witness,
+      long witnessGeneration) {
+    this.witnessGeneration = witnessGeneration;
+    this.frameGeneration = witnessGeneration;
     this.environment = environment;
     this.pool = pool;
     this.writer = writer;
@@ -97,6 +108,16 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  public long getWitnessGeneration() {
+    return witnessGeneration;
+  }
+
+  /** Stores {@code generation} in the witness once all records submitted so far are durable. */
+  public void setWitnessGeneration(long generation) {
+    witnessGeneration = generation;
+    environment.wakeWriter().run();
+  }
+
   void submit(Submission submission) {
     submissions.add(submission);
     if (!stalled) {
@@ -110,6 +131,7 @@ public final class WriteAheadLog implements AutoCloseable {
    * @return whether a frame was written, in which case {@link #syncBatch} must be the next call
    */
   public synchronized boolean writeBatch() {
+    long generation = witnessGeneration;
     for (Submission submission = submissions.poll();
         submission != null;
         submission = submissions.poll()) {
@@ -118,12 +140,13 @@ public final class WriteAheadLog implements AutoCloseable {
     }
     // A purge writes a frame, even an empty one, to a new file and releases the earlier files.
     boolean isPurge = switchRequested && reuseThresholdBytes != Long.MAX_VALUE;
-    if ((batch.isEmpty() && !isPurge) || stopped) {
+    if ((batch.isEmpty() && !isPurge && generation == frameGeneration) || stopped) {
       return false;
     }
     try {
       writtenBytes.addAndGet(writer.write(batch, isPurge));
       batch.clear();
+      frameGeneration = generation;
       if (isPurge) {
         switchRequested = false;
         reuseThresholdBytes = 0;
@@ -148,7 +171,7 @@ public final class WriteAheadLog implements AutoCloseable {
     }
     try {
       writer.sync();
-      witness.update(writer.getIncarnation(), writer.getLastSequence());
+      witness.update(writer.getIncarnation(), writer.getLastSequence(), frameGeneration);
     } catch (UncheckedIOException e) {
       fail(e);
       return;

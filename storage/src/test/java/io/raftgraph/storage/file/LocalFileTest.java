@@ -1,8 +1,10 @@
 package io.raftgraph.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,32 @@ class LocalFileTest {
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(path))))
           .as(path)
           .endsWith("------");
+    }
+  }
+
+  @Test
+  void deviceErrorOnAReadIsDamage(@TempDir Path directory) throws IOException {
+    // No process maps address 0, so this read fails with EIO.
+    Files.createSymbolicLink(directory.resolve("1.snapshot"), Path.of("/proc/self/mem"));
+    try (StorageFile file =
+        new LocalFileSystem(directory).open("1.snapshot", FileSystem.OpenMode.READ)) {
+      assertThatThrownBy(() -> file.readBuffer(0, 8))
+          .isInstanceOf(CorruptFileException.class)
+          .hasMessageContaining("1.snapshot: it cannot be read");
+    }
+  }
+
+  @Test
+  void truncationOfAMappedFileIsDamage(@TempDir Path directory) {
+    FileSystem fileSystem = new LocalFileSystem(directory);
+    SmallFiles.write(fileSystem, "1.snapshot", new byte[1 << 20]);
+    try (Arena arena = Arena.ofConfined();
+        StorageFile file = fileSystem.open("1.snapshot", FileSystem.OpenMode.WRITE)) {
+      ChecksummedFile mapping = ChecksummedFile.map(fileSystem, "1.snapshot", arena);
+      file.truncate(FileSystem.BLOCK_SIZE);
+      assertThatThrownBy(mapping::verify)
+          .isInstanceOf(CorruptFileException.class)
+          .hasMessageContaining("truncated");
     }
   }
 }

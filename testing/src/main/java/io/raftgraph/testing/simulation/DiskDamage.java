@@ -19,6 +19,10 @@ final class DiskDamage {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Map<Integer, SimulatedFileSystem.Image> backups = new HashMap<>();
+
+  /** By node, what restores the disk and the witness of the machine that it has moved from. */
+  private final Map<Integer, Runnable> formerMachines = new HashMap<>();
+
   private @Nullable Machine damagedMachine;
 
   /** A flipped bit may stay unnoticed, so its machine counts as damaged for the rest of the run. */
@@ -48,8 +52,12 @@ final class DiskDamage {
     machine.hasFlippedBit = true;
     for (int count = scheduler.getRandom().nextInt(1, 4); count > 0; count--) {
       String path = scheduler.drawElement(paths);
-      cluster.logEvent("flipping a bit of " + path + " on " + machine);
-      machine.disk.flipRandomBit(path, scheduler.getRandom());
+      cluster.logEvent("damaging " + path + " on " + machine);
+      if (scheduler.drawChance(0.7)) {
+        machine.disk.flipRandomBit(path, scheduler.getRandom());
+      } else {
+        machine.disk.markUnreadable(path, scheduler.getRandom().nextInt(2048));
+      }
     }
     return true;
   }
@@ -63,9 +71,30 @@ final class DiskDamage {
   }
 
   boolean restoreBackup(Machine machine, long downtimeNs) {
+    Runnable formerMachine = formerMachines.remove(machine.nodeId);
+    if (formerMachine != null) {
+      return replaceDisk(machine, downtimeNs, formerMachine);
+    }
+    if (scheduler.drawChance(0.5)) {
+      moveToOtherMachine(machine, downtimeNs);
+    }
     SimulatedFileSystem.Image backup = backups.get(machine.nodeId);
     return backup != null
         && replaceDisk(machine, downtimeNs, () -> machine.disk.restoreImage(backup));
+  }
+
+  private void moveToOtherMachine(Machine machine, long downtimeNs) {
+    cluster.crashNode(machine, downtimeNs);
+    SimulatedFileSystem.Image disk = machine.disk.captureImage();
+    SimulatedFileSystem.Image witness = machine.witnessDisk.captureImage();
+    machine.witnessDisk.wipe();
+    formerMachines.put(
+        machine.nodeId,
+        () -> {
+          machine.disk.restoreImage(disk);
+          machine.witnessDisk.restoreImage(witness);
+          cluster.coverage.increment("witness.stale");
+        });
   }
 
   private boolean replaceDisk(Machine machine, long downtimeNs, Runnable replacement) {

@@ -9,13 +9,16 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.storage.file.Buffers;
 import io.raftgraph.storage.file.Truncation;
 import io.raftgraph.storage.segment.LogPosition;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,66 @@ class BadDiskIT {
                   .getErrorCode())
           .isEqualTo("NO_QUORUM");
       cluster.startNodes(1);
+      fixture.assertAllReplicasHoldAllWrites();
+    }
+  }
+
+  @Test
+  void restoredMajorityIsNotConfirmedByTheWitnessesOfAnEarlierConfiguration() {
+    try (RepairFixture fixture = new RepairFixture(directory)) {
+      TestCluster cluster = fixture.cluster;
+      fixture.writeVertices(4);
+      cluster.killNodes(2, 3);
+      for (int nodeId : List.of(2, 3)) {
+        cluster.getDisk(nodeId).saveImage();
+        setWitnessSubdirectory(cluster, nodeId, "other");
+      }
+      cluster.startNodes(2, 3);
+      fixture.writeVertices(4);
+      cluster.killNodes(1, 2, 3);
+      for (int nodeId : List.of(2, 3)) {
+        cluster.getDisk(nodeId).restoreImage();
+        setWitnessSubdirectory(cluster, nodeId, "");
+      }
+
+      cluster.startNodes(2, 3);
+      waitUntil(
+          "node 3 recovers",
+          () -> fixture.getReplica(3).getRole() == ReplicaStatus.Role.RECOVERING);
+      cluster.startNodes(1);
+      fixture.assertAllReplicasHoldAllWrites();
+    }
+  }
+
+  private static void setWitnessSubdirectory(TestCluster cluster, int nodeId, String name) {
+    Path parent =
+        NodeDirectories.getDefaultWitnessDirectory(cluster.getDisk(nodeId).getDataDirectory());
+    cluster
+        .getLauncher()
+        .updateSettings(nodeId, Map.of("node.witness_directory", parent.resolve(name).toString()));
+  }
+
+  @Test
+  void truncatedMappedSnapshotIsRepairedWithoutARestart() {
+    try (RepairFixture fixture =
+        new RepairFixture(directory, "checkpoint.log.size=256KiB", "scrub.interval=1h")) {
+      fixture.writeVertices(140);
+      int leader = fixture.cluster.getLeader(0);
+      fixture.awaitCounter(leader, "checkpoints");
+      waitUntil(
+          "a read finds the truncation",
+          () -> {
+            for (Path snapshot : fixture.listFiles(leader, "shards/0", ".snapshot")) {
+              try (FileChannel file = FileChannel.open(snapshot, StandardOpenOption.WRITE)) {
+                file.truncate(0);
+              }
+            }
+            assertThat(fixture.cluster.getClient().get(RepairFixture.createVertexId(0)).getFound())
+                .isTrue();
+            return fixture.getCounter(leader, "replicas.quarantined") > 0;
+          });
+      assertThat(fixture.cluster.getClient().getStatus().getProblemsList().toString())
+          .containsPattern("damaged or unreadable data in shards/0/.*snapshot");
       fixture.assertAllReplicasHoldAllWrites();
     }
   }

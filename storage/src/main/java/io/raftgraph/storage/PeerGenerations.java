@@ -1,0 +1,49 @@
+package io.raftgraph.storage;
+
+import io.raftgraph.storage.file.Buffers;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The highest witness generation that each peer has shown. It is stored beside this node's own
+ * witness, so a node that loses it also recovers all its replicas. Thread-safe; does not block.
+ */
+public final class PeerGenerations implements AutoCloseable {
+  private static final String PATH = "peer-generations";
+  private static final int RECORD_BYTES = Integer.BYTES + Long.BYTES;
+
+  private final Map<Integer, Long> generationsByNode = new ConcurrentHashMap<>();
+  private final StorageFile file;
+  private long endOffset;
+
+  PeerGenerations(FileSystem witnessFileSystem) {
+    file = witnessFileSystem.open(PATH, FileSystem.OpenMode.WRITE);
+    ByteBuffer records = file.readBuffer(0, Math.toIntExact(file.getSize()));
+    while (records.remaining() >= RECORD_BYTES) {
+      generationsByNode.put(records.getInt(), records.getLong());
+    }
+    endOffset = records.position();
+  }
+
+  /** Records that {@code nodeId} has {@code generation}, and returns its highest generation. */
+  public long recordGeneration(int nodeId, long generation) {
+    long highest = generationsByNode.getOrDefault(nodeId, Long.MIN_VALUE);
+    return generation <= highest ? highest : appendRecord(nodeId, generation);
+  }
+
+  private synchronized long appendRecord(int nodeId, long generation) {
+    long highest = Math.max(generation, generationsByNode.getOrDefault(nodeId, generation));
+    file.write(endOffset, Buffers.allocate(RECORD_BYTES).putInt(nodeId).putLong(highest).flip());
+    endOffset += RECORD_BYTES;
+    generationsByNode.put(nodeId, highest);
+    return highest;
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}
