@@ -12,6 +12,7 @@ import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.SnapshotRow;
@@ -81,6 +82,7 @@ final class ClientInterfaces implements AutoCloseable {
       case FindPathsRequest search -> client.findPaths(search);
       case SubgraphRequest subgraph -> client.getSubgraph(subgraph);
       case ScanVerticesRequest scan -> client.scanVertices(scan);
+      case MultiReadRequest reads -> client.multiRead(reads);
       case StatusRequest _ -> client.getStatus();
       case SubscribeRequest subscription -> consumeStream(subscription);
       default ->

@@ -10,6 +10,7 @@ import io.raftgraph.bench.workload.GeneratedEdge;
 import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.PropertyNames;
+import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
 import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.bench.workload.Workload;
@@ -21,6 +22,8 @@ import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.MultiReadRequest;
+import io.raftgraph.protocol.v1.ReadRequest;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.Step;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The timed operations. Each maps a number that is never repeated to a request. */
 final class OperationCatalog {
@@ -75,6 +79,7 @@ final class OperationCatalog {
     for (RiskQuery query : RiskQuery.values()) {
       operations.put(query.name().toLowerCase(Locale.ROOT), n -> createQuery(query, n));
     }
+    operations.put("risk_check", n -> combineReads(listCheckQueries(n)));
     operations.put(
         "shortest_path",
         n ->
@@ -134,6 +139,20 @@ final class OperationCatalog {
             Mutations.createRequest(
                 Mutations.deleteVertex(getAccount(accountCount - 1 - n % (accountCount / 2)))));
     return operations;
+  }
+
+  /**
+   * Returns three ways to send a payment: its write, followed by the requests of its risk check.
+   */
+  Map<String, IntFunction<List<Message>>> listPaymentOperations() {
+    IntFunction<Message> write =
+        n -> createWrite(request -> encoder.writePayment(request, n, workload.getWrite(n)));
+    return Map.of(
+        "separate",
+            n -> Stream.concat(Stream.of(write.apply(n)), listCheckQueries(n).stream()).toList(),
+        "multi_read", n -> List.of(write.apply(n), combineReads(listCheckQueries(n))),
+        "response_fields",
+            n -> List.of(write.apply(n), selectFields(combineReads(listCheckQueries(n)))));
   }
 
   /** Gives one more account {@code supernodeDegree} outgoing transfers, one per millisecond. */
@@ -227,6 +246,51 @@ final class OperationCatalog {
   private WriteRequest createEdgeDeletion(GeneratedEdge edge) {
     return createWrite(
         request -> encoder.writePayment(request, 0, new PaymentWrite.EdgeDeletion(edge)));
+  }
+
+  private List<Message> listCheckQueries(int number) {
+    RiskCheck check = workload.getRiskCheck(number);
+    return IntStream.range(0, RiskCheck.QUERY_COUNT)
+        .mapToObj(index -> createQuery(check.getQuery(index), number))
+        .toList();
+  }
+
+  private static MultiReadRequest combineReads(List<Message> queries) {
+    MultiReadRequest.Builder request = MultiReadRequest.newBuilder();
+    for (Message query : queries) {
+      if (query instanceof FindPathsRequest search) {
+        request.addReadsBuilder().setFindPaths(search);
+      } else {
+        request.addReadsBuilder().setTraverse((TraverseRequest) query);
+      }
+    }
+    return request.build();
+  }
+
+  /**
+   * Leaves out versions, shard positions, and the labels and start vertices that the caller knows.
+   */
+  private static MultiReadRequest selectFields(MultiReadRequest check) {
+    MultiReadRequest.Builder request = check.toBuilder();
+    for (ReadRequest.Builder read : request.getReadsBuilderList()) {
+      if (read.hasFindPaths()) {
+        read.getFindPathsBuilder().addResponseFields("paths");
+      } else {
+        read.getTraverseBuilder()
+            .addAllResponseFields(
+                switch (read.getTraverse().getResult()) {
+                  case EDGES ->
+                      List.of(
+                          "edges.target.key",
+                          "edges.key",
+                          "edges.timestamp_ms",
+                          "edges.properties");
+                  case AGGREGATES -> List.of("aggregates");
+                  default -> List.of("vertices.key", "vertices.properties");
+                });
+      }
+    }
+    return request.build();
   }
 
   private Message createQuery(RiskQuery query, int number) {

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bench.operations;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Message;
 import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.payments.BenchmarkSession;
@@ -21,7 +23,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Times each operation with one request in flight, on an otherwise idle cluster. */
+/**
+ * Times each operation with one request in flight, or measures the cost of a payment at saturation.
+ */
 @Command(
     name = "operations",
     description = "Times every operation through the Java client, gRPC, HTTP and the CLI.")
@@ -58,6 +62,20 @@ public final class OperationsCommand implements Callable<Integer> {
       description = "The CLI to time. Default: bin/raftgraph.")
   Path executable = Path.of("bin/raftgraph");
 
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description =
+          "Instead, keeps N payments in flight, and reports the server CPU time of each. Skips the CLI.")
+  @Nullable Integer concurrency;
+
+  @Option(
+      names = "--check",
+      paramLabel = "separate|multi_read|response_fields",
+      split = ",",
+      description = "With --concurrency: the ways to send a risk check. Default: multi_read.")
+  List<String> checkForms = List.of("multi_read");
+
   @Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
 
@@ -71,6 +89,10 @@ public final class OperationsCommand implements Callable<Integer> {
         options.cluster() instanceof SessionOptions.Launched,
         "--address is not supported: this benchmark starts its own cluster");
     output.requireUsage(supernodeDegree >= 1, "--supernode-edges must be at least 1");
+    if (concurrency != null) {
+      measureSaturation(options, concurrency);
+      return 0;
+    }
     output.requireUsage(
         !kinds.contains(ClientInterfaces.Kind.CLI) || Files.isExecutable(executable),
         "--executable must name the raftgraph script");
@@ -88,6 +110,52 @@ public final class OperationsCommand implements Callable<Integer> {
         Map.of("seed", options.seed(), "scale", options.scale(), "timings", timings),
         this::formatTable);
     return 0;
+  }
+
+  private void measureSaturation(SessionOptions options, int paymentCount)
+      throws IOException, InterruptedException {
+    output.requireUsage(paymentCount >= 1, "--concurrency must be at least 1");
+    List<SaturationBenchmark.Result> results = new ArrayList<>();
+    try (BenchmarkSession session = new BenchmarkSession(options, output::printProgress);
+        SaturationBenchmark benchmark = new SaturationBenchmark(session, paymentCount)) {
+      var operations =
+          new OperationCatalog(session.getWorkload(), supernodeDegree).listPaymentOperations();
+      output.requireUsage(
+          operations.keySet().containsAll(checkForms),
+          "--check must be one of " + operations.keySet());
+      session.loadDataSet();
+      session.getCpuPlan().pinGenerator();
+      for (String form : checkForms) {
+        for (ClientInterfaces.Kind kind : kinds) {
+          if (kind != ClientInterfaces.Kind.CLI) {
+            results.add(
+                benchmark.measureOperation(
+                    kind, form, requireNonNull(operations.get(form)), duration));
+          }
+        }
+      }
+    }
+    output.printReport(
+        Map.of("seed", options.seed(), "scale", options.scale(), "results", results),
+        () -> formatResults(results));
+  }
+
+  private static String formatResults(List<SaturationBenchmark.Result> results) {
+    StringBuilder table =
+        new StringBuilder("check            client  payments/s  CPU us  cores  response B  failed");
+    for (SaturationBenchmark.Result result : results) {
+      table.append(
+          "%n%-16s %-6s %11.0f %7.1f %6.2f %11d %7d"
+              .formatted(
+                  result.operation(),
+                  result.client(),
+                  result.paymentsPerSecond(),
+                  result.serverCpuUs(),
+                  result.serverCores(),
+                  result.responseBytes(),
+                  result.failureCount()));
+    }
+    return table.toString();
   }
 
   private void timeOperations(
