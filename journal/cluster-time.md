@@ -20,5 +20,9 @@ The options were compared by reasoning. Details that the first draft lacked:
 - Logged time must be able to go back. Otherwise, after a jump of a year, no outcome expires for a year and the shard ends in `OVERLOADED`. The log format is unchanged: an expiry
   record lowers the limit only if the limit exceeds its entry's time, which no earlier log contains.
 
+The simulator then found a doubled write. A majority had restarted with clocks a year behind and logged outcomes with that time, and a node with a correct
+expiry time expired them at once. A leader now also keeps each outcome until it has held it for the window by its own monotonic clock, so P9 depends on no
+wall clock. The price is up to twice the outcomes' memory for one window after a leader's restart.
+
 Not solved: a segment's time index is monotonic, so retention by age and `from_time_ms` stay affected until real time passes the error.
 `ClockErrorTest` has the cases.

@@ -2,10 +2,12 @@ package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Expires the outcomes of a leader's shard, and refuses the retries that may have lost theirs. */
 final class DeduplicationWindow {
@@ -39,9 +41,22 @@ final class DeduplicationWindow {
     }
   }
 
-  void expireOutcomes(Replica leader) {
-    resetFutureTimes(leader);
-    leader.getEvaluator().expireOutcomes(clock.getExpiryTimeMs() - windowMs);
+  /**
+   * Must be called periodically on every replica. An outcome may have been logged with too early a
+   * time, so a leader also keeps it until it has itself held it for the window.
+   */
+  void expireOutcomes(Replica replica) {
+    long nowNs = replica.getLoop().getNowNs();
+    OutcomeTable outcomes = replica.getState().getOutcomes();
+    outcomes.recordAge(nowNs);
+    if (replica.isWritable()) {
+      resetFutureTimes(replica);
+      long heldThroughMs =
+          outcomes.getLoggedTimeAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
+      replica
+          .getEvaluator()
+          .expireOutcomes(Math.min(heldThroughMs, clock.getExpiryTimeMs() - windowMs));
+    }
   }
 
   void resetFutureTimes(Replica leader) {

@@ -28,7 +28,18 @@ public final class OutcomeTable implements AutoCloseable {
   private static final int ENCODED_GROUP_BYTES = 2 * Long.BYTES;
 
   /** The outcomes of one interval of logged time, which expire together. */
-  private record Group(long lastTimeMs, long endPosition) {}
+  private static final class Group {
+    final long lastTimeMs;
+    final long endPosition;
+
+    /** The monotonic time of the first {@link #recordAge} that saw the group. Not replicated. */
+    long presentSinceNs = Long.MAX_VALUE;
+
+    Group(long lastTimeMs, long endPosition) {
+      this.lastTimeMs = lastTimeMs;
+      this.endPosition = endPosition;
+    }
+  }
 
   /** The table at one log index. Any one thread may write it and then close it. */
   public interface Frozen extends SnapshotSection, AutoCloseable {
@@ -122,6 +133,31 @@ public final class OutcomeTable implements AutoCloseable {
     }
     int length = new WireReader(records.read(position - Integer.BYTES, Integer.BYTES)).readInt();
     return RequestOutcome.decode(new WireReader(records.read(position, length)));
+  }
+
+  /** Records that all present outcomes exist at the monotonic time {@code nowNs}. */
+  public void recordAge(long nowNs) {
+    for (Group group : groups.reversed()) {
+      if (group.presentSinceNs != Long.MAX_VALUE) {
+        return;
+      }
+      group.presentSinceNs = nowNs;
+    }
+  }
+
+  /**
+   * Returns the logged time through which all outcomes existed at {@code timeNs}, by {@link
+   * #recordAge}.
+   */
+  public long getLoggedTimeAt(long timeNs) {
+    long timeMs = Long.MIN_VALUE;
+    for (Group group : groups) {
+      if (group.presentSinceNs > timeNs) {
+        break;
+      }
+      timeMs = group.lastTimeMs;
+    }
+    return timeMs;
   }
 
   /** Returns whether {@link #expireThrough} would discard anything. */

@@ -317,7 +317,7 @@ public final class ShardState implements AutoCloseable {
     return links;
   }
 
-  OutcomeTable getOutcomes() {
+  public OutcomeTable getOutcomes() {
     return outcomes;
   }
 

@@ -168,7 +168,7 @@ final class EvolvingRequests {
   }
 
   private Filter createFilter() {
-    return WorkloadFilters.createFilter(random, () -> pickName(propertyNames));
+    return WorkloadFilters.createFilter(random, () -> pickName(propertyNames), 4);
   }
 
   /** Adds a name in one of {@code period} calls. Names are not added in their sort order. */

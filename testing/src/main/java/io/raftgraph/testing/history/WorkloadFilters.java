@@ -13,15 +13,15 @@ final class WorkloadFilters {
   private WorkloadFilters() {}
 
   /** Returns a filter on integer properties that {@code propertyNames} supplies. */
-  static Filter createFilter(RandomGenerator random, Supplier<String> propertyNames) {
+  static Filter createFilter(RandomGenerator random, Supplier<String> propertyNames, int maxDepth) {
     Filter.Builder filter = Filter.newBuilder();
     Value operand = Elements.createValue(random.nextLong(1, 4));
-    switch (random.nextInt(6)) {
-      case 0 -> filter.setNot(createFilter(random, propertyNames));
+    switch (random.nextInt(maxDepth > 1 ? 0 : 2, 6)) {
+      case 0 -> filter.setNot(createFilter(random, propertyNames, maxDepth - 1));
       case 1 ->
           filter
-              .addAnd(createFilter(random, propertyNames))
-              .addAnd(createFilter(random, propertyNames));
+              .addAnd(createFilter(random, propertyNames, maxDepth - 1))
+              .addAnd(createFilter(random, propertyNames, maxDepth - 1));
       case 2 -> filter.setProperty(propertyNames.get()).setExists(random.nextBoolean());
       case 3 -> filter.setProperty(propertyNames.get()).setLt(operand);
       default -> filter.setProperty(propertyNames.get()).setGte(operand);

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +134,26 @@ final class ClockErrorTest {
     restartNodes(3);
     writeFor(1, 3);
     assertCommitTimeIsCorrect();
+  }
+
+  @Test
+  void outcomeThatWasLoggedWithTooEarlyATimeIsKept() {
+    cluster.runFor(RESTART_TIME);
+    int correctNode = cluster.findLeader(0).orElseThrow();
+    List<Integer> wrongNodes = Stream.of(1, 2, 3).filter(node -> node != correctNode).toList();
+    cluster.isolateNode(correctNode);
+    wrongNodes.forEach(node -> cluster.setClockError(node, DAY.negated()));
+    wrongNodes.forEach(node -> cluster.crashNode(node, Duration.ZERO));
+    cluster.runFor(RESTART_TIME);
+    WriteRequest payment = createPayment("first");
+    cluster.call(wrongNodes.getFirst(), payment, WriteResponse.parser());
+
+    setClockErrors(3, Duration.ZERO);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.findLeader(0)).contains(correctNode);
+    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
   }
 
   private static WriteRequest createPayment(String requestId) {
