@@ -14,7 +14,6 @@ import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.history.StepSelection.Half;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -138,6 +137,10 @@ final class TraversalChecker {
 
   /** Checks a search for one path to a target other than its start. */
   void checkPathSearch(FindPathsRequest request, FindPathsResponse response) {
+    Step step = request.getStep();
+    // Such a search may also run backward from the target, and so read either half of an edge.
+    boolean isReversible =
+        !step.hasLimit() && !step.hasVertexFilter() && step.getVertexLabelsCount() == 0;
     int hopLimit = request.getMaxHops();
     for (GraphPath path : response.getPathsList()) {
       require(
@@ -146,21 +149,38 @@ final class TraversalChecker {
               && path.getEdgesCount() <= hopLimit,
           "has a path that does not fit the request");
       for (int index = 0; index < path.getEdgesCount(); index++) {
-        checkPathEdge(path, index, selectEdges(path.getVertices(index), request.getStep()));
+        Edge edge = path.getEdges(index);
+        VertexId from = path.getVertices(index);
+        VertexId to = path.getVertices(index + 1);
+        require(
+            canFollow(selectEdges(from, step), edge, to)
+                || (isReversible && canFollow(selectEdges(to, reverseStep(step)), edge, from)),
+            "cannot have followed",
+            edge);
       }
       hopLimit = path.getEdgesCount() - 1;
     }
     Hop hop = new Hop(List.of(request.getStart()));
     for (int hopCount = 1; hopCount <= hopLimit; hopCount++) {
-      hop = hop.expandEnds(vertex -> selectEdges(vertex, request.getStep()));
-      // The search may run backward from the target, so it may read either half of an edge.
+      hop = hop.expandEnds(vertex -> selectEdges(vertex, step));
+
       hop.requiredEnds.clear();
       hop.required.stream()
-          .filter(this::hasStableHalves)
+          .filter(half -> !isReversible || hasStableHalves(half))
           .map(Half::getNeighbor)
           .forEach(hop.requiredEnds::add);
       require(!hop.requiredEnds.contains(request.getTarget()), "misses a path of length", hopCount);
     }
+  }
+
+  private static Step reverseStep(Step step) {
+    Direction direction =
+        switch (step.getDirection()) {
+          case OUT -> Direction.IN;
+          case IN -> Direction.OUT;
+          default -> Direction.BOTH;
+        };
+    return step.toBuilder().setDirection(direction).build();
   }
 
   private boolean hasStableHalves(Half half) {
@@ -200,11 +220,13 @@ final class TraversalChecker {
       Step step = request.getSteps(index);
       Map<VertexId, StepSelection> selections = new HashMap<>();
       for (GraphPath path : paths) {
-        checkPathEdge(
-            path,
-            index,
+        StepSelection selection =
             selections.computeIfAbsent(
-                path.getVertices(index), vertex -> selectEdges(vertex, step)));
+                path.getVertices(index), vertex -> selectEdges(vertex, step));
+        require(
+            canFollow(selection, path.getEdges(index), path.getVertices(index + 1)),
+            "cannot have followed",
+            path.getEdges(index));
       }
     }
     checkSet(
@@ -216,15 +238,9 @@ final class TraversalChecker {
         getEdgeIds(hop.possible));
   }
 
-  private void checkPathEdge(GraphPath path, int index, StepSelection selection) {
-    require(
-        selection.possible.stream()
-            .anyMatch(
-                half ->
-                    half.edge().equals(path.getEdges(index))
-                        && half.getNeighbor().equals(path.getVertices(index + 1))),
-        "cannot have followed",
-        path.getEdges(index));
+  private static boolean canFollow(StepSelection selection, Edge edge, VertexId neighbor) {
+    return selection.possible.stream()
+        .anyMatch(half -> half.edge().equals(edge) && half.getNeighbor().equals(neighbor));
   }
 
   private void checkVertices(TraverseRequest request, List<Vertex> vertices, Hop hop) {
@@ -275,7 +291,11 @@ final class TraversalChecker {
 
   private void require(boolean condition, Object... finding) {
     if (!condition) {
-      throw new PromiseViolation(promise, "a read", Arrays.toString(finding), "in", operation);
+      throw new PromiseViolation(
+          promise,
+          Stream.of(List.of("a read"), List.of(finding), List.of("in", operation))
+              .flatMap(List::stream)
+              .toArray());
     }
   }
 }
