@@ -86,3 +86,23 @@ small at this size. The 300-node rack failure took 1,020 ms instead of 20, which
 
 The failure at aad5300 is seed 21805, a divergence in a cluster with one replica per shard. A shard moved back to an
 earlier node, whose repair stopped at an old configuration with itself as the only voter, and it elected itself.
+
+## New names, several hops and progress under faults
+
+Two faults that stopped a majority of nodes had passed 100,000 seeds: the workload had one label and one hop, and clock errors stayed below a minute.
+
+A traversal may read each vertex at another instant, so no single state explains its answer. Enumerating the combinations is exponential. `StepSelection` instead
+bounds each step from both sides, by the states that each element had between the read's start and end. The bounds meet unless a relevant write is concurrent.
+
+Deciding at each instant of an ordinary run whether a majority is healthy was rejected: with a fault about every second, it seldom is for 5 s. A separate run confines long faults to a minority.
+
+| Defect put back | Focus | First failing seeds | Rate |
+|---|---|---|--:|
+| A frozen delta compares with its own dictionary (commit `364fd53` without `f6f8e2e`) | `MIXED` | 108 | 1 of 400 |
+| The same | `TRAVERSALS` | 62, 108, 241, 398 | 4 of 400 |
+| Cluster time is the instant's lower median, and a future expiry limit stays (edited into `fe126aa`) | `MIXED` | 2, 11, 12, 23, 33, 36 | 6 of 36 |
+| The same | `MINORITY` | 2, 6, 7, 9, 13 | 5 of 16 |
+| TTLs use the wall clock (edited into `fe126aa`) | `TRAVERSALS` | 98, 100, 108 | 3 of 109 |
+
+It also found a [doubled write](cluster-time.md) in the new clock code (`TRAVERSALS` seed 61 of `fe126aa`). One alarm was false: a bidirectional search reads in halves, and the
+checker expected only out halves.

@@ -1,8 +1,11 @@
 package io.raftgraph.client;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.DeleteVertex;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
@@ -99,6 +102,18 @@ public final class Mutations {
     return erasure.build();
   }
 
+  /** Returns {@code mutation} with the condition that its vertex or edge exists. */
+  public static Mutation withIfExists(Mutation mutation) {
+    return setCondition(mutation, "if_exists", true);
+  }
+
+  /**
+   * Returns {@code mutation} with the condition that its element's properties match {@code filter}.
+   */
+  public static Mutation withIfMatch(Mutation mutation, Filter filter) {
+    return setCondition(mutation, "if_match", filter);
+  }
+
   public static WriteRequest createRequest(Mutation... mutations) {
     return WriteRequest.newBuilder().addAllMutations(Arrays.asList(mutations)).build();
   }
@@ -113,5 +128,17 @@ public final class Mutations {
       case DELETE_EDGES -> mutation.getDeleteEdges().getVertex();
       case KIND_NOT_SET -> VertexId.getDefaultInstance();
     };
+  }
+
+  private static Mutation setCondition(Mutation mutation, String fieldName, Object value) {
+    if (mutation.hasDeleteEdges() || mutation.getKindCase() == Mutation.KindCase.KIND_NOT_SET) {
+      throw new IllegalArgumentException(
+          fieldName + " does not apply to " + mutation.getKindCase());
+    }
+    FieldDescriptor kindField =
+        Mutation.getDescriptor().findFieldByNumber(mutation.getKindCase().getNumber());
+    Message.Builder kind = ((Message) mutation.getField(kindField)).toBuilder();
+    kind.setField(kindField.getMessageType().findFieldByName(fieldName), value);
+    return mutation.toBuilder().setField(kindField, kind.build()).build();
   }
 }

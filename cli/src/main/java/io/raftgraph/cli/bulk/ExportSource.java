@@ -76,9 +76,13 @@ final class ExportSource implements ImportSource, RowFormat {
     if (!(mutation.hasPutVertex() || mutation.hasPutEdge())
         || vertex.hasExpectedVersion()
         || edge.hasExpectedVersion()
+        || vertex.getIfExists()
+        || edge.getIfExists()
+        || vertex.hasIfMatch()
+        || edge.hasIfMatch()
         || vertex.getIncrementsCount() + edge.getIncrementsCount() > 0) {
       throw new InvalidRowException(
-          "expected put_vertex or put_edge, without increments or expected_version");
+          "expected put_vertex or put_edge, without increments or conditions");
     }
     output.writeRaw(mutation.toByteArray());
   }

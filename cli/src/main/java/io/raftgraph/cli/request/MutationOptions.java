@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
@@ -64,6 +65,15 @@ final class MutationOptions {
   @Option(names = "--erase", description = "Leave the deleted properties out of the change stream.")
   boolean isErasure;
 
+  @Option(names = "--if-exists", description = "Fail unless the vertex or edge exists.")
+  boolean mustExist;
+
+  @Option(
+      names = "--if-match",
+      paramLabel = "JSON",
+      description = "Fail unless the present properties match this filter.")
+  @Nullable String filter;
+
   @Spec CommandSpec mixin = CommandSpec.create();
 
   @Spec(Spec.Target.MIXEE)
@@ -76,6 +86,14 @@ final class MutationOptions {
   /** Returns the mutation, or throws a usage error if an option is missing or would be ignored. */
   Mutation createMutation() {
     Mutation mutation = vertex == null ? createEdgeMutation() : createVertexMutation(vertex);
+    if (mustExist) {
+      mutation = Mutations.withIfExists(mutation);
+    }
+    if (filter != null) {
+      mutation =
+          Mutations.withIfMatch(
+              mutation, ProtoJson.parse(filter.getBytes(UTF_8), Filter.newBuilder()).build());
+    }
     return isErasure ? Mutations.withErasure(mutation) : mutation;
   }
 
@@ -130,7 +148,8 @@ final class MutationOptions {
 
   private void allowOnlyOptions(String operation, String... allowedOptions) {
     for (String option : listGivenOptions()) {
-      if (!List.of(allowedOptions).contains(option)) {
+      boolean isAllowedCondition = option.startsWith("--if-") && deletedDirection == null;
+      if (!isAllowedCondition && !List.of(allowedOptions).contains(option)) {
         throw new ParameterException(
             command.commandLine(), option + " does not apply to " + operation);
       }

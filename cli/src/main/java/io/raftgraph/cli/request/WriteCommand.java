@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
       "  raftgraph write --vertex account:a1 --delete-edges both --label transfer --erase",
       "  raftgraph write --file mutations.json",
       "",
-      "Conditions, increments and windows need --json or --file."
+      "expected_version, increments and windows need --json or --file."
     })
 public final class WriteCommand implements Callable<Integer> {
   @Mixin MutationOptions mutation = new MutationOptions();

@@ -18,7 +18,7 @@ final class EdgeDeleteBatch {
 
   EdgeDeleteBatch(Cause cause) {
     delete.cause = cause;
-    delete.isConditional = true;
+    delete.hasExpectedVersion = true;
   }
 
   /** Adds the edge at {@code edge}, and returns the approximate length of its change. */

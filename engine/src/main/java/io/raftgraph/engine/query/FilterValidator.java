@@ -5,7 +5,7 @@ import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Value;
 
 /** Validates one {@link Filter} and bounds its size. */
-final class FilterValidator {
+public final class FilterValidator {
   private static final int MAX_DEPTH = 16;
 
   /** Counts nested filters and operands. */
@@ -20,7 +20,7 @@ final class FilterValidator {
     this.field = field;
   }
 
-  static void validate(Filter filter, String field) {
+  public static void validate(Filter filter, String field) {
     QueryValidator.requireAtMost(filter.getSerializedSize(), MAX_BYTES, field, "bytes");
     new FilterValidator(field).validateFilter(filter, 1);
   }

@@ -42,10 +42,10 @@ final class RequestRules {
       firstVertex = mutation.vertex.copy();
     }
     hasSeveralVertices = hasSeveralVertices || !firstVertex.equals(mutation.vertex);
-    hasCondition |= mutation.isConditional;
+    hasCondition |= mutation.hasCondition();
     if (hasCondition && hasSeveralVertices && !allowsPartial) {
       throw createInvalidError(
-          "expected_version",
+          "a request with expected_version, if_exists or if_match",
           "needs all mutations to have the same vertex or source, because a failed condition stops"
               + " only one shard's mutations; split the request or set allow_partial");
     }

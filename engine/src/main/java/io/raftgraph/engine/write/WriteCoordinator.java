@@ -2,6 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.query.FilterValidator;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.FieldChecks;
@@ -14,6 +15,7 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,10 @@ final class WriteCoordinator {
       for (int index = 0; index < request.mutationCount; index++) {
         MutationView mutation = validator.validate(request.readMutation(), index);
 
+        if (!mutation.filter.isEmpty()) {
+          FilterValidator.validate(
+              mutation.filter.parseMessage(Filter.parser()), "mutations[" + index + "]: if_match");
+        }
         if (rules != null) {
           rules.checkMutation(mutation, index);
         }

@@ -4,16 +4,19 @@ import static io.raftgraph.graph.mutation.FieldChecks.checkRequiredText;
 import static io.raftgraph.graph.mutation.FieldChecks.checkSize;
 import static io.raftgraph.graph.mutation.FieldChecks.createInvalidError;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.wire.MalformedDataException;
+import io.raftgraph.protocol.wire.WireWriter;
 
 /**
  * Checks a client's encoded mutation and converts it to its canonical form, without generated
@@ -34,6 +37,8 @@ public final class MutationValidator {
   private final VertexIdEncoder target = new VertexIdEncoder("target");
   private final PropertyEncoder properties = new PropertyEncoder("properties", false);
   private final PropertyEncoder increments = new PropertyEncoder("increments", true);
+  private final WireWriter filter = new WireWriter(0);
+  private boolean hasFilter;
   private int timestampMerge;
   private int kindBytes;
   private boolean allowsLargeTimestamps;
@@ -46,6 +51,8 @@ public final class MutationValidator {
   /**
    * Returns the canonical form of the encoded {@link Mutation}. It refers to {@code mutation}, and
    * is valid until the next call.
+   *
+   * <p>The caller validates the operators of {@link MutationView#filter}.
    *
    * @param index the mutation's index in its request, for error messages
    * @throws RaftGraphException with {@code INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}
@@ -81,13 +88,14 @@ public final class MutationValidator {
     view.timestampMs = 0;
     timestampMerge = PutEdge.TimestampMerge.REPLACE_VALUE;
     kindBytes = 0;
+    hasFilter = false;
     getDecidingVertex().clear();
     target.clear();
     properties.clear();
     increments.clear();
   }
 
-  /** A field number has the same meaning in every kind of mutation that has it. */
+  /** A field number up to 11 has the same meaning in every kind of mutation that has it. */
   private void mergeFields(Slice message) {
     FieldCursor fields = kindFields[view.kind.getNumber() - 1];
     kindBytes += message.length();
@@ -106,17 +114,40 @@ public final class MutationValidator {
         case PutEdge.REPLACE_FIELD_NUMBER -> view.isReplace = fields.number() != 0;
         case PutEdge.INCREMENTS_FIELD_NUMBER -> increments.addProperty(fields.bytes());
         case PutEdge.EXPECTED_VERSION_FIELD_NUMBER -> {
-          view.isConditional = true;
+          view.hasExpectedVersion = true;
           view.expectedVersion = fields.number();
         }
         case PutEdge.TIMESTAMP_MERGE_FIELD_NUMBER -> timestampMerge = (int) fields.number();
         case DeleteEdge.ERASE_FIELD_NUMBER ->
             view.cause = fields.number() != 0 ? Cause.ERASURE : Cause.WRITE;
-        default -> {
-          // readSelector decodes the other fields of delete_edges.
-        }
+        default -> mergeCondition(fields);
       }
     }
+  }
+
+  private void mergeCondition(FieldCursor fields) {
+    if (view.kind == KindCase.DELETE_EDGES) {
+      // It uses these field numbers for its selection, which readSelector decodes.
+      return;
+    }
+    if (fields.fieldNumber() == PutEdge.IF_EXISTS_FIELD_NUMBER) {
+      view.mustExist = fields.number() != 0;
+    } else {
+      fields.bytes().writeTo(hasFilter ? filter : filter.clear());
+      hasFilter = true;
+    }
+  }
+
+  private void finishFilter() {
+    Filter parsed = view.filter.wrap(filter).parseMessage(Filter.parser());
+    if (!parsed.equals(
+        view.filter.parseMessage(DiscardUnknownFieldsParser.wrap(Filter.parser())))) {
+      throw createInvalidError("if_match", "has an unknown field; remove it or upgrade the server");
+    }
+    if (view.filter.isEmpty() || parsed.getSerializedSize() == 0) {
+      throw createInvalidError("if_match", "must not be empty");
+    }
+    view.filter.wrap(parsed.toByteArray());
   }
 
   private void finishMutation(Slice mutation) {
@@ -128,6 +159,9 @@ public final class MutationValidator {
     getDecidingVertex().finishId(view.vertex);
     if (view.isEdge()) {
       finishEdge();
+    }
+    if (hasFilter) {
+      finishFilter();
     }
     if (view.isPut()) {
       properties.finishMap(view.properties);

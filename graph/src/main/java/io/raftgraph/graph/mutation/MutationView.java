@@ -15,9 +15,13 @@ public final class MutationView {
   private static final int REPLACE = 1;
   private static final int HAS_TIMESTAMP = 2;
   private static final int KEEPS_LATER_TIMESTAMP = 4;
-  private static final int CONDITIONAL = 8;
+  private static final int HAS_EXPECTED_VERSION = 8;
   private static final int CAUSE_SHIFT = 4;
   private static final int KEEPS_TIMESTAMP = 128;
+
+  /** Set beside the kind, if {@link #mustExist} and {@link #filter} are encoded. */
+  private static final int HAS_STATE_CONDITION = 64;
+
   private static final byte[] EMPTY = new byte[0];
 
   /** The encoded id of the deciding vertex: the vertex itself, or the edge's source. */
@@ -36,13 +40,17 @@ public final class MutationView {
   /** The encoded {@code DeleteEdges} message of that kind of mutation. */
   public final Slice selector = new Slice();
 
+  /** The encoded {@code Filter} of {@code if_match}; empty if there is none. */
+  public final Slice filter = new Slice();
+
   public KindCase kind = KindCase.KIND_NOT_SET;
   public Cause cause = Cause.WRITE;
   public boolean isReplace;
   public boolean hasTimestamp;
   public boolean keepsLaterTimestamp;
   public boolean keepsTimestamp;
-  public boolean isConditional;
+  public boolean hasExpectedVersion;
+  public boolean mustExist;
   public long timestampMs;
   public long expectedVersion;
 
@@ -52,6 +60,7 @@ public final class MutationView {
     setFlags(0);
     properties.wrap(EMPTY);
     increments.wrap(EMPTY);
+    clearStateCondition();
     return this;
   }
 
@@ -63,14 +72,18 @@ public final class MutationView {
     return kind == KindCase.PUT_EDGE || kind == KindCase.PUT_VERTEX;
   }
 
+  public boolean hasCondition() {
+    return hasExpectedVersion || hasStateCondition();
+  }
+
   public void encode(WireWriter output) {
-    output.writeByte(kind.getNumber());
+    output.writeByte(kind.getNumber() | (hasStateCondition() ? HAS_STATE_CONDITION : 0));
     output.writeByte(
         (isReplace ? REPLACE : 0)
             | (hasTimestamp ? HAS_TIMESTAMP : 0)
             | (keepsLaterTimestamp ? KEEPS_LATER_TIMESTAMP : 0)
             | (keepsTimestamp ? KEEPS_TIMESTAMP : 0)
-            | (isConditional ? CONDITIONAL : 0)
+            | (hasExpectedVersion ? HAS_EXPECTED_VERSION : 0)
             | (cause.getNumber() << CAUSE_SHIFT));
     vertex.writeDelimited(output);
     if (isEdge()) {
@@ -87,13 +100,17 @@ public final class MutationView {
     if (hasTimestamp) {
       Varints.writeLong(output, timestampMs);
     }
-    if (isConditional) {
+    if (hasExpectedVersion) {
       output.writeVarint(expectedVersion);
+    }
+    if (hasStateCondition()) {
+      filter.writeDelimited(output.writeBoolean(mustExist));
     }
   }
 
   public MutationView decode(WireReader input) {
-    kind = KindCase.forNumber(input.readByte());
+    int header = input.readByte();
+    kind = KindCase.forNumber(header & ~HAS_STATE_CONDITION);
     setFlags(input.readByte());
     vertex.readDelimited(input);
     if (isEdge()) {
@@ -108,15 +125,30 @@ public final class MutationView {
       selector.readDelimited(input);
     }
     timestampMs = hasTimestamp ? input.readVarint() : 0;
-    expectedVersion = isConditional ? input.readVarint() : 0;
+    expectedVersion = hasExpectedVersion ? input.readVarint() : 0;
+    if ((header & HAS_STATE_CONDITION) != 0) {
+      mustExist = input.readBoolean();
+      filter.readDelimited(input);
+    } else if (hasStateCondition()) {
+      clearStateCondition();
+    }
     return this;
+  }
+
+  private boolean hasStateCondition() {
+    return mustExist || !filter.isEmpty();
+  }
+
+  private void clearStateCondition() {
+    mustExist = false;
+    filter.wrap(EMPTY);
   }
 
   private void setFlags(int flags) {
     isReplace = (flags & REPLACE) != 0;
     hasTimestamp = (flags & HAS_TIMESTAMP) != 0;
     keepsLaterTimestamp = (flags & KEEPS_LATER_TIMESTAMP) != 0;
-    isConditional = (flags & CONDITIONAL) != 0;
+    hasExpectedVersion = (flags & HAS_EXPECTED_VERSION) != 0;
     keepsTimestamp = (flags & KEEPS_TIMESTAMP) != 0;
     cause = Cause.forNumber((flags & ~KEEPS_TIMESTAMP) >>> CAUSE_SHIFT);
   }

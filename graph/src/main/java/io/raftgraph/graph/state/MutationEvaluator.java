@@ -10,12 +10,16 @@ import io.raftgraph.graph.mutation.ResultWriter;
 import io.raftgraph.graph.state.PendingGraph.Element;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.PropertyFilter;
 import io.raftgraph.protocol.v1.Change.Operation;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Turns single mutations into changes of the open entry. */
 final class MutationEvaluator {
+  private record CompiledFilter(Slice encoded, PropertyFilter filter) {}
+
   private final ShardState state;
   private final EntryWriter entry;
   private final PendingGraph graph;
@@ -23,6 +27,7 @@ final class MutationEvaluator {
   private final ResultWriter results;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
+  private @Nullable CompiledFilter lastFilter;
 
   MutationEvaluator(
       ShardState state,
@@ -149,12 +154,29 @@ final class MutationEvaluator {
         mutation.vertex, EdgeDirection.OUT, mutation.label, mutation.target, mutation.key);
   }
 
-  private static @Nullable Element checkCondition(
-      MutationView mutation, @Nullable Element element) {
-    if (mutation.isConditional
+  private @Nullable Element checkCondition(MutationView mutation, @Nullable Element element) {
+    if (mutation.hasExpectedVersion
         && mutation.expectedVersion != (element == null ? 0 : element.version)) {
       throw new RejectedException(Rejection.CONDITION_FAILED);
     }
+    if (mutation.mustExist && element == null) {
+      throw new RejectedException(Rejection.ELEMENT_MISSING);
+    }
+    if (!mutation.filter.isEmpty()
+        && !compileFilter(mutation.filter)
+            .matches(
+                (name, reader) -> element != null && reader.wrap(element.properties).find(name))) {
+      throw new RejectedException(Rejection.FILTER_MISMATCH);
+    }
     return element;
+  }
+
+  private PropertyFilter compileFilter(Slice encoded) {
+    if (lastFilter == null || !lastFilter.encoded.equals(encoded)) {
+      lastFilter =
+          new CompiledFilter(
+              encoded.copy(), new PropertyFilter(encoded.parseMessage(Filter.parser())));
+    }
+    return lastFilter.filter;
   }
 }

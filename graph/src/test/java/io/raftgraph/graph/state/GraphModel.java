@@ -3,6 +3,7 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.protocol.v1.DeleteEdge;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
@@ -47,7 +48,13 @@ final class GraphModel {
   }
 
   private String putVertex(PutVertex put) {
-    Element old = findElement(put.getVertex(), put.hasExpectedVersion(), put.getExpectedVersion());
+    Element old =
+        findElement(
+            put.getVertex(),
+            put.hasExpectedVersion(),
+            put.getExpectedVersion(),
+            put.getIfExists(),
+            put.getIfMatch());
     var properties =
         mergeProperties(
             put.getReplace() ? null : old, put.getPropertiesList(), put.getIncrementsList());
@@ -56,7 +63,13 @@ final class GraphModel {
 
   private String putEdge(PutEdge put, long timeMs) {
     Object id = List.of(put.getSource(), put.getLabel(), put.getTarget(), put.getKey());
-    Element old = findElement(id, put.hasExpectedVersion(), put.getExpectedVersion());
+    Element old =
+        findElement(
+            id,
+            put.hasExpectedVersion(),
+            put.getExpectedVersion(),
+            put.getIfExists(),
+            put.getIfMatch());
     var properties =
         mergeProperties(
             put.getReplace() ? null : old, put.getPropertiesList(), put.getIncrementsList());
@@ -77,7 +90,13 @@ final class GraphModel {
 
   private String deleteEdge(DeleteEdge delete) {
     Object id = List.of(delete.getSource(), delete.getLabel(), delete.getTarget(), delete.getKey());
-    if (findElement(id, delete.hasExpectedVersion(), delete.getExpectedVersion()) == null) {
+    if (findElement(
+            id,
+            delete.hasExpectedVersion(),
+            delete.getExpectedVersion(),
+            delete.getIfExists(),
+            delete.getIfMatch())
+        == null) {
       return "UNCHANGED 0";
     }
     elements.remove(id);
@@ -100,12 +119,37 @@ final class GraphModel {
     return (old == null ? "CREATED " : "UPDATED ") + lastSequence;
   }
 
-  private @Nullable Element findElement(Object id, boolean isConditional, long expectedVersion) {
+  private @Nullable Element findElement(
+      Object id,
+      boolean hasExpectedVersion,
+      long expectedVersion,
+      boolean mustExist,
+      Filter filter) {
     Element element = elements.get(id);
-    if (isConditional && expectedVersion != (element == null ? 0 : element.version)) {
+    if (hasExpectedVersion && expectedVersion != (element == null ? 0 : element.version)) {
       throw new RejectedException(Rejection.CONDITION_FAILED);
     }
+    if (mustExist && element == null) {
+      throw new RejectedException(Rejection.ELEMENT_MISSING);
+    }
+    if (!matchesFilter(filter, element == null ? Map.of() : element.properties)) {
+      throw new RejectedException(Rejection.FILTER_MISMATCH);
+    }
     return element;
+  }
+
+  /** Supports {@code not}, {@code exists}, {@code eq} of a string and {@code lt} of a double. */
+  private static boolean matchesFilter(Filter filter, Map<String, Property> properties) {
+    Property value = properties.getOrDefault(filter.getProperty(), Property.getDefaultInstance());
+    boolean isNumber = value.hasIntegerValue() || value.hasDoubleValue();
+    return !(filter.hasNot() && matchesFilter(filter.getNot(), properties))
+        && (!filter.hasExists()
+            || filter.getExists() == properties.containsKey(filter.getProperty()))
+        && (!filter.hasEq() || filter.getEq().getStringValue().equals(value.getStringValue()))
+        && (!filter.hasLt()
+            || (isNumber
+                && (double) value.getIntegerValue() + value.getDoubleValue()
+                    < filter.getLt().getDoubleValue()));
   }
 
   private static SortedMap<String, Property> mergeProperties(

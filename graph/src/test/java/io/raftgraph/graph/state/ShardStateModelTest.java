@@ -179,6 +179,16 @@ class ShardStateModelTest {
                 random.nextInt(5),
                 chooseText(random, "", LONG_KEY));
     String condition = random.nextInt(8) == 0 ? " expected_version: " + random.nextInt(3) : "";
+    condition += random.nextInt(10) == 0 ? " if_exists: true" : "";
+    if (random.nextInt(6) == 0) {
+      condition +=
+          chooseText(
+              random,
+              " if_match {property: 'b' eq {string_value: 'x'}}",
+              " if_match {property: 'b' exists: false}",
+              " if_match {property: 'a' lt {double_value: 0.25}}",
+              " if_match {not {property: 'b' lt {double_value: -3}}}");
+    }
     String options =
         condition
             + chooseText(random, "", "", " replace: true")

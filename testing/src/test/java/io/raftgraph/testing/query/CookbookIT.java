@@ -1,6 +1,7 @@
 package io.raftgraph.testing.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,7 +29,7 @@ final class CookbookIT {
     String cookbook = Files.readString(Path.of("../docs/cookbook.md"));
     List<MatchResult> recipes = RECIPE.matcher(cookbook).results().toList();
     assertThat(recipes)
-        .hasSameSizeAs(cookbook.lines().filter(line -> line.startsWith("## ")).toList());
+        .hasSameSizeAs(cookbook.lines().filter(line -> line.startsWith("`POST ")).toList());
 
     try (TestCluster cluster = TestCluster.start(directory)) {
       for (MatchResult recipe : recipes) {
@@ -38,6 +39,15 @@ final class CookbookIT {
 
         JsonNode response = cluster.sendPost(1, "/v1/" + method, request).parseJson();
         assertContains(response, expected, request + response);
+        if (expected.has("error")) {
+          String code = expected.at("/error/code").toString().replace("\"", "");
+          assertThatThrownBy(
+                  () -> cluster.runCommand("call", method, "--json", request).requireSuccess())
+              .hasMessageContaining(code);
+          assertThatThrownBy(() -> cluster.runCommand(method, "--json", request).requireSuccess())
+              .hasMessageContaining(code);
+          continue;
+        }
 
         JsonNode grpcResponse =
             cluster
