@@ -68,7 +68,9 @@ final class ChunkReader {
       } else if (length >= MAX_RECORD_BYTES) {
         throw file.createError(
             nextLine,
-            "the record has more than " + MAX_RECORD_BYTES + " bytes; check for an unclosed quote");
+            "the record has more than "
+                + MAX_RECORD_BYTES
+                + " bytes; check for an unclosed quote, or set --quoting");
       }
       buffer = Arrays.copyOf(buffer, 2 * length);
     }

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * One column of a {@link Table}.
  *
  * @param type null if it is to be inferred
+ * @param isSet whether rows that repeat a vertex add values instead of replacing them
  */
-record Column(int index, String name, @Nullable ColumnType type) {
+record Column(int index, String name, @Nullable ColumnType type, boolean isSet) {
+  Column(int index, String name, @Nullable ColumnType type) {
+    this(index, name, type, false);
+  }
+
   /** Returns the column called {@code name}; failing that, one whose name differs only in case. */
   static Optional<Column> findByName(List<Column> columns, String name) {
     return columns.stream()

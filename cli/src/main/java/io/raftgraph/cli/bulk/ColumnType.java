@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -7,9 +9,19 @@ import org.jspecify.annotations.Nullable;
  * The type of a property column.
  *
  * @param isArray whether a field holds several values, separated by semicolons
+ * @param zone the zone of a timestamp that names none
  */
-record ColumnType(FieldType element, boolean isArray) {
+record ColumnType(FieldType element, boolean isArray, ZoneId zone) {
   static final ColumnType STRING = new ColumnType(FieldType.STRING, false);
+
+  ColumnType(FieldType element, boolean isArray) {
+    this(element, isArray, ZoneOffset.UTC);
+  }
+
+  /** Returns the type of the stored value. */
+  FieldType getStoredType() {
+    return isArray ? FieldType.LIST : element == FieldType.TIMESTAMP ? FieldType.INTEGER : element;
+  }
 
   /** Accepts the type names of Neptune and Neo4j too. Returns null for an unknown name. */
   static @Nullable ColumnType parseName(String name) {

@@ -17,9 +17,16 @@ final class ConversionPipeline {
 
   private ConversionPipeline() {}
 
-  /** Passes the rows of {@code source} from {@code firstRowIndex} on to {@code consumer}. */
+  /**
+   * Passes the rows of {@code source} from {@code firstRowIndex} on to {@code consumer}.
+   *
+   * @param check may reject a valid mutation with an {@link InvalidRowException}
+   */
   static void convertRows(
-      ImportSource source, long firstRowIndex, Consumer<List<ConvertedRow>> consumer) {
+      ImportSource source,
+      long firstRowIndex,
+      Consumer<MutationView> check,
+      Consumer<List<ConvertedRow>> consumer) {
     long rowCount =
         ParallelPass.mapFile(
             source.getFormat(),
@@ -30,7 +37,8 @@ final class ConversionPipeline {
                   index < rows.size();
                   index++) {
                 results.add(
-                    convertRow(source, rows.get(index), chunkRowIndex + index, buffer.clear()));
+                    convertRow(
+                        source, rows.get(index), chunkRowIndex + index, check, buffer.clear()));
               }
               return results;
             },
@@ -47,13 +55,18 @@ final class ConversionPipeline {
   }
 
   /** Applies the server's own validation, so that one invalid row cannot fail a whole request. */
-  private static ConvertedRow convertRow(
-      ImportSource source, Row row, long rowIndex, WireWriter buffer) {
+  static ConvertedRow convertRow(
+      ImportSource source,
+      Row row,
+      long rowIndex,
+      Consumer<MutationView> check,
+      WireWriter buffer) {
     String reason;
     try {
       source.writeMutation(row, rowIndex, buffer);
       byte[] encoded = buffer.toByteArray();
       MutationView mutation = VALIDATORS.get().validate(Slice.of(encoded), 0);
+      check.accept(mutation);
       Slice vertex = mutation.vertex;
       long vertexHash = ShardRouting.hashVertex(vertex.array(), vertex.offset(), vertex.length());
       long identityHash =

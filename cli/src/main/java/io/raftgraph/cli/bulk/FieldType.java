@@ -9,5 +9,14 @@ enum FieldType {
   /** A date and time, stored as integer epoch milliseconds. */
   TIMESTAMP,
   /** A JSON array. */
-  LIST
+  LIST;
+
+  boolean isNumeric() {
+    return this == INTEGER || this == DOUBLE;
+  }
+
+  /** Returns whether a filter can compare stored values of the two types. */
+  boolean isComparableWith(FieldType other) {
+    return this == other || (isNumeric() && other.isNumeric());
+  }
 }

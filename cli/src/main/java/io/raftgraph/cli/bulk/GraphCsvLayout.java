@@ -2,8 +2,12 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.VertexId;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -13,17 +17,22 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the layout of a file with an Amazon Neptune or Neo4j header. */
 final class GraphCsvLayout {
   /** Matches {@code ~from}, {@code :START_ID(Person)} and {@code personId:ID}. */
   private static final Pattern SYSTEM_HEADER =
       Pattern.compile(
-          "~(?<neptune>id|label|from|to)|(?<name>[^:]*):(?<neo4j>id|label|type|start_id|end_id|ignore)(\\((?<space>[^()]*)\\))?",
+          "~(?<neptune>id|label|from|to)|(?<name>[^:]*):(?<neo4j>id|label|type|start_id|end_id|ignore)(\\((?<space>[^()]*)\\))?\\s*(\\{.*})?",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern CARDINALITY =
       Pattern.compile("\\((single|set)\\)", Pattern.CASE_INSENSITIVE);
+
+  /** Matches Neo4j's {@code created:datetime{timezone:Europe/Berlin}}. */
+  private static final Pattern HEADER_WITH_OPTIONS =
+      Pattern.compile("(?<column>[^{]*:[^{]*?)\\s*\\{(?<options>.*)}");
 
   private enum Role {
     ID,
@@ -41,6 +50,8 @@ final class GraphCsvLayout {
   private final Map<Role, SystemColumn> systemColumns = new EnumMap<>(Role.class);
   private final List<Column> properties = new ArrayList<>();
 
+  private boolean isNeptuneVertexFile;
+
   private GraphCsvLayout(InputFile file, MappingOptions options, VertexLabelIndex labelIndex) {
     this.file = file;
     this.options = options;
@@ -48,13 +59,15 @@ final class GraphCsvLayout {
   }
 
   static TableLayout readLayout(
-      InputFile file, MappingOptions options, VertexLabelIndex labelIndex) {
+      CsvHeaderSearch search, MappingOptions options, VertexLabelIndex labelIndex) {
     CsvTable table =
-        CsvTable.findHeader(
-            file,
+        search.findTable(
             fields -> fields.stream().anyMatch(SYSTEM_HEADER.asMatchPredicate()),
             "Neptune (~id, ~from) or Neo4j (:ID, :START_ID) columns; other files need --edges or --vertices");
-    GraphCsvLayout layout = new GraphCsvLayout(file, options, labelIndex);
+    GraphCsvLayout layout = new GraphCsvLayout(search.file(), options, labelIndex);
+    layout.isNeptuneVertexFile =
+        table.headers().stream().anyMatch("~id"::equalsIgnoreCase)
+            && table.headers().stream().noneMatch("~from"::equalsIgnoreCase);
     // Neptune's own columns are lower case, so capitals in them mean that a tool changed the case.
     boolean lowerCasesNames =
         table.headers().stream().anyMatch(header -> header.matches("~.*[A-Z].*"));
@@ -97,17 +110,47 @@ final class GraphCsvLayout {
     }
   }
 
-  private Column parsePropertyHeader(int index, String header) {
+  private Column parsePropertyHeader(int index, String fullHeader) {
+    Matcher withOptions = HEADER_WITH_OPTIONS.matcher(fullHeader);
+    String header = withOptions.matches() ? withOptions.group("column") : fullHeader;
+    boolean isSet = isNeptuneVertexFile && !header.toLowerCase(Locale.ROOT).contains("(single)");
     int separator = header.lastIndexOf(':');
     if (separator < 0 || header.startsWith("\\", separator - 1)) {
-      return new Column(index, header.replace("\\:", ":"), ColumnType.STRING);
+      return new Column(index, header.replace("\\:", ":"), ColumnType.STRING, isSet);
     }
     ColumnType type =
         ColumnType.parseName(CARDINALITY.matcher(header.substring(separator + 1)).replaceAll(""));
     if (type == null) {
       throw file.createError("column " + quoteText(header) + " has an unsupported type");
     }
-    return new Column(index, header.substring(0, separator).replace("\\:", ":"), type);
+    String zone = findHeaderOption(fullHeader, "timezone");
+    if (zone != null && type.element() == FieldType.TIMESTAMP) {
+      try {
+        type = new ColumnType(type.element(), type.isArray(), ZoneId.of(zone));
+      } catch (DateTimeException _) {
+        throw file.createError(
+            "column " + quoteText(header) + " has the unknown timezone " + quoteText(zone));
+      }
+    }
+    return new Column(index, header.substring(0, separator).replace("\\:", ":"), type, isSet);
+  }
+
+  private static @Nullable String findHeaderOption(String header, String name) {
+    Matcher withOptions = HEADER_WITH_OPTIONS.matcher(header);
+    if (withOptions.matches()) {
+      for (String option : Splitter.on(',').split(withOptions.group("options"))) {
+        List<String> parts =
+            Splitter.on(':').limit(2).trimResults(CharMatcher.anyOf(" '\"")).splitToList(option);
+        if (parts.size() == 2 && parts.getFirst().equalsIgnoreCase(name)) {
+          return parts.getLast();
+        }
+      }
+    }
+    return null;
+  }
+
+  private String toKey(SystemColumn column, String id) {
+    return options.prefixesIdSpaces && !column.idSpace.isEmpty() ? column.idSpace + ':' + id : id;
   }
 
   private TableLayout.VertexMapping mapVertices() {
@@ -115,26 +158,56 @@ final class GraphCsvLayout {
     String defaultLabel =
         Objects.requireNonNullElse(
             options.vertexLabel, id.idSpace.isEmpty() ? "vertex" : id.idSpace);
-    Function<Row, String> label = mapLabel(defaultLabel);
+    String headerLabel = findHeaderOption(id.column.name(), "label");
+    Function<Row, String> label =
+        headerLabel == null
+            ? mapLabel(defaultLabel)
+            : mapLabel(headerLabel)
+                .andThen(
+                    labels ->
+                        Splitter.on(';').splitToList(labels).contains(headerLabel)
+                            ? labels
+                            : headerLabel + ';' + labels);
     return new TableLayout.VertexMapping(
         row -> {
           VertexId vertex =
-              Elements.createVertexId(label.apply(row), id.column.readRequiredText(row));
+              Elements.createVertexId(label.apply(row), toKey(id, id.column.readRequiredText(row)));
           if (!vertex.getLabel().equals(labelIndex.findLabel(id.idSpace, vertex.getKey()))) {
             throw id.column.createRejection(row, "has another label in an earlier row");
           }
           return vertex;
         },
-        row -> labelIndex.addVertex(id.idSpace, id.column.readText(row), label.apply(row)));
+        row ->
+            labelIndex.addVertex(id.idSpace, toKey(id, id.column.readText(row)), label.apply(row)));
   }
 
   private TableLayout.EdgeMapping mapEdges() {
     SystemColumn id = systemColumns.get(Role.ID);
+    SystemColumn source = requireColumn(Role.SOURCE, "~from or :START_ID");
+    SystemColumn target = requireColumn(Role.TARGET, "~to or :END_ID");
     return new TableLayout.EdgeMapping(
-        mapEndpoint(requireColumn(Role.SOURCE, "~from or :START_ID")),
+        mapEndpoint(source),
         mapLabel(Objects.requireNonNullElse(options.label, "edge")),
-        mapEndpoint(requireColumn(Role.TARGET, "~to or :END_ID")),
+        source.idSpace.equals(target.idSpace)
+            ? mapEndpoint(target)
+            : mapDistinctTarget(source, target),
         id == null ? null : id.column);
+  }
+
+  /** Without vertex files, only an edge can show that two id spaces share a label and an id. */
+  private Function<Row, VertexId> mapDistinctTarget(SystemColumn source, SystemColumn target) {
+    Function<Row, VertexId> readSource = mapEndpoint(source);
+    Function<Row, VertexId> readTarget = mapEndpoint(target);
+    return row -> {
+      VertexId vertex = readTarget.apply(row);
+      if (source.column.readText(row).equals(vertex.getKey())
+          && vertex.equals(readSource.apply(row))) {
+        throw target.column.createRejection(
+            row,
+            "is in another id space than the source, but names the same vertex; import all files with --prefix-id-spaces");
+      }
+      return vertex;
+    };
   }
 
   private Function<Row, String> mapLabel(String defaultLabel) {
@@ -147,7 +220,7 @@ final class GraphCsvLayout {
 
   private Function<Row, VertexId> mapEndpoint(SystemColumn endpoint) {
     return row -> {
-      String key = endpoint.column.readRequiredText(row);
+      String key = toKey(endpoint, endpoint.column.readRequiredText(row));
       String label = labelIndex.findLabel(endpoint.idSpace, key);
       label = label == null ? options.vertexLabel : label;
       if (label == null) {

@@ -1,83 +1,151 @@
 package io.raftgraph.cli.bulk;
 
 import io.raftgraph.cli.CommandException;
-import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.Change;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Analyzes all files of an import. */
-final class ImportAnalysis {
-  private ImportAnalysis() {}
+/**
+ * Analyzes all files of an import, and compares them with the cluster's data. It writes nothing.
+ */
+final class ImportAnalysis implements Closeable {
+  private static final int ROW_INDEX_BITS = 40;
+
+  private final MappingOptions options;
+  private final @Nullable StoredGraph graph;
+  private final Set<InputFile> filesWithBackslashes = new HashSet<>();
+  private ImportIndexes indexes = new ImportIndexes();
+
+  /** {@code graph} is null in a dry run. */
+  ImportAnalysis(MappingOptions options, @Nullable StoredGraph graph) throws IOException {
+    this.options = options;
+    this.graph = graph;
+  }
 
   /**
    * Returns the sources in import order: vertex files first, so that each vertex is written once.
-   *
-   * @param client null in a dry run
+   * They are valid until {@link #close}.
    */
-  static List<ImportSource> analyzeFiles(
-      List<Path> paths,
-      MappingOptions options,
-      VertexLabelIndex labelIndex,
-      @Nullable RaftGraphClient client,
-      Consumer<String> warnings)
+  List<ImportSource> analyzeFiles(List<Path> paths, ExpiryCheck expiry, Consumer<String> warnings)
       throws IOException, InterruptedException {
-    // An empty layout stands for an export.
-    List<Optional<TableLayout>> layouts = new ArrayList<>();
-    for (Path path : paths) {
-      layouts.add(readLayout(new InputFile(path), options, labelIndex));
-    }
-    checkOptionColumns(
-        options,
-        layouts.stream()
-            .flatMap(Optional::stream)
-            .flatMap(layout -> layout.properties().stream())
-            .toList());
-    boolean hasOnlyEdgeTables =
-        layouts.stream()
-            .allMatch(
-                layout ->
-                    layout.isPresent()
-                        && layout.get().element() instanceof TableLayout.EdgeMapping);
-    if (hasOnlyEdgeTables && options.edgesFile == null && options.vertexLabel == null) {
-      if (client != null) {
-        StoredVertexReader.readVertices(client, labelIndex);
+    List<ImportSource> sources = readSources(paths.stream().map(InputFile::new).toList(), warnings);
+    List<TableSource> tables =
+        sources.stream()
+            .filter(TableSource.class::isInstance)
+            .map(TableSource.class::cast)
+            .toList();
+    tables.forEach(TableSource::collectSetMembers);
+    indexes.sets().buildTable();
+    if (graph != null) {
+      if (tables.stream()
+          .filter(TableSource::hasDerivedKeys)
+          .anyMatch(new PositionalKeyProbe(graph, indexes.keys())::hasStoredRow)) {
+        graph.readSnapshot(
+            Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
       }
-      if (!labelIndex.hasStoredVertices()) {
-        throw new InputFile(paths.getFirst())
-            .createError(
-                "the labels of the endpoints are unknown, because "
-                    + (client == null
-                        ? "--dry-run reads no stored vertices"
-                        : "the cluster has no vertices")
-                    + "; add the vertex files, or --vertex-label");
+      for (TableSource table : tables) {
+        expiry.checkMissingTimestamps(table, graph);
       }
     }
-    List<ImportSource> sources = new ArrayList<>();
-    for (Optional<TableLayout> layout : layouts) {
-      sources.add(
-          layout.isPresent()
-              ? new TableAnalysis(layout.get(), options).analyzeRows(warnings)
-              : new ExportSource(new InputFile(paths.get(sources.size()))));
-    }
-    labelIndex.buildTable();
     sources.sort(Comparator.comparing(source -> !source.hasOnlyVertices()));
     return sources;
   }
 
-  private static Optional<TableLayout> readLayout(
-      InputFile file, MappingOptions options, VertexLabelIndex labelIndex) {
-    if (options.edgesFile != null || options.verticesFile != null) {
-      return Optional.of(MappedLayout.readLayout(file, options));
+  @Override
+  public void close() throws IOException {
+    indexes.close();
+  }
+
+  /** Restarts whenever a file turns out to escape its quotes with backslashes. */
+  private List<ImportSource> readSources(List<InputFile> files, Consumer<String> warnings)
+      throws IOException, InterruptedException {
+    while (true) {
+      List<String> attemptWarnings = new ArrayList<>();
+      try {
+        return createSources(files, readLayouts(files), attemptWarnings::add);
+      } catch (CsvTable.BackslashQuoteException e) {
+        attemptWarnings.clear();
+        filesWithBackslashes.add(e.getFile());
+        indexes.close();
+        indexes = new ImportIndexes();
+      } finally {
+        attemptWarnings.forEach(warnings);
+      }
     }
-    return JsonLinesTable.isJsonLines(file)
-        ? Optional.empty()
-        : Optional.of(GraphCsvLayout.readLayout(file, options, labelIndex));
+  }
+
+  private List<ImportSource> createSources(
+      List<InputFile> files, List<TableLayout> layouts, Consumer<String> warnings)
+      throws IOException {
+    Map<InputFile, TableAnalysis> tables = new HashMap<>();
+    for (TableLayout layout : layouts) {
+      TableAnalysis table =
+          new TableAnalysis(layout, options, indexes, (long) tables.size() << ROW_INDEX_BITS);
+      table.analyzeRows(warnings);
+      tables.put(layout.table().file(), table);
+    }
+    indexes.labels().buildTable();
+    KnownTypes knownTypes = new KnownTypes(graph);
+    List<ImportSource> sources = new ArrayList<>();
+    for (InputFile file : files) {
+      TableAnalysis table = tables.get(file);
+      sources.add(
+          table == null ? new ExportSource(file) : table.createSource(knownTypes, warnings));
+    }
+    return sources;
+  }
+
+  /** An export has no layout. */
+  private List<TableLayout> readLayouts(List<InputFile> files) throws InterruptedException {
+    List<TableLayout> layouts = new ArrayList<>();
+    boolean isMapped = !options.getMappedFiles().isEmpty();
+    for (InputFile file : files) {
+      CsvHeaderSearch search =
+          new CsvHeaderSearch(
+              file,
+              filesWithBackslashes.contains(file) ? CsvDialect.Quoting.BACKSLASH : options.quoting,
+              options.columnNames);
+      if (isMapped) {
+        layouts.add(MappedLayout.readLayout(search, options));
+      } else if (!JsonLinesTable.isJsonLines(file)) {
+        layouts.add(GraphCsvLayout.readLayout(search, options, indexes.labels()));
+      }
+    }
+    checkOptionColumns(
+        options, layouts.stream().flatMap(layout -> layout.properties().stream()).toList());
+    long edgeTableCount =
+        layouts.stream()
+            .filter(layout -> layout.element() instanceof TableLayout.EdgeMapping)
+            .count();
+    if (edgeTableCount == files.size() && !isMapped && options.vertexLabel == null) {
+      readStoredLabels(files.getFirst());
+    }
+    return layouts;
+  }
+
+  private void readStoredLabels(InputFile edgeFile) throws InterruptedException {
+    if (graph != null) {
+      graph.readSnapshot(
+          Change.Operation.PUT_VERTEX, row -> indexes.labels().addStoredVertex(row.getVertex()));
+    }
+    if (!indexes.labels().hasStoredVertices()) {
+      throw edgeFile.createError(
+          "the labels of the endpoints are unknown, because "
+              + (graph == null
+                  ? "--dry-run reads no stored vertices"
+                  : "the cluster has no vertices")
+              + "; add the vertex files, or --vertex-label");
+    }
   }
 
   private static void checkOptionColumns(MappingOptions options, List<Column> properties) {

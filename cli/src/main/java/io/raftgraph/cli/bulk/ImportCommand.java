@@ -1,20 +1,22 @@
 package io.raftgraph.cli.bulk;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.cli.ClientOptions;
 import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.server.json.ProtoJson;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import me.tongfei.progressbar.ProgressBar;
@@ -104,7 +106,10 @@ public final class ImportCommand implements Callable<Integer> {
     } catch (RaftGraphException e) {
       output
           .getErrorWriter()
-          .println("The import is incomplete. Repeat the command with --resume to continue it.");
+          .println(
+              e.getCode() == ErrorCode.PERMISSION_DENIED
+                  ? "An import compares its files with the stored data, so its token needs the roles read and write, and for some files stream."
+                  : "The import is incomplete. Repeat the command with --resume to continue it.");
       throw e;
     }
   }
@@ -116,22 +121,36 @@ public final class ImportCommand implements Callable<Integer> {
       Function<RejectsFile, ImportDestination> destinationFactory)
       throws IOException, InterruptedException {
     PrintWriter errorOutput = output.getErrorWriter();
-    try (Arena arena = Arena.ofShared();
-        VertexLabelIndex labelIndex = new VertexLabelIndex(arena);
+    StoredGraph graph = client == null ? null : new StoredGraph(client);
+    ExpiryCheck expiry =
+        new ExpiryCheck(
+            client == null
+                ? List.of()
+                : client
+                    .call(
+                        MaintenanceServiceGrpc.getListEdgeTtlsMethod(),
+                        ListEdgeTtlsRequest.getDefaultInstance())
+                    .getTtlsList());
+    try (ImportAnalysis analysis = new ImportAnalysis(mapping, graph);
         RejectsFile rejects =
             new RejectsFile(getRejectsPath(), rejectsBytes, totals, errorOutput)) {
       List<ImportSource> sources =
-          ImportAnalysis.analyzeFiles(
-              getInputs(),
-              mapping,
-              labelIndex,
-              client,
-              warning -> errorOutput.println("warning: " + warning));
+          analysis.analyzeFiles(
+              getInputs(), expiry, warning -> errorOutput.println("warning: " + warning));
       ImportReport report = new ImportReport(output, sources);
       report.printTypes();
-      importRows(sources, totals.getRowCount(), destinationFactory.apply(rejects), rejects);
+      importRows(sources, totals.getRowCount(), expiry, destinationFactory.apply(rejects), rejects);
       rejects.syncContent();
       report.printTotals(totals, isDryRun, getRejectsPath());
+      if (!resumes
+          && totals.createdCount > 0
+          && totals.unchangedCount > 0
+          && sources.stream().anyMatch(ImportSource::hasDerivedKeys)) {
+        errorOutput.println(
+            "warning: "
+                + totals.unchangedCount
+                + " rows equal rows of an earlier import and were not added again; if they are separate edges, import the files in one command or add a key column");
+      }
     }
     return totals.rejectedCount > 0 ? 1 : 0;
   }
@@ -139,6 +158,7 @@ public final class ImportCommand implements Callable<Integer> {
   private void importRows(
       List<ImportSource> sources,
       long skippedRowCount,
+      ExpiryCheck expiry,
       ImportDestination destination,
       RejectsFile rejects)
       throws IOException {
@@ -149,6 +169,7 @@ public final class ImportCommand implements Callable<Integer> {
           ConversionPipeline.convertRows(
               source,
               skippedRowCount,
+              expiry::checkTimestamp,
               rows -> {
                 for (ConvertedRow row : rows) {
                   switch (row) {
@@ -181,6 +202,12 @@ public final class ImportCommand implements Callable<Integer> {
     } else if (isDryRun ? resumes : previewCount != 0) {
       throw output.createUsageError("--preview needs --dry-run, and --resume excludes it");
     }
+    Set<Path> realPaths = new HashSet<>();
+    for (Path input : getInputs()) {
+      if (Files.isRegularFile(input) && !realPaths.add(input.toRealPath())) {
+        throw output.createUsageError("the file " + input + " is given twice");
+      }
+    }
     for (Path written : List.of(getRejectsPath(), getProgressPath())) {
       for (Path input : getInputs()) {
         if (Files.exists(written) && Files.isSameFile(written, input)) {
@@ -195,10 +222,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private List<Path> getInputs() {
-    return files.isEmpty()
-        ? List.of(
-            requireNonNull(mapping.edgesFile != null ? mapping.edgesFile : mapping.verticesFile))
-        : files;
+    return files.isEmpty() ? mapping.getMappedFiles() : files;
   }
 
   private Path getRejectsPath() {

@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +28,10 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .build();
+
+  /** Finds every number that a double may be unable to hold. */
+  private static final Pattern LONG_NUMBER = Pattern.compile("[\\d.]{17}|\\d[eE]-\\d{3}");
+
   private static final int MAX_COLUMN_COUNT = 4096;
   private static final Pattern JSON_FILE_NAME = Pattern.compile("(?i)\\.(jsonl?|ndjson)(\\.gz)?$");
 
@@ -81,15 +88,27 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     return chunk.splitLines().stream().map(this::splitObject).toList();
   }
 
+  private static boolean hasInexactNumber(JsonNode value) {
+    return value.isBigDecimal()
+        ? !ValueParser.fitsDouble(value.asText())
+        : Iterables.any(value, JsonLinesTable::hasInexactNumber);
+  }
+
   private static Row rejectLine(Row line, String detail) {
     return new Row(
         line.line(), line.values(), List.of(), "the line is not one valid JSON object" + detail);
   }
 
   private Row splitObject(Row line) {
+    String json = line.values().getFirst();
     JsonNode object;
+    JsonNode exactObject;
     try {
-      object = MAPPER.readTree(line.values().getFirst());
+      object = MAPPER.readTree(json);
+      exactObject =
+          LONG_NUMBER.matcher(json).find()
+              ? MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(json)
+              : MAPPER.missingNode();
     } catch (JsonProcessingException e) {
       // The rest of Jackson's message names its own options and internals.
       String cause = e.getOriginalMessage().split(": ", 2)[0];
@@ -103,6 +122,19 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     for (String header : headers) {
       JsonNode value = object.path(header);
       String text = value.isContainerNode() ? value.toString() : value.asText("");
+      JsonNode exactValue = exactObject.path(header);
+      if (hasInexactNumber(exactValue)) {
+        if (exactValue.isContainerNode()) {
+          return new Row(
+              line.line(),
+              line.values(),
+              List.of(),
+              "field "
+                  + quoteText(header)
+                  + " contains a number that a double cannot hold; write it as a string");
+        }
+        text = exactValue.asText();
+      }
       // Encoding would replace an unpaired surrogate, and so make different keys equal.
       if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
         return new Row(

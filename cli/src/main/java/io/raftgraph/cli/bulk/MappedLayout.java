@@ -30,9 +30,9 @@ final class MappedLayout {
     properties = new ArrayList<>(columns);
   }
 
-  static TableLayout readLayout(InputFile file, MappingOptions options) {
+  static TableLayout readLayout(CsvHeaderSearch search, MappingOptions options) {
     MappedLayout layout =
-        new MappedLayout(openTable(file, options.getMappedColumns()), options.getMappedColumns());
+        new MappedLayout(openTable(search, options.getMappedColumns()), options.getMappedColumns());
     String label = requireNonNull(options.label);
     TableLayout.ElementMapping element =
         options.source == null || options.target == null
@@ -46,12 +46,11 @@ final class MappedLayout {
     return new TableLayout(layout.table, element, layout.properties);
   }
 
-  private static Table openTable(InputFile file, List<String> mappedColumns) {
-    if (JsonLinesTable.isJsonLines(file)) {
-      return JsonLinesTable.findColumns(file);
+  private static Table openTable(CsvHeaderSearch search, List<String> mappedColumns) {
+    if (JsonLinesTable.isJsonLines(search.file())) {
+      return JsonLinesTable.findColumns(search.file());
     }
-    return CsvTable.findHeader(
-        file,
+    return search.findTable(
         fields ->
             mappedColumns.stream()
                 .allMatch(name -> fields.stream().anyMatch(name::equalsIgnoreCase)),

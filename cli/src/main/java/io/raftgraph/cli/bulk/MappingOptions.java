@@ -18,14 +18,16 @@ final class MappingOptions {
   @Option(
       names = "--edges",
       paramLabel = "FILE",
-      description = "A CSV or JSON Lines file with one edge per row.")
-  @Nullable Path edgesFile;
+      arity = "1..*",
+      description = "CSV or JSON Lines files with one edge per row.")
+  List<Path> edgeFiles = new ArrayList<>();
 
   @Option(
       names = "--vertices",
       paramLabel = "FILE",
-      description = "A CSV or JSON Lines file with one vertex per row.")
-  @Nullable Path verticesFile;
+      arity = "1..*",
+      description = "CSV or JSON Lines files with one vertex per row.")
+  List<Path> vertexFiles = new ArrayList<>();
 
   @Option(
       names = "--label",
@@ -48,14 +50,14 @@ final class MappingOptions {
   @Option(
       names = "--key",
       paramLabel = "COLUMN",
-      description =
-          "The key column. Default for edges: derived from the row's values and record number.")
+      description = "The key column. Default for edges: derived from the row's values.")
   @Nullable String keyColumn;
 
   @Option(
       names = "--timestamp",
       paramLabel = "COLUMN",
-      description = "The timestamp column of edges. Default: all timestamps are 0.")
+      description =
+          "The timestamp column of edges. Default: 0 for a new edge, unchanged for a stored one.")
   @Nullable String timestampColumn;
 
   @Option(
@@ -87,18 +89,56 @@ final class MappingOptions {
           "With FILE: the label of vertices that have none or that are in no vertex file.")
   @Nullable String vertexLabel;
 
+  @Option(
+      names = "--prefix-id-spaces",
+      description = "With Neo4j files: an id of :ID(Space) becomes the key Space:id.")
+  boolean prefixesIdSpaces;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The column names of CSV files that have no header row.")
+  List<String> columnNames = new ArrayList<>();
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "doubled|backslash|none",
+      description =
+          "How a quoted CSV field escapes a quote; with none, quotes are text. Default: detected.")
+  CsvDialect.@Nullable Quoting quoting;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "A field that sets no property. Default: \\N, and NULL outside string columns.")
+  List<String> nullMarkers = new ArrayList<>();
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "dmy|mdy",
+      description = "The order of dates such as 01/02/2024.")
+  DateParser.@Nullable DateOrder dateOrder;
+
+  /** Returns the files of {@code --edges} or {@code --vertices}. */
+  List<Path> getMappedFiles() {
+    return edgeFiles.isEmpty() ? vertexFiles : edgeFiles;
+  }
+
   /** Returns why the options are invalid, or null. */
   @Nullable String findUsageError(boolean hasPositionalFiles) {
-    if ((edgesFile != null ? 1 : 0) + (verticesFile != null ? 1 : 0) + (hasPositionalFiles ? 1 : 0)
+    if ((!edgeFiles.isEmpty() ? 1 : 0)
+            + (!vertexFiles.isEmpty() ? 1 : 0)
+            + (hasPositionalFiles ? 1 : 0)
         != 1) {
       return "give exactly one of --edges FILE, --vertices FILE and FILE...";
-    } else if (edgesFile != null && (label == null || source == null || target == null)) {
+    } else if (!edgeFiles.isEmpty() && (label == null || source == null || target == null)) {
       return "--edges needs --label, --source and --target";
-    } else if (edgesFile == null && (source != null || target != null)) {
+    } else if (edgeFiles.isEmpty() && (source != null || target != null)) {
       return "--source and --target need --edges";
-    } else if (verticesFile != null && (label == null || keyColumn == null)) {
+    } else if (!vertexFiles.isEmpty() && (label == null || keyColumn == null)) {
       return "--vertices needs --label and --key";
-    } else if (verticesFile != null && timestampColumn != null) {
+    } else if (!vertexFiles.isEmpty() && timestampColumn != null) {
       return "--timestamp applies only to edges; use --type COLUMN:timestamp for a property";
     } else if (hasPositionalFiles ? keyColumn != null : vertexLabel != null) {
       return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
@@ -149,7 +189,12 @@ final class MappingOptions {
           types,
           ignoredColumns,
           decimalSeparator,
-          vertexLabel
+          vertexLabel,
+          prefixesIdSpaces,
+          columnNames,
+          quoting,
+          nullMarkers,
+          dateOrder
         });
   }
 

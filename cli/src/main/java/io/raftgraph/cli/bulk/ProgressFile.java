@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** Records how many leading rows of an import have a final result, for {@code --resume}. */
 final class ProgressFile {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The content of the file. The sum of {@code totals} is the number of rows to skip. */
   record SavedProgress(
@@ -56,7 +56,7 @@ final class ProgressFile {
     if (saved.formatVersion != FORMAT_VERSION || !fingerprint.equals(saved.fingerprint)) {
       throw new CommandException(
           path
-              + " belongs to other files, other options or another cluster; run the import without --resume");
+              + " belongs to other files, other options, another cluster or another release; run the import without --resume");
     }
     errorOutput.println("Resuming after " + saved.totals.getRowCount() + " rows.");
     return Optional.of(saved);

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,21 +17,33 @@ import org.jspecify.annotations.Nullable;
 final class TableAnalysis {
   private final TableLayout layout;
   private final InputFile file;
+  private final ImportIndexes indexes;
+  private final long firstRowId;
   private final ValueParser parser;
+  private final ToLongFunction<Row> rowHasher;
   private final List<Column> properties;
+
+  /** The columns whose type an option sets. */
+  private final Set<Column> overriddenColumns = new HashSet<>();
+
+  private final RowSample sample = new RowSample(List.of(), 0);
+  private final TableStatistics statistics;
   private @Nullable Column timestamp;
+  private long rowCount;
 
-  /** {@code observedRows} are well-formed. Of edges, they are only the first and the last. */
-  private record AnalyzedChunk(TableStatistics statistics, List<Row> observedRows) {}
+  /** {@code indexRows} adds the chunk's rows to the indexes, and must run in file order. */
+  private record AnalyzedChunk(TableStatistics statistics, RowSample sample, Runnable indexRows) {}
 
-  TableAnalysis(TableLayout layout, MappingOptions options) {
+  /** A row's id is {@code firstRowId} plus its index, and must be unique within the import. */
+  TableAnalysis(
+      TableLayout layout, MappingOptions options, ImportIndexes indexes, long firstRowId) {
     this.layout = layout;
+
+    this.indexes = indexes;
+    this.firstRowId = firstRowId;
     file = layout.table().file();
-    // JSON numbers always have a decimal point.
-    parser =
-        new ValueParser(
-            layout.table() instanceof CsvTable ? options.decimalSeparator : null,
-            options.epochUnit);
+    parser = new ValueParser(options, layout.table());
+    rowHasher = DerivedKeys.createRowHasher(layout.table());
     List<Column> columns = new ArrayList<>(layout.properties());
     if (options.timestampColumn != null && layout.element() instanceof TableLayout.EdgeMapping) {
       timestamp = requireColumn(file, columns, options.timestampColumn);
@@ -43,11 +57,16 @@ final class TableAnalysis {
             (name, type) ->
                 Column.findByName(columns, name)
                     .ifPresent(
-                        column ->
-                            columns.set(
-                                columns.indexOf(column), new Column(column.index(), name, type))));
+                        column -> {
+                          Column typed =
+                              new Column(
+                                  column.index(), name, type, column.isSet() && type.isArray());
+                          columns.set(columns.indexOf(column), typed);
+                          overriddenColumns.add(typed);
+                        }));
     checkDistinctNames(file, columns);
     properties = columns;
+    statistics = createStatistics();
   }
 
   static Column requireColumn(InputFile file, List<Column> columns, String name) {
@@ -71,45 +90,123 @@ final class TableAnalysis {
     }
   }
 
-  ImportSource analyzeRows(Consumer<String> warnings) {
-    if (layout.table() instanceof CsvTable table && table.headerLine() > 1) {
+  void analyzeRows(Consumer<String> warnings) {
+    if (layout.table() instanceof CsvTable table && table.skippedLineCount() > 0) {
       warnings.accept(
-          file.path() + ":" + table.headerLine() + ": the lines above this header are skipped");
+          file.path()
+              + ":"
+              + (table.skippedLineCount() + 1)
+              + ": the lines above this "
+              + (table.hasHeader() ? "header" : "row")
+              + " are skipped");
     }
 
-    TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
-    KeyWarnings keyWarnings = new KeyWarnings(layout);
-    long rowCount =
+    rowCount =
         ParallelPass.mapFile(
             layout.table(),
-            (rows, _) -> analyzeChunk(rows),
+            this::analyzeChunk,
             chunk -> {
               statistics.addLaterRows(chunk.statistics);
-              keyWarnings.addRows(chunk.observedRows);
-              if (layout.element() instanceof TableLayout.VertexMapping vertices) {
-                chunk.observedRows.forEach(vertices.observer());
-              }
+              sample.addLaterRows(chunk.sample);
+              chunk.indexRows.run();
             });
-    keyWarnings.reportWarnings(warnings);
-    return new TableSource(
-        new TableLayout(
-            layout.table(), layout.element(), statistics.chooseTypes(properties, warnings)),
-        timestamp,
-        parser,
-        rowCount);
+    statistics.requireValidTimestamp();
+    new KeyWarnings(layout).reportWarnings(sample, warnings);
   }
 
-  private AnalyzedChunk analyzeChunk(List<Row> rows) {
+  /** Chooses the types, and adds them to {@code knownTypes}. The label index must be complete. */
+  TableSource createSource(KnownTypes knownTypes, Consumer<String> warnings) {
+    ColumnLabels labels = new ColumnLabels(layout.element(), sample);
+    labels.loadStoredTypes(
+        properties.stream()
+            .filter(
+                column -> !overriddenColumns.contains(column) && statistics.mayHaveValues(column))
+            .toList(),
+        knownTypes);
+    List<Column> typedColumns = new ArrayList<>();
+    for (Column column : properties) {
+      List<Set<FieldType>> typesByLabel =
+          statistics.mayHaveValues(column) ? labels.getKnownTypes(column, knownTypes) : List.of();
+      ColumnType type =
+          statistics.chooseType(
+              column,
+              typesByLabel.stream().flatMap(Set::stream).collect(Collectors.toSet()),
+              warnings);
+      if (type == null) {
+        continue;
+      }
+      for (Set<FieldType> types : typesByLabel) {
+        checkConflict(column, type, types);
+        types.add(type.getStoredType());
+      }
+      typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
+    }
+    return new TableSource(
+        new TableLayout(layout.table(), layout.element(), typedColumns),
+        timestamp,
+        parser,
+        indexes,
+        new TableSource.Rows(firstRowId, rowCount, sample));
+  }
+
+  private void checkConflict(Column column, ColumnType type, Set<FieldType> knownTypes) {
+    if (!overriddenColumns.contains(column)
+        && !knownTypes.isEmpty()
+        && knownTypes.stream().noneMatch(type.getStoredType()::isComparableWith)) {
+      throw file.createError(
+          ("column %1$s has the type %3$s, but the property is %4$s in the cluster or an earlier file, and no filter would match both;"
+                  + " add --type %2$s:%4$s, or import this file and the earlier data with --type %2$s:%3$s")
+              .formatted(
+                  quoteText(column.name()),
+                  column.name(),
+                  type,
+                  new ColumnType(knownTypes.iterator().next(), false)));
+    }
+  }
+
+  private TableStatistics createStatistics() {
+    return new TableStatistics(
+        file,
+        parser,
+        properties.stream()
+            .filter(
+                column ->
+                    column.type() == null
+                        || (overriddenColumns.contains(column)
+                            && column.type().element().isNumeric()))
+            .toList(),
+        timestamp);
+  }
+
+  private AnalyzedChunk analyzeChunk(List<Row> rows, long firstRowIndex) {
     List<Row> wellFormedRows = rows.stream().filter(row -> row.syntaxError() == null).toList();
-    TableStatistics statistics = new TableStatistics(file, parser, properties, timestamp);
-    wellFormedRows.forEach(statistics::addRow);
-    // The collector copies every row that waits for its chunk's turn.
-    boolean needsAllRows =
-        layout.element() instanceof TableLayout.VertexMapping || wellFormedRows.isEmpty();
-    return new AnalyzedChunk(
-        statistics,
-        needsAllRows
-            ? wellFormedRows
-            : List.of(wellFormedRows.getFirst(), wellFormedRows.getLast()));
+    TableStatistics chunkStatistics = createStatistics();
+    wellFormedRows.forEach(chunkStatistics::addRow);
+    Runnable indexRows =
+        switch (layout.element()) {
+          case TableLayout.VertexMapping vertices ->
+              () -> wellFormedRows.forEach(vertices.observer());
+          case TableLayout.EdgeMapping edges ->
+              edges.key() == null ? hashRows(edges, rows, firstRowIndex) : () -> {};
+        };
+    return new AnalyzedChunk(chunkStatistics, new RowSample(rows, firstRowIndex), indexRows);
+  }
+
+  /** Returns a task that counts {@code rows} without retaining them. */
+  private Runnable hashRows(TableLayout.EdgeMapping edges, List<Row> rows, long firstRowIndex) {
+    long[] groups =
+        rows.stream()
+            .mapToLong(
+                row ->
+                    row.syntaxError() != null
+                        ? 0
+                        : DerivedKeys.getGroup(
+                            rowHasher.applyAsLong(row), edges.label().apply(row)))
+            .toArray();
+    return () -> {
+      for (int index = 0; index < groups.length; index++) {
+        indexes.keys().addRow(groups[index], firstRowId + firstRowIndex + index);
+      }
+    };
   }
 }

@@ -1,58 +1,64 @@
 package io.raftgraph.cli.bulk;
 
+import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.client.Elements;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.nio.ByteBuffer;
-import java.util.Base64;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of a table whose columns all have types. */
 final class TableSource implements ImportSource {
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final int DERIVED_KEY_BYTES = 12;
+  /** The rows of a table. The id of a row is {@code firstId} plus its index. */
+  record Rows(long firstId, long count, RowSample sample) {}
 
   private final TableLayout layout;
   private final @Nullable Column timestamp;
   private final ValueParser parser;
-  private final long rowCount;
-  private final long[] headerHashes;
+  private final ImportIndexes indexes;
+  private final Rows rows;
+  private final ToLongFunction<Row> rowHasher;
 
   /** In the canonical order, so that neither the validator nor the server has to sort them. */
   private final List<Column> sortedProperties;
 
-  TableSource(TableLayout layout, @Nullable Column timestamp, ValueParser parser, long rowCount) {
+  TableSource(
+      TableLayout layout,
+      @Nullable Column timestamp,
+      ValueParser parser,
+      ImportIndexes indexes,
+      Rows rows) {
     this.layout = layout;
     this.timestamp = timestamp;
     this.parser = parser;
-    this.rowCount = rowCount;
+    this.indexes = indexes;
+    this.rows = rows;
     sortedProperties =
         layout.properties().stream()
             .sorted(Comparator.comparing(column -> Slice.of(column.name())))
             .toList();
-    headerHashes =
-        layout.table().headers().stream()
-            .mapToLong(header -> HASHER.hashCharsToLong(header.toLowerCase(Locale.ROOT)))
-            .toArray();
+    rowHasher = DerivedKeys.createRowHasher(layout.table());
   }
 
   static long readTimestamp(Column column, Row row, ValueParser parser) {
     try {
-      return parser.parseTimestamp(column.readText(row).strip());
+      return parser.parseTimestamp(
+          column.readText(row).strip(),
+          column.type() == null ? ZoneOffset.UTC : column.type().zone());
     } catch (InvalidRowException e) {
       throw column.createRejection(row, e.getReason());
     }
@@ -65,7 +71,7 @@ final class TableSource implements ImportSource {
 
   @Override
   public long getRowCount() {
-    return rowCount;
+    return rows.count;
   }
 
   @Override
@@ -98,20 +104,116 @@ final class TableSource implements ImportSource {
         output
             .writeDelimitedTag(PutEdge.KEY_FIELD_NUMBER)
             .writeString(
-                edge.key() == null ? deriveKey(row, rowIndex) : edge.key().readRequiredText(row));
+                edge.key() == null
+                    ? indexes
+                        .keys()
+                        .getKey(
+                            rowHasher.applyAsLong(row),
+                            edge.label().apply(row),
+                            rows.firstId + rowIndex)
+                    : checkKey(edge.key().readRequiredText(row)));
         output.writeVarintField(
             PutEdge.TIMESTAMP_MS_FIELD_NUMBER,
             timestamp == null ? 0 : readTimestamp(timestamp, row, parser));
+        if (timestamp == null) {
+          output.writeVarintField(
+              PutEdge.TIMESTAMP_MERGE_FIELD_NUMBER, PutEdge.TimestampMerge.KEEP_VALUE);
+        }
       }
     }
-    writeProperties(row, output);
+    writeProperties(row, rowIndex, output);
     output.endDelimited(start);
   }
 
-  private static void writeVertexId(WireWriter output, int fieldNumber, VertexId id) {
+  boolean lacksTimestamps() {
+    return timestamp == null && !hasOnlyVertices();
+  }
+
+  @Override
+  public boolean hasDerivedKeys() {
+    return layout.element() instanceof TableLayout.EdgeMapping edge && edge.key() == null;
+  }
+
+  /** Returns the valid edges of the sample, each with the positional key of its row. */
+  List<PutEdge> getSampleWithPositionalKeys() {
+    List<PutEdge> edges = new ArrayList<>();
+    rows.sample
+        .getRowsByIndex()
+        .forEach(
+            (index, row) -> {
+              if (ConversionPipeline.convertRow(this, row, index, _ -> {}, new WireWriter())
+                  instanceof ConvertedRow.Accepted accepted) {
+                edges.add(
+                    accepted.decodeMutation().getPutEdge().toBuilder()
+                        .setKey(DerivedKeys.encodeKey(rowHasher.applyAsLong(row), index))
+                        .build());
+              }
+            });
+    return edges;
+  }
+
+  /** Adds the values of the rows that share a vertex to the {@link PropertySets}. */
+  void collectSetMembers() {
+    if (!indexes.labels().hasRepeatedId() || sortedProperties.stream().noneMatch(Column::isSet)) {
+      return;
+    }
+    ParallelPass.mapFile(
+        layout.table(),
+        (chunk, firstRowIndex) -> {
+          List<PropertySets.Member> members = new ArrayList<>();
+          for (int index = 0; index < chunk.size(); index++) {
+            members.addAll(readSetMembers(chunk.get(index), firstRowIndex + index));
+          }
+          return members;
+        },
+        members -> members.forEach(indexes.sets()::addMember));
+  }
+
+  /** A row with an invalid field has no members. */
+  private List<PropertySets.Member> readSetMembers(Row row, long rowIndex) {
+    List<PropertySets.Member> members = new ArrayList<>();
+    try {
+      String key = row.syntaxError() == null ? findRepeatedKey(row) : null;
+      if (key == null) {
+        return List.of();
+      }
+      for (Column column : sortedProperties) {
+        Object value = readValue(row, column);
+        if (value != null && column.isSet()) {
+          members.add(createMember(key, column, rowIndex, value));
+        }
+      }
+      return members;
+    } catch (InvalidRowException _) {
+      return List.of();
+    }
+  }
+
+  private PropertySets.Member createMember(String key, Column column, long rowIndex, Object value) {
+    return new PropertySets.Member(
+        key, column.name(), rows.firstId + rowIndex, Elements.createValue(value));
+  }
+
+  private @Nullable String findRepeatedKey(Row row) {
+    if (indexes.labels().hasRepeatedId()
+        && layout.element() instanceof TableLayout.VertexMapping vertex) {
+      String key = vertex.id().apply(row).getKey();
+      return indexes.labels().isRepeated(key) ? key : null;
+    }
+    return null;
+  }
+
+  private String checkKey(String key) {
+    if (parser.isNullMarker(key)) {
+      throw new InvalidRowException("a key is " + quoteText(key) + ", which marks a missing value");
+    }
+    return key;
+  }
+
+  private void writeVertexId(WireWriter output, int fieldNumber, VertexId id) {
     int start = output.beginDelimitedField(fieldNumber);
     output.writeDelimitedTag(VertexId.LABEL_FIELD_NUMBER).writeString(id.getLabel());
-    output.writeDelimitedTag(VertexId.KEY_FIELD_NUMBER).writeString(id.getKey());
+    output.writeDelimitedTag(VertexId.KEY_FIELD_NUMBER).writeString(checkKey(id.getKey()));
     output.endDelimited(start);
   }
 
@@ -122,46 +224,38 @@ final class TableSource implements ImportSource {
     if (value instanceof String text) {
       output.writeDelimitedTag(Property.STRING_VALUE_FIELD_NUMBER).writeString(text);
     } else {
-      output.writeRaw(Elements.createValue(value).toByteArray());
+      output.writeRaw(
+          (value instanceof Value message ? message : Elements.createValue(value)).toByteArray());
     }
     output.endDelimited(start);
   }
 
-  private void writeProperties(Row row, WireWriter output) {
+  private void writeProperties(Row row, long rowIndex, WireWriter output) {
+    String repeatedKey = findRepeatedKey(row);
     for (Column column : sortedProperties) {
-      String text = column.readText(row);
-      if (!row.hasValue(column.index())
-          || (text.isEmpty() && !ColumnType.STRING.equals(column.type()))) {
-        continue;
+      Object value = readValue(row, column);
+      if (value != null && repeatedKey != null && column.isSet()) {
+        value = indexes.sets().findUnion(createMember(repeatedKey, column, rowIndex, value));
       }
-      try {
-        writeProperty(
-            output, column.name(), parser.parseValue(text, requireNonNull(column.type())));
-      } catch (InvalidRowException e) {
-        String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--type";
-        throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
+      if (value != null) {
+        writeProperty(output, column.name(), value);
       }
     }
   }
 
-  /**
-   * Returns 56 bits of a hash of the fields followed by 40 bits of {@code rowIndex}. The key
-   * depends on neither the column order nor the types, so an import with corrected options updates
-   * the same edges. Changing this function would duplicate every edge that is imported again.
-   */
-  private String deriveKey(Row row, long rowIndex) {
-    long hash = 0;
-    for (int index = 0; index < headerHashes.length; index++) {
-      String text = row.values().get(index);
-      if (!text.isEmpty()) {
-        hash += HASHER.hashLongLongToLong(headerHashes[index], HASHER.hashCharsToLong(text));
-      }
+  private @Nullable Object readValue(Row row, Column column) {
+    String text = column.readText(row);
+    if (!row.hasValue(column.index())
+        || parser.isNullMarker(text)
+        || ((text.isEmpty() || parser.isNullWord(text))
+            && !ColumnType.STRING.equals(column.type()))) {
+      return null;
     }
-    byte[] key =
-        ByteBuffer.allocate(DERIVED_KEY_BYTES)
-            .putLong((hash << Byte.SIZE) | (rowIndex >>> Integer.SIZE))
-            .putInt((int) rowIndex)
-            .array();
-    return Base64.getUrlEncoder().encodeToString(key);
+    try {
+      return parser.parseValue(text, requireNonNull(column.type()));
+    } catch (InvalidRowException e) {
+      String option = parser.isAmbiguousNumber(text) ? "--decimal-separator" : "--type or --null";
+      throw column.createRejection(row, e.getReason() + "; correct it or use " + option);
+    }
   }
 }

@@ -3,10 +3,10 @@ package io.raftgraph.cli.bulk;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.cli.CommandException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +20,15 @@ final class TableStatistics {
   private @Nullable CommandException firstTimestampError;
 
   TableStatistics(
-      InputFile file, ValueParser parser, List<Column> properties, @Nullable Column timestamp) {
+      InputFile file,
+      ValueParser parser,
+      List<Column> observedColumns,
+      @Nullable Column timestamp) {
     this.file = file;
     this.parser = parser;
     this.timestamp = timestamp;
-    for (Column column : properties) {
-      if (column.type() == null) {
-        inferences.put(column, new TypeInference(parser, column.index()));
-      }
+    for (Column column : observedColumns) {
+      inferences.put(column, new TypeInference(file, parser, column));
     }
   }
 
@@ -51,23 +52,23 @@ final class TableStatistics {
     }
   }
 
-  /** Returns {@code properties} with their types, or throws if no row has a valid timestamp. */
-  List<Column> chooseTypes(List<Column> properties, Consumer<String> warnings) {
+  /** Throws if the table has a timestamp column and no row has a valid timestamp. */
+  void requireValidTimestamp() {
     if (firstTimestampError != null && !hasValidTimestamp) {
       throw firstTimestampError;
     }
-    List<Column> typedColumns = new ArrayList<>();
-    for (Column column : properties) {
-      TypeInference inference = inferences.get(column);
-      typedColumns.add(
-          inference == null
-              ? column
-              : new Column(
-                  column.index(),
-                  column.name(),
-                  inference.chooseType(file, column.name(), warnings)));
-    }
-    return typedColumns;
+  }
+
+  boolean mayHaveValues(Column column) {
+    TypeInference inference = inferences.get(column);
+    return inference == null || inference.hasValues();
+  }
+
+  /** See {@link TypeInference#chooseType}. */
+  @Nullable ColumnType chooseType(
+      Column column, Set<FieldType> knownTypes, Consumer<String> warnings) {
+    TypeInference inference = inferences.get(column);
+    return inference == null ? column.type() : inference.chooseType(knownTypes, warnings);
   }
 
   private void checkTimestamp(Column column, Row row) {

@@ -3,45 +3,13 @@ package io.raftgraph.cli.bulk;
 import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Converts ISO-style dates and times, and epoch numbers, to epoch milliseconds. */
+/** Converts epoch numbers to epoch milliseconds. */
 final class TimestampParser {
   /** The start of the year 10000. A later time almost surely has the wrong unit. */
   private static final double MAX_EPOCH_MS = 253_402_300_800_000.0;
-
-  private static final int DATE_LENGTH = "2024-01-31".length();
-  private static final DateTimeFormatter FORMAT =
-      new DateTimeFormatterBuilder()
-          .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE)
-          .optionalStart()
-          .appendLiteral('T')
-          .append(DateTimeFormatter.ISO_LOCAL_TIME)
-          .appendPattern("[ ]['UTC']")
-          .optionalStart()
-          .parseLenient()
-          .appendOffset("+HH", "Z")
-          .optionalEnd()
-          .optionalStart()
-          .appendLiteral('[')
-          .appendZoneRegionId()
-          .appendLiteral(']')
-          .toFormatter(Locale.ROOT)
-          .withResolverStyle(ResolverStyle.STRICT);
 
   /** The unit of a numeric timestamp. */
   enum EpochUnit {
@@ -84,25 +52,5 @@ final class TimestampParser {
             .movePointRight(unit.exponentToMs)
             .setScale(0, RoundingMode.FLOOR)
             .longValueExact();
-  }
-
-  /** Reads a time without a zone as UTC. */
-  static long parseDate(String text) {
-    String isoText =
-        text.startsWith(" ", DATE_LENGTH)
-            ? text.substring(0, DATE_LENGTH) + 'T' + text.substring(DATE_LENGTH + 1)
-            : text;
-    try {
-      TemporalAccessor fields = FORMAT.parse(isoText);
-      LocalTime time =
-          Objects.requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);
-      ZoneId zone = fields.query(TemporalQueries.offset());
-      if (zone == null) {
-        zone = Objects.requireNonNullElse(fields.query(TemporalQueries.zoneId()), ZoneOffset.UTC);
-      }
-      return LocalDate.from(fields).atTime(time).atZone(zone).toInstant().toEpochMilli();
-    } catch (DateTimeException | ArithmeticException _) {
-      throw new InvalidRowException("is not an ISO date and time such as 2024-01-31T23:59:00Z");
-    }
   }
 }

@@ -1,11 +1,15 @@
 package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import io.raftgraph.cli.CommandException;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,86 +20,242 @@ final class TypeInference {
   private static final Pattern QUANTITY =
       Pattern.compile("-?\\p{Sc}?\\h?-?\\d[\\d.,]*(\\h?[%\\p{Sc}]|\\h\\p{L}{1,3})?");
 
+  private static final Pattern BARE_EXPONENT = Pattern.compile("\\d+[eE]\\d+");
+  private static final int MIN_PHONE_NUMBER_LENGTH = 8;
+
+  /** A form of value that affects the column's type even if only one row has it. */
+  private enum ValueForm {
+    /** {@code 007}, {@code 042.10}, or an integer of more than 64 bits. */
+    IDENTIFIER,
+    /** {@code +4930123456}. */
+    PHONE_NUMBER,
+    NEGATIVE,
+    UNSIGNED,
+    /** {@code 12E3}, which may be a code. */
+    BARE_EXPONENT,
+    /** {@code 1.250}, in a file that may come from a locale with a decimal comma. */
+    POINT_OR_GROUPING,
+    /** Any other number with a point or an exponent. */
+    PLAIN_DECIMAL,
+    /** {@code 1,5} or {@code 1.234.567}. */
+    COMMA_OR_GROUPING,
+    /** More digits than a double holds. */
+    INEXACT,
+    NULL_WORD,
+    TEXT
+  }
+
+  private record Example(long line, String text) {}
+
+  private final InputFile file;
   private final ValueParser parser;
-  private final int columnIndex;
+  private final Column column;
   private final long[] counts = new long[FieldType.values().length];
+  private final Map<ValueForm, Example> firstExamples = new EnumMap<>(ValueForm.class);
   private long valueCount;
   private long ambiguousCount;
-  private boolean hasIdentifier;
   private boolean hasOnlyQuantities = true;
-  private @Nullable Row firstAmbiguousRow;
-  private @Nullable Row firstTextRow;
 
-  TypeInference(ValueParser parser, int columnIndex) {
+  TypeInference(InputFile file, ValueParser parser, Column column) {
+    this.file = file;
     this.parser = parser;
-    this.columnIndex = columnIndex;
+    this.column = column;
   }
 
   void addLaterRows(TypeInference later) {
     Arrays.setAll(counts, index -> counts[index] + later.counts[index]);
     valueCount += later.valueCount;
     ambiguousCount += later.ambiguousCount;
-    hasIdentifier |= later.hasIdentifier;
     hasOnlyQuantities &= later.hasOnlyQuantities;
-    firstAmbiguousRow = firstAmbiguousRow != null ? firstAmbiguousRow : later.firstAmbiguousRow;
-    firstTextRow = firstTextRow != null ? firstTextRow : later.firstTextRow;
+    later.firstExamples.forEach(firstExamples::putIfAbsent);
   }
 
   void addRow(Row row) {
-    String text = row.values().get(columnIndex);
-    if (text.isEmpty() || hasIdentifier) {
+    String text = column.readText(row);
+    if (text.isEmpty() || parser.isNullMarker(text)) {
+      return;
+    } else if (parser.isNullWord(text)) {
+      addExample(ValueForm.NULL_WORD, row);
       return;
     }
     String number = parser.normalizeNumber(text.strip());
-    FieldType type = row.types().isEmpty() ? classifyText(number) : row.types().get(columnIndex);
+    boolean isUntyped = row.types().isEmpty();
+    FieldType type =
+        isUntyped ? classifyText(number) : requireNonNull(row.types().get(column.index()));
     valueCount++;
     counts[type.ordinal()]++;
-    hasIdentifier |= type == FieldType.INTEGER && isIdentifier(number);
-    if (type == FieldType.STRING) {
+    if (type.isNumeric()) {
+      addNumber(number, type, row);
+    } else if (type == FieldType.STRING) {
       hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
-      firstTextRow = Objects.requireNonNullElse(firstTextRow, row);
-      if (row.types().isEmpty() && parser.isAmbiguousNumber(number)) {
+      addExample(ValueForm.TEXT, row);
+      if (isUntyped && parser.isAmbiguousNumber(number)) {
         ambiguousCount++;
-        firstAmbiguousRow = Objects.requireNonNullElse(firstAmbiguousRow, row);
+        addExample(ValueForm.COMMA_OR_GROUPING, row);
       }
     }
+  }
+
+  boolean hasValues() {
+    return valueCount > 0;
+  }
+
+  /**
+   * Returns the column's type, or null if all its values are {@code NULL}. Throws if they are
+   * ambiguous.
+   *
+   * @param knownTypes the types that the property already has
+   */
+  @Nullable ColumnType chooseType(Set<FieldType> knownTypes, Consumer<String> warnings) {
+    if (column.type() != null) {
+      checkDecimalPoint();
+      return column.type();
+    }
+    FieldType type = inferType(knownTypes, warnings);
+    if (type == FieldType.STRING && hasForm(ValueForm.NULL_WORD)) {
+      warnings.accept(
+          describeExample(
+              ValueForm.NULL_WORD,
+              hasValues()
+                  ? "is a string column, so %s is imported as text; with --null it sets no property"
+                  : "has no value but %s, and is left out"));
+      return hasValues() ? ColumnType.STRING : null;
+    }
+    return new ColumnType(type, false);
   }
 
   /**
    * Returns the type of more than half of the values, so that a few invalid values reject their
    * rows instead of turning a numeric column into strings.
    */
-  ColumnType chooseType(InputFile file, String name, Consumer<String> warnings) {
+  private FieldType inferType(Set<FieldType> knownTypes, Consumer<String> warnings) {
     long numberCount = getCount(FieldType.INTEGER) + getCount(FieldType.DOUBLE);
-    if (hasIdentifier) {
-      return ColumnType.STRING;
-    }
-    if (firstAmbiguousRow != null && isMajority(numberCount + ambiguousCount)) {
-      throw file.createError(
-          firstAmbiguousRow.line(),
-          "column %s has the number %s with a decimal comma or digit grouping; add --decimal-separator ',' or '.', or --type %s:string"
-              .formatted(
-                  quoteText(name), quoteText(firstAmbiguousRow.values().get(columnIndex)), name));
-    }
-    if (isMajority(numberCount)) {
-      return new ColumnType(
-          getCount(FieldType.DOUBLE) > 0 ? FieldType.DOUBLE : FieldType.INTEGER, false);
+    if (hasForm(ValueForm.IDENTIFIER)
+        || (hasDialingCodes() && knownTypes.stream().noneMatch(FieldType::isNumeric))) {
+      return FieldType.STRING;
+    } else if (knownTypes.equals(Set.of(FieldType.STRING))
+        && !isMajority(getCount(FieldType.STRING) - ambiguousCount)) {
+      warnings.accept(
+          "%s: column %s is imported as strings, as in the cluster or an earlier file; --type sets another type"
+              .formatted(file.path(), quoteText(column.name())));
+      return FieldType.STRING;
+    } else if (isMajority(numberCount + ambiguousCount)) {
+      checkNumbers();
+      return getCount(FieldType.DOUBLE) > 0 || knownTypes.equals(Set.of(FieldType.DOUBLE))
+          ? FieldType.DOUBLE
+          : FieldType.INTEGER;
     }
     for (FieldType type : List.of(FieldType.BOOLEAN, FieldType.LIST)) {
       if (isMajority(getCount(type))) {
-        return new ColumnType(type, false);
+        return type;
       }
     }
-    if ((numberCount > 0 || hasOnlyQuantities) && firstTextRow != null) {
+    if ((numberCount > 0 || hasOnlyQuantities) && hasForm(ValueForm.TEXT)) {
       warnings.accept(
-          "%s:%d: column %s looks numeric, but is imported as strings because of text such as %s"
-              .formatted(
-                  file.path(),
-                  firstTextRow.line(),
-                  quoteText(name),
-                  quoteText(firstTextRow.values().get(columnIndex))));
+          describeExample(
+              ValueForm.TEXT,
+              "looks numeric, but is imported as strings because of text such as %s"));
     }
-    return ColumnType.STRING;
+    return FieldType.STRING;
+  }
+
+  private void addNumber(String number, FieldType type, Row row) {
+    char sign = number.charAt(0);
+    int start = sign == '+' || sign == '-' ? 1 : 0;
+    if (sign != '+') {
+      addExample(sign == '-' ? ValueForm.NEGATIVE : ValueForm.UNSIGNED, row);
+    } else if (number.length() >= MIN_PHONE_NUMBER_LENGTH) {
+      addExample(ValueForm.PHONE_NUMBER, row);
+    }
+    boolean hasLeadingZero =
+        number.length() > start + 1
+            && number.charAt(start) == '0'
+            && Character.isDigit(number.charAt(start + 1));
+    if (hasLeadingZero
+        || (type == FieldType.INTEGER
+            && Longs.tryParse(sign == '+' ? number.substring(1) : number) == null)) {
+      addExample(ValueForm.IDENTIFIER, row);
+    } else if (type == FieldType.DOUBLE) {
+      addExample(classifyDecimal(number), row);
+      if (!ValueParser.fitsDouble(number)) {
+        addExample(ValueForm.INEXACT, row);
+      }
+    }
+  }
+
+  private ValueForm classifyDecimal(String number) {
+    if (hasForm(ValueForm.PLAIN_DECIMAL)) {
+      return ValueForm.PLAIN_DECIMAL;
+    } else if (BARE_EXPONENT.matcher(number).matches()) {
+      return ValueForm.BARE_EXPONENT;
+    }
+    return parser.mayHaveGroupingPoint(number)
+        ? ValueForm.POINT_OR_GROUPING
+        : ValueForm.PLAIN_DECIMAL;
+  }
+
+  /** Returns whether a {@code +} in this column starts a phone number instead of being a sign. */
+  private boolean hasDialingCodes() {
+    return getCount(FieldType.INTEGER) > 0
+        && getCount(FieldType.DOUBLE) == 0
+        && !hasForm(ValueForm.NEGATIVE)
+        && (hasForm(ValueForm.PHONE_NUMBER) || !hasForm(ValueForm.UNSIGNED));
+  }
+
+  private void checkNumbers() {
+    String asString = "--type " + column.name() + ":string";
+    String asDouble = "--type " + column.name() + ":double";
+    refuseForm(
+        ValueForm.COMMA_OR_GROUPING,
+        "has the number %s with a decimal comma or digit grouping",
+        "--decimal-separator ',' or '.', or " + asString);
+    refuseForm(
+        ValueForm.INEXACT,
+        "has the number %s, which a double cannot hold",
+        asString + " to keep it, or " + asDouble + " to round it");
+    if (!hasForm(ValueForm.PLAIN_DECIMAL)) {
+      refuseForm(
+          ValueForm.BARE_EXPONENT,
+          "has the value %s, which may be a code or a number",
+          asString + " or " + asDouble);
+    }
+    checkDecimalPoint();
+  }
+
+  private void checkDecimalPoint() {
+    if (!hasForm(ValueForm.PLAIN_DECIMAL)) {
+      refuseForm(
+          ValueForm.POINT_OR_GROUPING,
+          "has the ambiguous number %s, whose point may group digits",
+          "--decimal-separator ',' if it does, or --decimal-separator '.'");
+    }
+  }
+
+  private void refuseForm(ValueForm form, String problem, String options) {
+    if (hasForm(form)) {
+      throw new CommandException(describeExample(form, problem) + "; add " + options);
+    }
+  }
+
+  /** The first value of {@code form} replaces {@code %s} in {@code predicate}. */
+  private String describeExample(ValueForm form, String predicate) {
+    Example example = requireNonNull(firstExamples.get(form));
+    return "%s:%d: column %s %s"
+        .formatted(
+            file.path(),
+            example.line,
+            quoteText(column.name()),
+            predicate.replace("%s", quoteText(example.text)));
+  }
+
+  private void addExample(ValueForm form, Row row) {
+    if (!hasForm(form)) {
+      firstExamples.put(form, new Example(row.line(), column.readText(row)));
+    }
+  }
+
+  private boolean hasForm(ValueForm form) {
+    return firstExamples.containsKey(form);
   }
 
   private static FieldType classifyText(String text) {
@@ -104,11 +264,6 @@ final class TypeInference {
       case DECIMAL -> FieldType.DOUBLE;
       case INVALID -> ValueParser.isBoolean(text) ? FieldType.BOOLEAN : FieldType.STRING;
     };
-  }
-
-  /** Returns whether converting {@code digits} to an integer would lose information. */
-  private static boolean isIdentifier(String digits) {
-    return (digits.length() > 1 && digits.charAt(0) == '0') || Longs.tryParse(digits) == null;
   }
 
   private long getCount(FieldType type) {

@@ -10,6 +10,9 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.server.json.ProtoJson;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +32,65 @@ final class ValueParser {
 
   private final @Nullable Character decimalSeparator;
   private final TimestampParser.@Nullable EpochUnit epochUnit;
+  private final DateParser dateParser;
+  private final boolean mayUseDecimalComma;
+  private final List<String> nullMarkers;
+  private final boolean recognizesNullWord;
 
-  ValueParser(@Nullable Character decimalSeparator, TimestampParser.@Nullable EpochUnit epochUnit) {
-    this.decimalSeparator = decimalSeparator;
-    this.epochUnit = epochUnit;
+  ValueParser(MappingOptions options, Table table) {
+    // JSON has its own null, and its numbers always have a decimal point.
+    boolean isCsv = table instanceof CsvTable;
+    decimalSeparator = isCsv ? options.decimalSeparator : null;
+    mayUseDecimalComma =
+        decimalSeparator == null
+            && table instanceof CsvTable csv
+            && csv.dialect().delimiter() != ',';
+    recognizesNullWord = isCsv && options.nullMarkers.isEmpty();
+    nullMarkers = recognizesNullWord ? List.of("\\N") : options.nullMarkers;
+    epochUnit = options.epochUnit;
+    dateParser = new DateParser(options.dateOrder);
+  }
+
+  /**
+   * Returns whether the nearest double, printed with as many digits, equals the decimal {@code
+   * number}.
+   */
+  static boolean fitsDouble(String number) {
+    if (number.length() <= EXACT_DOUBLE_DIGITS
+        && number.indexOf('e') < 0
+        && number.indexOf('E') < 0) {
+      return true;
+    }
+    double value = Double.parseDouble(number);
+    if (!Double.isFinite(value)) {
+      // parseDouble rejects the row.
+      return true;
+    }
+    try {
+      BigDecimal exact = new BigDecimal(number);
+      return BigDecimal.valueOf(value).compareTo(exact) == 0
+          || new BigDecimal(value)
+                  .round(new MathContext(exact.precision(), RoundingMode.HALF_EVEN))
+                  .compareTo(exact)
+              == 0;
+    } catch (NumberFormatException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether {@code text} stands for a missing value in a column of any type. */
+  boolean isNullMarker(String text) {
+    return nullMarkers.contains(text);
+  }
+
+  /** Returns whether {@code text} stands for a missing value unless its column holds strings. */
+  boolean isNullWord(String text) {
+    return recognizesNullWord && text.equalsIgnoreCase("NULL");
+  }
+
+  /** Returns whether the point of {@code number} may separate thousands in this file. */
+  boolean mayHaveGroupingPoint(String number) {
+    return mayUseDecimalComma && matchesNumber(COMMA_NUMBER, number);
   }
 
   static boolean isBoolean(String text) {
@@ -61,7 +119,7 @@ final class ValueParser {
       char character = text.charAt(index);
       if (character == decimalSeparator) {
         number.append('.');
-      } else if (character == '-' || Character.isDigit(character)) {
+      } else if (character == '-' || character == '+' || Character.isDigit(character)) {
         number.append(character);
       }
     }
@@ -73,26 +131,26 @@ final class ValueParser {
     return type.isArray()
         ? ARRAY_SEPARATOR
             .splitAsStream(text)
-            .map(item -> parseElement(item.replace("\\;", ";"), type.element()))
+            .map(item -> parseElement(item.replace("\\;", ";"), type))
             .toList()
-        : parseElement(text, type.element());
+        : parseElement(text, type);
   }
 
-  long parseTimestamp(String text) {
+  long parseTimestamp(String text, ZoneId zone) {
     String number =
         NumberSyntax.classifyText(text) == NumberSyntax.INVALID ? normalizeNumber(text) : text;
     return NumberSyntax.classifyText(number) == NumberSyntax.INVALID
-        ? TimestampParser.parseDate(text)
+        ? dateParser.parseDate(text, zone)
         : TimestampParser.parseNumber(number, epochUnit);
   }
 
-  private Object parseElement(String text, FieldType type) {
-    return switch (type) {
+  private Object parseElement(String text, ColumnType type) {
+    return switch (type.element()) {
       case STRING -> text;
       case INTEGER -> parseInteger(normalizeNumber(text.strip()));
       case DOUBLE -> parseDouble(normalizeNumber(text.strip()));
       case BOOLEAN -> parseBoolean(text.strip());
-      case TIMESTAMP -> parseTimestamp(text.strip());
+      case TIMESTAMP -> parseTimestamp(text.strip(), type.zone());
       case LIST -> parseJsonArray(text);
     };
   }

@@ -7,8 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ColumnTypeImportTest {
   @TempDir Path directory;
@@ -106,6 +111,79 @@ class ColumnTypeImportTest {
     assertThat(result.getVertexProperties())
         .containsExactly(Map.of("x", "$5"), Map.of("x", "7 EUR"));
     assertThat(result.errorOutput()).contains("column \"x\" looks numeric");
+  }
+
+  static Stream<Arguments> getColumnsAndValues() {
+    return Stream.of(
+        Arguments.of("\"0012E3\" 5", List.of("0012E3", "5")),
+        Arguments.of("042.10 250.00", List.of("042.10", "250.00")),
+        Arguments.of("-007 5", List.of("-007", "5")),
+        Arguments.of("-30 +125", List.of(-30L, 125L)),
+        Arguments.of("0 +125", List.of(0L, 125L)),
+        Arguments.of("+49 +1", List.of("+49", "+1")),
+        Arguments.of("+4930123456 30123456", List.of("+4930123456", "30123456")),
+        Arguments.of("12.000 0.125 1e3", List.of(12.0, 0.125, 1000.0)),
+        Arguments.of("0.10000000000000001 0.250000000000000000000", List.of(0.1, 0.25)),
+        Arguments.of("NULL \\N null 5", List.of(5L)),
+        Arguments.of("NULL \\N Ann", List.of("NULL", "Ann")),
+        Arguments.of("NULL NULL", List.of()),
+        Arguments.of("\"a\\\"b\\\";\\\\\" \"24\\\"\"", List.of("a\"b\";\\", "24\"")),
+        Arguments.of("\"24\\\"\" \"27\\\"\"", List.of("24\"", "27\"")),
+        Arguments.of("\"a\\\"b\\\"c\"", List.of("a\"b\"c")),
+        Arguments.of("\"C:\\\" \"\\\\host\"", List.of("C:\\", "\\\\host")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getColumnsAndValues")
+  void columnKeepsTheMeaningOfItsFields(String fields, List<Object> expected) throws IOException {
+    DryRun result = importText("id;x\na;" + fields.replace(" ", "\na;"), "");
+    assertThat(
+            result.getVertexProperties().stream()
+                .flatMap(properties -> properties.values().stream()))
+        .containsExactlyElementsOf(expected);
+    assertThat(result.exitCode()).isZero();
+  }
+
+  @Test
+  void ambiguousNumbersAreRefusedUntilAnOptionDecides() throws IOException {
+    String grouped = "id;x\na;12.000\nb;1.250\n";
+    importText(grouped, "").assertRefusal(":2:", "ambiguous", "--decimal-separator");
+    importText(grouped, "--type x:integer ").assertRefusal("--decimal-separator");
+    assertThat(importText(grouped, "--decimal-separator , ").getVertexProperties())
+        .containsExactly(Map.of("x", 12_000L), Map.of("x", 1250L));
+    importText("id,x\na,1234\nb,12E3\n", "").assertRefusal(":3:", "a code or a number");
+    for (String precise :
+        List.of("id,x\na,1.123456789012345678", "{\"id\":1,\"x\":1.123456789012345678}")) {
+      importText(precise, "").assertRefusal("a double cannot hold");
+      assertThat(importText(precise, "--type x:string ").getVertexProperties())
+          .containsExactly(Map.of("x", "1.123456789012345678"));
+    }
+    assertThat(importText("{\"id\":1,\"x\":[1.123456789012345678]}", "").errorOutput())
+        .contains("a double cannot hold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", ","})
+  void strayQuotesDoNotMergeRows(String delimiter) throws IOException {
+    String content = "id,x\na,\"Spring sale\nb,cable\nc,monitor 24\"\n".replace(",", delimiter);
+    importText(content, "").assertRefusal(":2:", "--quoting none");
+    importText(content.replace("24\"", "24\" black"), "").assertRefusal("--quoting none");
+    importText("id,x\na,\"Spring\" sale\n".replace(",", delimiter), "")
+        .assertRefusal("--quoting none");
+    assertThat(importText(content, "--quoting none ").getVertexProperties())
+        .containsExactly(
+            Map.of("x", "\"Spring sale"), Map.of("x", "cable"), Map.of("x", "monitor 24\""));
+    assertThat(importText(content, "--quoting doubled ").getVertices()).hasSize(1);
+  }
+
+  @Test
+  void filesOfOneCommandAgreeOnTypes() throws IOException {
+    Path numbers = Files.writeString(directory.resolve("numbers.csv"), "id,mcc\na,7995\n");
+    Path codes = Files.writeString(directory.resolve("codes.csv"), "id,mcc\nb,0742\n");
+    String options = "--label merchant --key id --vertices";
+    DryRun.runImport(options, numbers, codes).assertRefusal("codes.csv", "--type mcc:string");
+    assertThat(DryRun.runImport(options, codes, numbers).getVertexProperties())
+        .containsExactly(Map.of("mcc", "0742"), Map.of("mcc", "7995"));
   }
 
   private DryRun importText(String content, String extraOptions) throws IOException {

@@ -11,9 +11,12 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,12 @@ class EdgeImportTest {
     "-0.0001, -1",
     "1e-999999999, 0",
     "2024-03-15 10:30, 1710498600000",
+    "2024/03/15, 1710460800000",
+    "2024-3-15 9:30:00, 1710495000000",
+    "2024/03/15 12:30 AM, 1710462600000",
+    "15-MAR-2024 10:30:00 GMT, 1710498600000",
+    "2024-03-15 11:30 GMT+01:00, 1710498600000",
+    "'\"March 15, 2024\"', 1710460800000",
     "2024-03-15 10:30:00 UTC, 1710498600000",
     "2024-03-15 11:30:00.25+01, 1710498600250",
     "2024-03-15T16:00:00+0530, 1710498600000",
@@ -159,6 +168,54 @@ class EdgeImportTest {
     Path file = Files.writeString(directory.resolve("rejects.jsonl"), CLEAN + "a\n");
     assertThat(DryRun.runImport(MAPPING + " --edges", file).exitCode()).isEqualTo(2);
     assertThat(file).hasContent(CLEAN + "a\n");
+  }
+
+  @Test
+  void dateOrderResolvesDatesThatEndWithTheYear() throws IOException {
+    assertThat(
+            importText("from,to,time\na,b,02.01.1970", " --date-order dmy")
+                .getEdges()
+                .getFirst()
+                .getTimestampMs())
+        .isEqualTo(86_400_000);
+    assertThat(
+            importText("from,to,time\na,b,1/2/1970", " --date-order mdy")
+                .getEdges()
+                .getFirst()
+                .getTimestampMs())
+        .isEqualTo(86_400_000);
+  }
+
+  @Test
+  void derivedKeysDoNotDependOnRowPositions() throws IOException {
+    String earlierRows =
+        IntStream.range(0, 900)
+            .mapToObj(index -> "x,y,2024-03-16," + index + "\n")
+            .collect(Collectors.joining());
+    assertThat(
+            importText(CLEAN.replace("amount\n", "amount\ninvalid\n" + earlierRows), "").getEdges())
+        .doesNotHaveDuplicates()
+        .containsAll(importText(CLEAN, "").getEdges());
+  }
+
+  @Test
+  void fileWithoutAHeaderTakesItsColumnsFromTheOption() throws IOException {
+    String rows = CLEAN.substring(CLEAN.indexOf('\n') + 1);
+    importText(rows, "").assertRefusal("--columns");
+    importText(rows, " --columns from,to,time").assertRefusal("--columns names 3 columns");
+    assertThat(
+            importText("# a\tb\tc\td\n" + rows.replace(',', '\t'), " --columns from,to,time,amount")
+                .getEdges())
+        .isEqualTo(importText(CLEAN, "").getEdges());
+  }
+
+  @Test
+  void rejectsFileIsPrivateEvenIfItExisted() throws IOException {
+    Path rejects = Files.createFile(directory.resolve("rejects.jsonl"));
+    Files.setPosixFilePermissions(rejects, PosixFilePermissions.fromString("rw-r--r--"));
+    importText(CLEAN + "invalid\n", "");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(rejects)))
+        .isEqualTo("rw-------");
   }
 
   private DryRun importText(String content, String extraOptions) throws IOException {

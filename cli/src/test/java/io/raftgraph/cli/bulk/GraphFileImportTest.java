@@ -40,6 +40,7 @@ class GraphFileImportTest {
                 .setTarget(Elements.createVertexId("airport", "1"))
                 .setKey("9")
                 .setTimestampMs(0)
+                .setTimestampMerge(PutEdge.TimestampMerge.KEEP)
                 .addProperties(Elements.createProperty("dist", 809))
                 .build());
     assertThat(result.errorOutput())
@@ -135,6 +136,81 @@ class GraphFileImportTest {
   @Test
   void jsonArrayIsRefused() throws IOException {
     DryRun.runImport("", writeFile("rows.json", "[{}]")).assertRefusal("JSON array");
+  }
+
+  @Test
+  void equalRowsOfTwoFilesAreSeparateEdges() throws IOException {
+    String content = ":START_ID,:END_ID,:TYPE,amount:int\nann,bob,paid,900\n";
+    assertThat(
+            DryRun.runImport(
+                    "--vertex-label account",
+                    writeFile("a.csv", content),
+                    writeFile("b.csv", content))
+                .getEdges())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void idSpacesThatShareALabelAndAnIdNeedPrefixes() throws IOException {
+    Path[] files = {
+      writeFile("customers.csv", "id:ID(Customer),name,:LABEL\n1,Ann,Person\n"),
+      writeFile("employees.csv", "id:ID(Employee){label:Person},name\n1,Bob\n"),
+      writeFile("edges.csv", ":START_ID(Customer),:END_ID(Employee)\n1,1\n")
+    };
+    DryRun.runImport("", files).assertRefusal("Customer", "Employee", "--prefix-id-spaces");
+    assertThat(DryRun.runImport("--vertex-label Person", files[2]).errorOutput())
+        .contains("edges.csv:2:", "another id space");
+
+    PutEdge edge = DryRun.runImport("--prefix-id-spaces", files).getEdges().getFirst();
+    assertThat(edge.getSource()).isEqualTo(Elements.createVertexId("Person", "Customer:1"));
+    assertThat(edge.getTarget()).isEqualTo(Elements.createVertexId("Person", "Employee:1"));
+  }
+
+  @Test
+  void neptuneRowsOfOneVertexUniteTheirArrays() throws IOException {
+    String header = "~id,phone:String[],age:Int(single)\n";
+    DryRun result =
+        DryRun.runImport(
+            "",
+            writeFile("a.csv", header + "1,111,30\n2,9,\n1,444,invalid\n"),
+            writeFile("b.csv", header + "1,222;333;111,31\n"));
+
+    assertThat(result.getVertexProperties())
+        .containsExactly(
+            Map.of("age", 30L),
+            Map.of("phone", List.of("9")),
+            Map.of("age", 31L, "phone", List.of("111", "222", "333")));
+  }
+
+  @Test
+  void neptuneRowsWithDifferentScalarsNeedAType() throws IOException {
+    Path file = writeFile("v.csv", "~id,phone:String\n1,111\n1,222\n");
+    DryRun.runImport("", file).assertRefusal("\"phone\"", "different values");
+    assertThat(DryRun.runImport("--type phone:string[]", file).getVertexProperties())
+        .last()
+        .isEqualTo(Map.of("phone", List.of("111", "222")));
+    assertThat(DryRun.runImport("--type phone:string", file).getVertexProperties())
+        .last()
+        .isEqualTo(Map.of("phone", "222"));
+  }
+
+  @Test
+  void neo4jHeaderOptionsAreApplied() throws IOException {
+    DryRun result =
+        DryRun.runImport(
+            "",
+            writeFile(
+                "v.csv",
+                """
+   :ID{id-type:long},at:datetime{timezone:Europe/Berlin},place:point{crs:WGS-84}
+   1,1970-01-01T01:00,"{latitude:1.5, longitude:2}"
+   2,1970-01-01 01:00 UTC,
+   """));
+
+    assertThat(result.getVertexProperties())
+        .containsExactly(
+            Map.of("at", 0L, "place", "{latitude:1.5, longitude:2}"), Map.of("at", 3_600_000L));
   }
 
   private Path writeFile(String name, String content) throws IOException {

@@ -119,6 +119,12 @@ class ParallelPassTest {
   private CsvTable writeTable(char delimiter, String body) throws IOException {
     Path path =
         Files.writeString(directory.resolve("table.csv"), "id" + delimiter + "note\n" + body);
-    return new CsvTable(new InputFile(path), delimiter, 1, List.of("id", "note"), 2);
+    return new CsvTable(
+        new InputFile(path),
+        new CsvDialect(delimiter, CsvDialect.Quoting.DOUBLED),
+        0,
+        true,
+        List.of("id", "note"),
+        2);
   }
 }

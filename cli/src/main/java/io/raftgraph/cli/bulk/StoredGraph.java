@@ -1,0 +1,144 @@
+package io.raftgraph.cli.bulk;
+
+import com.google.common.base.Throwables;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ChangeEvent;
+import io.raftgraph.client.stream.ChangeHandler;
+import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.PutEdge;
+import io.raftgraph.protocol.v1.ScanVerticesRequest;
+import io.raftgraph.protocol.v1.ScanVerticesResponse;
+import io.raftgraph.protocol.v1.SnapshotRow;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.v1.VertexId;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The reads with which an import compares its files with the cluster's data. */
+final class StoredGraph {
+  private static final int MAX_CONCURRENT_READS = 64;
+  private static final int MAX_EDGES_PER_READ = 100;
+  private static final int MIN_SCAN_PAGES = 256;
+
+  private final RaftGraphClient client;
+
+  StoredGraph(RaftGraphClient client) {
+    this.client = client;
+  }
+
+  static TraverseRequest.Builder createEdgeRead(VertexId vertex, Step.Builder step) {
+    return TraverseRequest.newBuilder()
+        .addStart(vertex)
+        .addSteps(step.setLimit(MAX_EDGES_PER_READ))
+        .setResult(TraverseRequest.Result.EDGES);
+  }
+
+  /** Runs the requests of {@link #createEdgeRead} as the result is consumed. */
+  Stream<Edge> streamEdges(Stream<TraverseRequest> requests) {
+    return runConcurrently(requests, this::readEdges)
+        .flatMap(response -> response.getEdgesList().stream());
+  }
+
+  /** Returns whether each of {@code edges} is stored, reading as the result is consumed. */
+  Stream<Boolean> streamExistence(Stream<PutEdge> edges) {
+    return runConcurrently(
+            edges,
+            edge ->
+                client.getAsync(
+                    GetRequest.newBuilder()
+                        .setEdge(
+                            GetRequest.EdgeId.newBuilder()
+                                .setSource(edge.getSource())
+                                .setLabel(edge.getLabel())
+                                .setTarget(edge.getTarget())
+                                .setKey(edge.getKey()))
+                        .build()))
+        .map(GetResponse::getFound);
+  }
+
+  /** Scans as the result is consumed, and stops after a bounded number of pages. */
+  Stream<Vertex> streamVertices(ScanVerticesRequest.Builder request) {
+    return Stream.iterate(
+            Optional.of(client.scanVertices(request.build())),
+            Optional::isPresent,
+            previous ->
+                previous
+                    .filter(ScanVerticesResponse::hasNextPageToken)
+                    .map(
+                        page ->
+                            client.scanVertices(
+                                request.setPageToken(page.getNextPageToken()).build())))
+        .limit(Math.max(MIN_SCAN_PAGES, 2 * client.getTopology().getShardCount()))
+        .flatMap(page -> page.orElseThrow().getVerticesList().stream());
+  }
+
+  /** Passes every stored element of one kind to {@code consumer}, one at a time. */
+  void readSnapshot(Change.Operation operation, Consumer<SnapshotRow> consumer)
+      throws InterruptedException {
+    ChangeHandler handler =
+        new ChangeHandler() {
+          /** The snapshot is current, so every change is later than the start of the import. */
+          @Override
+          public void onChange(ChangeEvent event) {}
+
+          @Override
+          public synchronized void onSnapshotRow(int shard, SnapshotRow row) {
+            consumer.accept(row);
+          }
+        };
+    try (ChangeConsumer snapshot =
+        ChangeConsumer.newBuilder(client)
+            .setStart(StartPosition.snapshot())
+            .setFollow(false)
+            .setOperations(operation)
+            .start(handler)) {
+      snapshot.awaitCompletion();
+    }
+  }
+
+  /** Reads one edge instead if the edges are too large for one response. */
+  private CompletableFuture<TraverseResponse> readEdges(TraverseRequest request) {
+    return client
+        .traverseAsync(request)
+        .exceptionallyCompose(
+            failure ->
+                Throwables.getRootCause(failure) instanceof RaftGraphException error
+                        && error.getCode() == ErrorCode.LIMIT_EXCEEDED
+                    ? client.traverseAsync(
+                        request.toBuilder()
+                            .setSteps(0, request.getSteps(0).toBuilder().setLimit(1))
+                            .build())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static <Q, R> Stream<R> runConcurrently(
+      Stream<Q> requests, Function<Q, CompletableFuture<R>> call) {
+    return requests
+        .gather(Gatherers.windowFixed(MAX_CONCURRENT_READS))
+        .flatMap(window -> window.stream().map(call).toList().stream())
+        .map(StoredGraph::awaitResult);
+  }
+
+  private static <R> R awaitResult(CompletableFuture<R> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.raftgraph.cli.bulk;
+
+import io.raftgraph.cli.CommandException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+
+/** Private temporary files, which hold the indexes of an import outside the heap. */
+final class TemporaryFiles {
+  private TemporaryFiles() {}
+
+  static FileChannel openFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("raftgraph-import", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  /** Maps {@code count} longs with the value 0, until {@code arena} is closed. */
+  static MemorySegment mapLongs(long count, Arena arena) {
+    try (FileChannel file = openFile()) {
+      return file.map(FileChannel.MapMode.READ_WRITE, 0, count * Long.BYTES, arena);
+    } catch (IOException e) {
+      throw createError(e);
+    }
+  }
+
+  static CommandException createError(IOException cause) {
+    return new CommandException("cannot write a temporary file in java.io.tmpdir: " + cause);
+  }
+}
