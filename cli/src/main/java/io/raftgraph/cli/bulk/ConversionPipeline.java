@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 /** Converts rows in parallel, and delivers them in file order. */
 final class ConversionPipeline {
   private static final ThreadLocal<MutationValidator> VALIDATORS =
-      ThreadLocal.withInitial(MutationValidator::new);
+      ThreadLocal.withInitial(ConversionPipeline::createValidator);
 
   private ConversionPipeline() {}
 
@@ -52,6 +52,12 @@ final class ConversionPipeline {
                   + " rows and now has "
                   + rowCount);
     }
+  }
+
+  private static MutationValidator createValidator() {
+    MutationValidator validator = new MutationValidator();
+    validator.setAllowsLargeTimestamps(RowBatch.REQUEST_OPTIONS.getAllowLargeTimestamps());
+    return validator;
   }
 
   /** Applies the server's own validation, so that one invalid row cannot fail a whole request. */

@@ -83,7 +83,7 @@ record CsvDialect(char delimiter, @Nullable Quoting quoting) {
     delimiterCounts[delimiterCounts.length - 1] += fields.size() - 1 - index;
     long rowCount =
         Arrays.stream(delimiterCounts).filter(count -> count == columnCount - 1).count();
-    return delimiter == '\t' || delimiter == '|'
+    return (delimiter == '\t' || delimiter == '|')
         ? rowCount >= 2
         : rowCount == delimiterCounts.length && (rowCount > 2 || columnCount > 3);
   }

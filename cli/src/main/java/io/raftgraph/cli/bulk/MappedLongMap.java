@@ -47,9 +47,11 @@ final class MappedLongMap implements AutoCloseable {
     return 2 * slot;
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // close() closes the new arena.
   private void doubleCapacity() {
     MemorySegment oldSlots = slots;
-    try (Arena _ = arena) {
+    Arena oldArena = arena;
+    try (oldArena) {
       arena = Arena.ofShared();
       slotCount *= 2;
       slots = TemporaryFiles.mapLongs(2 * slotCount, arena);

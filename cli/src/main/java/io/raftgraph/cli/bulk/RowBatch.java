@@ -11,6 +11,12 @@ import org.agrona.collections.LongHashSet;
 
 /** Rows of one file and one shard as an encoded {@link WriteRequest}, without an object per row. */
 final class RowBatch {
+  /**
+   * An export may hold any stored timestamp. {@link TimestampParser} checks those of other files.
+   */
+  static final WriteRequest REQUEST_OPTIONS =
+      WriteRequest.newBuilder().setAllowLargeTimestamps(true).build();
+
   private final InputFile file;
   private final long vertexHash;
   private final WireWriter request;
@@ -21,7 +27,7 @@ final class RowBatch {
   RowBatch(Accepted row, int capacityBytes) {
     file = row.file();
     vertexHash = row.vertexHash();
-    request = new WireWriter(capacityBytes);
+    request = new WireWriter(capacityBytes).writeRaw(REQUEST_OPTIONS.toByteArray());
   }
 
   void addRow(Accepted row) {
@@ -53,6 +59,7 @@ final class RowBatch {
 
   List<Accepted> decodeRows() {
     WireReader input = new WireReader(request.array(), 0, request.size());
+    input.skip(REQUEST_OPTIONS.getSerializedSize());
     List<Accepted> rows = new ArrayList<>();
     for (int index = 0; index < getRowCount(); index++) {
       input.readVarint32();

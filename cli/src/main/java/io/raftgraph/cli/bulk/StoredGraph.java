@@ -92,7 +92,7 @@ final class StoredGraph {
       throws InterruptedException {
     ChangeHandler handler =
         new ChangeHandler() {
-          /** The snapshot is current, so every change is later than the start of the import. */
+          // The snapshot is current, so every change is later than the start of the import.
           @Override
           public void onChange(ChangeEvent event) {}
 

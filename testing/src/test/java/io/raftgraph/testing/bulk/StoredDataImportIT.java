@@ -131,6 +131,22 @@ class StoredDataImportIT {
         .isEqualTo(Map.of("zip", "10115", "rating", 4L));
   }
 
+  @Test
+  void exportKeepsATimestampAfterTheYear9999() throws IOException {
+    runImport(
+            """
+  {"raftgraph_export":1}
+  {"put_edge":{"source":{"label":"account","key":"ann"},"label":"late","target":{"label":"account","key":"bob"},"timestamp_ms":1700000000000000}}
+  {"end":{"vertex_count":0,"edge_count":1}}
+  """,
+            List.of())
+        .requireSuccess();
+
+    assertThat(readEdges("late"))
+        .extracting(Edge::getTimestampMs)
+        .containsExactly(1_700_000_000_000_000L);
+  }
+
   private static List<Edge> readEdges(String label) {
     return cluster
         .getClient()
