@@ -73,7 +73,7 @@ class DescriptorExhaustionTest {
         new LocalFileSystem(directory.resolve("data")),
         new LocalFileSystem(directory.resolve("witness")),
         FakeStorageHost.TINY_FILES,
-        new Random());
+        new Random(ProcessHandle.current().pid()));
   }
 
   private static void commitEntries(FakeStorageHost host) {

@@ -12,7 +12,7 @@ public final class MappingFaults {
   /** Throws the {@link InternalError} of an earlier access by this thread, if there is one. */
   @SuppressWarnings("ReturnValueIgnored") // The return from any native method delivers the error.
   public static void throwPendingFault() {
-    Thread.holdsLock(MappingFaults.class);
+    Runtime.getRuntime().maxMemory();
   }
 
   /** Returns the exception for a fault in the mapping of {@code path}. */

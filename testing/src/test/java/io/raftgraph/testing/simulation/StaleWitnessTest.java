@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +41,7 @@ class StaleWitnessTest {
       shard.startNode(moved);
       shard.scheduler.runFor(3 * SECOND_NS);
       assertThat(shard.getReplica(moved).isCurrent()).isFalse();
-      assertThat(shard.getReplica(lagging).getRaft().leaderId()).isZero();
+      assertThat(shard.getReplica(lagging).getRaft().leaderId()).isEqualTo(Configuration.NO_NODE);
     }
     shard.healAndCheck();
   }
