@@ -25,6 +25,7 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   /** Larger messages are converted off the event loop. */
   private static final int MAX_INLINE_BYTES = 32 << 10;
 
+  private static final int JSON_SIZE_FACTOR = 2;
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
   private final RequestDispatcher dispatcher;
@@ -55,11 +56,9 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
     convertMessage(
         body.length,
         () ->
-            ProtoJson.parse(
-                    body.length == 0 ? EMPTY_OBJECT : body,
-                    method.requestPrototype().newBuilderForType())
-                .build()
-                .toByteArray(),
+            ProtoJson.toProtobuf(
+                body.length == 0 ? EMPTY_OBJECT : body,
+                method.requestPrototype().getDescriptorForType()),
         request -> dispatcher.dispatchSingle(this, request));
     return response;
   }
@@ -97,7 +96,8 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   }
 
   private byte[] toJson(byte[] encodedResponse) {
-    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    ByteArrayOutputStream json =
+        new ByteArrayOutputStream(JSON_SIZE_FACTOR * encodedResponse.length);
     ProtoJson.writeLine(
         json,
         method.responsePrototype().getDescriptorForType(),

@@ -1,164 +1,251 @@
 package io.raftgraph.server.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
-import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.ValueList;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.server.json.MessageLayout.Field;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
-/** Reads one document in the JSON mapping that {@link ProtoJson} describes. */
+/**
+ * Converts one document in the JSON mapping that {@link ProtoJson} describes to an encoded message.
+ * The encoding is canonical, so the order of a retry's members does not make it another request.
+ */
 final class JsonMessageReader {
   private static final int MAX_REPORTED_PATH_LENGTH = 200;
 
+  private static final int INITIAL_CAPACITY_BYTES = 512;
+
   private final JsonParser parser;
+  private final WireWriter output = new WireWriter(INITIAL_CAPACITY_BYTES);
 
   JsonMessageReader(JsonParser parser) {
     this.parser = parser;
   }
 
-  void readDocument(Message.Builder builder) throws IOException {
+  byte[] readDocument(MessageLayout layout) throws IOException {
     parser.nextToken();
-    readMessage(builder);
+    readMessage(layout);
     if (parser.nextToken() != null) {
       throw createError("has content after the end of the JSON object");
     }
+    return output.toByteArray();
   }
 
-  private void readMessage(Message.Builder builder) throws IOException {
-    Descriptor type = builder.getDescriptorForType();
-    if (type.equals(Value.getDescriptor())) {
-      readKind(builder, true);
-    } else if (type.equals(PropertyMap.getDescriptor())) {
-      readProperties(builder, type.getFields().getFirst());
-    } else if (MessageLayout.of(type).form == MessageLayout.Form.WRAPPER) {
-      readField(builder, type.getFields().getFirst());
-    } else {
-      requireToken(JsonToken.START_OBJECT, "an object");
-      while (parser.nextToken() != JsonToken.END_OBJECT) {
-        FieldDescriptor field = type.findFieldByName(parser.currentName());
-        // findFieldByName also resolves dotted names of the fields of nested types.
-        if (field == null || !field.getContainingType().equals(type)) {
-          throw createError(
-              "is an unknown field; expected one of "
-                  + type.getFields().stream().map(FieldDescriptor::getName).toList());
-        }
-        if (parser.nextToken() != JsonToken.VALUE_NULL) {
-          readField(builder, field);
-        }
-      }
+  private void readMessage(MessageLayout layout) throws IOException {
+    switch (layout.form) {
+      case OBJECT, PROPERTY -> readObject(layout);
+      case VALUE -> readKind(layout, /* allowList= */ true);
+      case WRAPPER -> readField(layout.fields[0]);
     }
   }
 
-  private void readField(Message.Builder builder, FieldDescriptor field) throws IOException {
-    OneofDescriptor oneof = field.getRealContainingOneof();
-    if (oneof != null && builder.hasOneof(oneof)) {
-      throw createError(
-          "cannot be combined with " + builder.getOneofFieldDescriptor(oneof).getName());
-    }
-    if (isPropertyList(field)) {
-      readProperties(builder, field);
-    } else if (field.isRepeated()) {
-      requireToken(JsonToken.START_ARRAY, "an array");
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        builder.addRepeatedField(field, readSingular(builder, field));
-      }
-    } else {
-      builder.setField(field, readSingular(builder, field));
-    }
-  }
-
-  private static boolean isPropertyList(FieldDescriptor field) {
-    return field.isRepeated()
-        && field.getType() == FieldDescriptor.Type.MESSAGE
-        && MessageLayout.of(field.getMessageType()).form == MessageLayout.Form.PROPERTY;
-  }
-
-  private void readProperties(Message.Builder builder, FieldDescriptor field) throws IOException {
+  private void readObject(MessageLayout layout) throws IOException {
     requireToken(JsonToken.START_OBJECT, "an object");
+    List<Field> alternatives = new ArrayList<>();
+    int messageStart = output.size();
+    int maxFieldNumber = 0;
     while (parser.nextToken() != JsonToken.END_OBJECT) {
-      Property.Builder property = Property.newBuilder().setName(readText());
-      if (parser.nextToken() != JsonToken.VALUE_NULL) {
-        readKind(property, true);
+      Field field = layout.findField(parser.currentName());
+      if (field == null) {
+        throw createError("is an unknown field; expected one of " + layout.listFieldNames());
       }
-      builder.addRepeatedField(field, property.build());
+      if (parser.nextToken() == JsonToken.VALUE_NULL) {
+        continue;
+      }
+      checkOneof(field, alternatives);
+      int fieldStart = output.size();
+      readField(field);
+      if (field.number < maxFieldNumber) {
+        sortLastField(messageStart, fieldStart, field.number);
+      }
+      maxFieldNumber = Math.max(maxFieldNumber, field.number);
     }
   }
 
-  /** Sets the {@code kind} oneof of a {@code Property} or {@code Value}. */
-  private void readKind(Message.Builder holder, boolean allowList) throws IOException {
-    Descriptor type = holder.getDescriptorForType();
-    if (allowList && parser.hasToken(JsonToken.START_ARRAY)) {
-      ValueList.Builder list = ValueList.newBuilder();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        Value.Builder element = Value.newBuilder();
-        readKind(element, false);
-        list.addValues(element);
+  /**
+   * Adds a {@code field} of a oneof to {@code alternatives}, unless that has another of the oneof.
+   */
+  private void checkOneof(Field field, List<Field> alternatives) {
+    OneofDescriptor oneof = field.descriptor.getRealContainingOneof();
+    if (oneof != null) {
+      for (Field alternative : alternatives) {
+        if (oneof.equals(alternative.descriptor.getRealContainingOneof())) {
+          throw createError("cannot be combined with " + alternative.name);
+        }
       }
-      holder.setField(type.findFieldByNumber(Value.LIST_VALUE_FIELD_NUMBER), list.build());
+      alternatives.add(field);
+    }
+  }
+
+  /** Moves the bytes from {@code fieldStart} on before the first field with a higher number. */
+  private void sortLastField(int messageStart, int fieldStart, int fieldNumber) {
+    byte[] bytes = output.array();
+    WireReader sorted = new WireReader(bytes, messageStart, fieldStart - messageStart);
+    int target = messageStart;
+    for (; sorted.hasRemaining(); target = sorted.position()) {
+      int tag = sorted.readVarint32();
+      if (WireFormat.getTagFieldNumber(tag) > fieldNumber) {
+        break;
+      }
+      sorted.skipField(tag);
+    }
+    byte[] field = Arrays.copyOfRange(bytes, fieldStart, output.size());
+    System.arraycopy(bytes, target, bytes, target + field.length, fieldStart - target);
+    System.arraycopy(field, 0, bytes, target, field.length);
+  }
+
+  private void readField(Field field) throws IOException {
+    if (field.isPropertyList()) {
+      readProperties(field);
+    } else if (field.isRepeated) {
+      readArray(field);
+    } else {
+      int fieldStart = output.size();
+      int valueStart = readTaggedValue(field);
+      if (!field.hasPresence) {
+        removeIfDefault(fieldStart, valueStart);
+      }
+    }
+  }
+
+  private void readArray(Field field) throws IOException {
+    requireToken(JsonToken.START_ARRAY, "an array");
+    if (!field.isPacked) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        readTaggedValue(field);
+      }
       return;
     }
-    FieldDescriptor field =
-        type.findFieldByNumber(
-            switch (parser.currentToken()) {
-              case VALUE_STRING -> Value.STRING_VALUE_FIELD_NUMBER;
-              case VALUE_NUMBER_INT -> Value.INTEGER_VALUE_FIELD_NUMBER;
-              case VALUE_NUMBER_FLOAT -> Value.DOUBLE_VALUE_FIELD_NUMBER;
-              case VALUE_TRUE, VALUE_FALSE -> Value.BOOLEAN_VALUE_FIELD_NUMBER;
-              default ->
-                  throw createError("must be a string, a number, a boolean or a flat list of them");
-            });
-    holder.setField(field, readSingular(holder, field));
+    int fieldStart = output.size();
+    int valueStart = output.writeDelimitedTag(field.number).size();
+    int elementsStart = output.beginDelimited();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      readValue(field);
+    }
+    output.endDelimited(elementsStart);
+    removeIfDefault(fieldStart, valueStart);
   }
 
-  private Object readSingular(Message.Builder parent, FieldDescriptor field) throws IOException {
-    return switch (field.getType()) {
+  /** The encoding of every default value has only zero bytes. */
+  private void removeIfDefault(int fieldStart, int valueStart) {
+    for (int offset = valueStart; offset < output.size(); offset++) {
+      if (output.array()[offset] != 0) {
+        return;
+      }
+    }
+    output.truncate(fieldStart);
+  }
+
+  private void readProperties(Field field) throws IOException {
+    requireToken(JsonToken.START_OBJECT, "an object");
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      int start = output.beginDelimitedField(field.number);
+      if (parser.getTextLength() > 0) {
+        output.writeDelimitedTag(Property.NAME_FIELD_NUMBER).writeString(readText());
+      }
+      if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        readKind(field.getLayout(), /* allowList= */ true);
+      }
+      output.endDelimited(start);
+    }
+  }
+
+  /** Reads the {@code kind} oneof of a {@code Property} or {@code Value}. */
+  private void readKind(MessageLayout layout, boolean allowList) throws IOException {
+    if (allowList && parser.hasToken(JsonToken.START_ARRAY)) {
+      int listStart = output.beginDelimitedField(Value.LIST_VALUE_FIELD_NUMBER);
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        int elementStart = output.beginDelimitedField(ValueList.VALUES_FIELD_NUMBER);
+        readKind(layout, /* allowList= */ false);
+        output.endDelimited(elementStart);
+      }
+      output.endDelimited(listStart);
+      return;
+    }
+    int fieldNumber =
+        switch (parser.currentToken()) {
+          case VALUE_STRING -> Value.STRING_VALUE_FIELD_NUMBER;
+          case VALUE_NUMBER_INT -> Value.INTEGER_VALUE_FIELD_NUMBER;
+          case VALUE_NUMBER_FLOAT -> Value.DOUBLE_VALUE_FIELD_NUMBER;
+          case VALUE_TRUE, VALUE_FALSE -> Value.BOOLEAN_VALUE_FIELD_NUMBER;
+          case null, default ->
+              throw createError("must be a string, a number, a boolean or a flat list of them");
+        };
+    readTaggedValue(requireNonNull(layout.findField(fieldNumber)));
+  }
+
+  /** Returns the offset in the output after the tag. */
+  private int readTaggedValue(Field field) throws IOException {
+    int valueStart = output.writeVarint(((long) field.number << 3) | field.wireType).size();
+    readValue(field);
+    return valueStart;
+  }
+
+  private void readValue(Field field) throws IOException {
+    switch (field.type) {
       case MESSAGE, GROUP -> {
-        Message.Builder builder = parent.newBuilderForField(field);
-        readMessage(builder);
-        yield builder.build();
+        int start = output.beginDelimited();
+        readMessage(field.getLayout());
+        output.endDelimited(start);
       }
       case STRING -> {
         requireToken(JsonToken.VALUE_STRING, "a string");
-        yield readText();
+        output.writeString(readText());
       }
       case BYTES -> {
         requireToken(JsonToken.VALUE_STRING, "a base64 string");
-        yield ByteString.copyFrom(parser.getBinaryValue());
+        output.writeBytes(parser.getBinaryValue());
       }
       case BOOL -> {
         if (!parser.currentToken().isBoolean()) {
           throw createError("must be true or false");
         }
-        yield parser.getBooleanValue();
+        output.writeBoolean(parser.getBooleanValue());
       }
-      case ENUM -> readEnum(field);
-      case DOUBLE -> readDouble();
-      case FLOAT -> (float) readDouble();
-      case INT32, SINT32, SFIXED32 -> readInteger(Integer.SIZE, true).intValue();
-      case UINT32, FIXED32 -> readInteger(Integer.SIZE, false).intValue();
-      case INT64, SINT64, SFIXED64 -> readInteger(Long.SIZE, true).longValue();
-      case UINT64, FIXED64 -> readInteger(Long.SIZE, false).longValue();
-    };
+      case ENUM -> output.writeVarint(readEnum(field.descriptor).getNumber());
+      case DOUBLE -> output.writeLong(Double.doubleToLongBits(readDouble()));
+      case FLOAT -> output.writeInt(Float.floatToIntBits((float) readDouble()));
+      case INT32 -> output.writeVarint(readInteger(Integer.SIZE, true));
+      case INT64 -> output.writeVarint(readInteger(Long.SIZE, true));
+      case UINT32 -> output.writeVarint(readInteger(Integer.SIZE, false));
+      case UINT64 -> output.writeVarint(readInteger(Long.SIZE, false));
+      case SINT32 ->
+          output.writeVarint(CodedOutputStream.encodeZigZag64(readInteger(Integer.SIZE, true)));
+      case SINT64 ->
+          output.writeVarint(CodedOutputStream.encodeZigZag64(readInteger(Long.SIZE, true)));
+      case FIXED32 -> output.writeInt((int) readInteger(Integer.SIZE, false));
+      case FIXED64 -> output.writeLong(readInteger(Long.SIZE, false));
+      case SFIXED32 -> output.writeInt((int) readInteger(Integer.SIZE, true));
+      case SFIXED64 -> output.writeLong(readInteger(Long.SIZE, true));
+    }
   }
 
   private String readText() throws IOException {
     String text = parser.getText();
     // Protobuf would encode an unpaired surrogate as '?', making two different keys equal.
-    if (text.codePoints()
-        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
-      throw createError("contains an unpaired UTF-16 surrogate");
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw createError("contains an unpaired UTF-16 surrogate");
+      }
+      index += Character.charCount(codePoint);
     }
     return text;
   }
@@ -180,9 +267,12 @@ final class JsonMessageReader {
     return parser.getDoubleValue();
   }
 
-  private BigInteger readInteger(int bitCount, boolean signed) throws IOException {
+  private long readInteger(int bitCount, boolean signed) throws IOException {
     requireToken(JsonToken.VALUE_NUMBER_INT, "an integer");
-    BigInteger value = parser.getBigIntegerValue();
+    BigInteger value =
+        parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+            ? parser.getBigIntegerValue()
+            : BigInteger.valueOf(parser.getLongValue());
     boolean inRange =
         signed
             ? value.bitLength() < bitCount
@@ -191,7 +281,7 @@ final class JsonMessageReader {
       throw createError(
           "must be " + (signed ? "a signed " : "an unsigned ") + bitCount + "-bit integer");
     }
-    return value;
+    return value.longValue();
   }
 
   private void requireToken(JsonToken expected, String description) {

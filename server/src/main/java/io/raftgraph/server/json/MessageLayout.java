@@ -41,6 +41,8 @@ final class MessageLayout {
     final int number;
     final int wireType;
     final boolean isRepeated;
+    final boolean isPacked;
+    final boolean hasPresence;
 
     /** Whether JSON has the default value for the absent field. */
     final boolean printsDefault;
@@ -55,10 +57,11 @@ final class MessageLayout {
       number = descriptor.getNumber();
       wireType = descriptor.getLiteType().getWireType();
       isRepeated = descriptor.isRepeated();
+      isPacked = descriptor.isPacked();
+      hasPresence = descriptor.hasPresence();
       // Most fields of an error apply to a single code.
       printsDefault =
-          !descriptor.hasPresence()
-              && !descriptor.getContainingType().equals(ErrorDetail.getDescriptor());
+          !hasPresence && !descriptor.getContainingType().equals(ErrorDetail.getDescriptor());
     }
 
     /** Returns the layout of this field's message type. */

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
@@ -52,9 +53,18 @@ public final class ProtoJson {
    * @throws RaftGraphException {@code INVALID_ARGUMENT}; the message never quotes a value
    */
   public static <B extends Message.Builder> B parse(byte[] json, B builder) {
-    try (JsonParser parser = FACTORY.createParser(json)) {
-      new JsonMessageReader(parser).readDocument(builder);
+    try {
+      builder.mergeFrom(toProtobuf(json, builder.getDescriptorForType()));
       return builder;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Like {@link #parse}, but returns the bytes that protobuf would encode for the message. */
+  public static byte[] toProtobuf(byte[] json, Descriptor type) {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      return new JsonMessageReader(parser).readDocument(MessageLayout.of(type));
     } catch (JsonProcessingException e) {
       // Jackson's message quotes the input, which may contain a key or a property value.
       JsonLocation location = e.getLocation();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -12,7 +13,13 @@ import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,5 +106,54 @@ class ProtoJsonTest {
     assertThatThrownBy(() -> parse("{'not':".repeat(10_000), Filter.newBuilder()))
         .isInstanceOf(RaftGraphException.class)
         .hasMessageContaining("nested deeper");
+  }
+
+  @Test
+  void encodingIsCanonicalWhateverTheOrderOfMembersAndDefaults() throws IOException {
+    Map<Message, String> documents =
+        Map.of(
+            WriteRequest.getDefaultInstance(),
+"""
+{"mutations": [{"put_edge": {"expected_version": 0, "properties": {"b": -1, "": 0.0, "a": [false]},
+  "replace": false, "key": "", "target": {"key": "%s", "label": "x"}, "label": "y"}}],
+ "timeout_ms": 0, "request_id": "r"}
+"""
+                .formatted("k".repeat(300)),
+            SubscribeRequest.getDefaultInstance(),
+"""
+{"operations": [], "follow": false, "shard": 4294967295}
+""",
+            ResetGroupRequest.getDefaultInstance(),
+"""
+{"shards": [0, 300], "from": "FROM_UNSPECIFIED", "group": "g"}
+""");
+    for (Map.Entry<Message, String> document : documents.entrySet()) {
+      byte[] encoded =
+          ProtoJson.toProtobuf(
+              document.getValue().getBytes(UTF_8), document.getKey().getDescriptorForType());
+
+      assertThat(encoded)
+          .isNotEmpty()
+          .isEqualTo(document.getKey().getParserForType().parseFrom(encoded).toByteArray());
+    }
+  }
+
+  @Test
+  void interleavedAndRepeatedFieldsAreWrittenAsProtobufMergesThem() throws IOException {
+    TraverseResponse.Builder first = TraverseResponse.newBuilder().setEdgesExamined(1);
+    first.addVerticesBuilder().setKey("a");
+    first.getAggregatesBuilder().setCountEdges(2);
+    TraverseResponse.Builder second = TraverseResponse.newBuilder().setEdgesExamined(3);
+    second.addVerticesBuilder().setKey("b");
+    second.getAggregatesBuilder().setCountVertices(4);
+    byte[] encoded =
+        first.build().toByteString().concat(second.build().toByteString()).toByteArray();
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+
+    ProtoJson.writeLine(
+        json, TraverseResponse.getDescriptor(), FieldSelection.ALL, Slice.of(encoded));
+
+    assertThat(json.toString(UTF_8))
+        .isEqualTo(ProtoJson.toText(TraverseResponse.parseFrom(encoded)) + "\n");
   }
 }
