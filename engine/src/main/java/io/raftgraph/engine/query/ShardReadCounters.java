@@ -2,6 +2,8 @@ package io.raftgraph.engine.query;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +13,7 @@ import java.util.stream.Stream;
 final class ShardReadCounters {
   private final MeterRegistry registry;
   private final long[][] countsByLoop;
+  private final Set<Integer> registeredShards = ConcurrentHashMap.newKeySet();
 
   ShardReadCounters(MeterRegistry registry, int loopCount, int shardCount) {
     this.registry = registry;
@@ -18,7 +21,7 @@ final class ShardReadCounters {
   }
 
   void countRead(int loopIndex, int shard) {
-    if (countsByLoop[loopIndex][shard]++ == 0) {
+    if (countsByLoop[loopIndex][shard]++ == 0 && registeredShards.add(shard)) {
       registerCounter(shard);
     }
   }
