@@ -2,6 +2,7 @@ package io.raftgraph.cli.request;
 
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Example:",
-      "  raftgraph find-paths account:a1 --cycle --step out:transfer --max-hops 4 --rising-timestamps",
+      "  raftgraph find-paths account:a1 --cycle --step in:transfer --max-hops 4 --time-order falling_or_equal",
       "",
       "Windows, filters and until need --json or --file."
     })
@@ -40,6 +41,13 @@ public final class FindPathsCommand extends SearchCommand {
       description = "Each edge must be later than the one before it.")
   boolean hasRisingTimestamps;
 
+  @Option(
+      names = "--time-order",
+      paramLabel = "ORDER",
+      description =
+          "The timestamps along a path: rising, rising_or_equal, falling or falling_or_equal.")
+  @Nullable TimeOrder timeOrder;
+
   @Override
   public Integer call() throws IOException {
     FindPathsRequest.Builder request =
@@ -55,6 +63,9 @@ public final class FindPathsCommand extends SearchCommand {
     }
     if (target != null) {
       request.setTarget(target);
+    }
+    if (timeOrder != null) {
+      request.getStepBuilder().setTimeOrder(timeOrder);
     }
     requireStartAndMaxHops(request.hasStart(), request.getMaxHops());
     consistency.applyTo(request);

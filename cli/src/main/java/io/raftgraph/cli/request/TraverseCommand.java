@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
       "",
       "Example:",
       "  raftgraph traverse account:a1 --step out:used:20 --step in:used:20 --exclude-start",
+      "  raftgraph traverse account:a1 --step in:transfer:20:1-3:falling_or_equal --order-by hops",
       "",
       "Windows, filters and aggregates of properties need --json or --file."
     })
@@ -37,11 +38,24 @@ public final class TraverseCommand extends ReadCommand {
   @Option(
       names = "--result",
       paramLabel = "KIND",
-      description = "vertices (default), edges, paths, aggregates or common_vertices.")
+      description =
+          "vertices (default), edges, paths, simple_paths, aggregates or common_vertices.")
   TraverseRequest.@Nullable Result result;
 
   @Option(names = "--exclude-start", description = "Leave the start vertices out of the result.")
   boolean excludeStart;
+
+  @Option(
+      names = "--order-by",
+      paramLabel = "FIELD[:desc]",
+      description = "Sort the result by a field of its JSON, such as properties.amount:desc.")
+  List<String> sortKeys = new ArrayList<>();
+
+  @Option(
+      names = "--result-limit",
+      paramLabel = "N",
+      description = "Return only the first N elements of the result.")
+  @Nullable Integer resultLimit;
 
   @Override
   public Integer call() throws IOException {
@@ -55,6 +69,18 @@ public final class TraverseCommand extends ReadCommand {
     }
     if (result != null) {
       request.setResult(result);
+    }
+    for (String key : sortKeys) {
+      request
+          .addOrderByBuilder()
+          .setField(key.replaceFirst(":(asc|desc)$", ""))
+          .setDescending(key.endsWith(":desc"));
+    }
+    if (resultLimit != null) {
+      if (resultLimit < 1) {
+        throw output.createUsageError("--result-limit must be at least 1, but is " + resultLimit);
+      }
+      request.setResultLimit(resultLimit);
     }
     consistency.applyTo(request);
     try (RaftGraphClient client = connection.connect()) {

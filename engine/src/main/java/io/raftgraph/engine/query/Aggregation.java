@@ -1,93 +1,227 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.GetVertexOperator;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.TraverseResponse;
-import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the AGGREGATES of a traversal. The shards aggregate where they can. An instance serves
- * the other cases, in which the coordinator needs each edge's neighbor or identity.
+ * Computes the AGGREGATES of a traversal from whole edges, in the cases that {@link
+ * ShardAggregation} does not support.
  */
 final class Aggregation {
   static final int TOTAL_GROUP = 0;
 
   private final QueryExecution execution;
+  private final TraversalPlan plan;
   private final AggregateRequest request;
-  private final Hop hop;
+  private final SliceTable startVertices;
   private final EdgeDeduplicator deduplicator;
+  private final Aggregator edgeAggregator;
+  private final Aggregator vertexAggregator;
+  private final List<Slice> edgeKeyNames;
+  private final List<Slice> vertexKeyNames;
   private final SliceTable neighbors;
 
-  /** The group of a neighbor is its index + 1. */
-  private final Aggregator aggregator = new Aggregator();
+  /**
+   * The fields of {@link Aggregates} that identify each group, with its lowest hop count as the
+   * value. The number of a group is its index + 1.
+   */
+  private final SliceTable groups;
+
+  /** The pairs of a group and a neighbor's index that were aggregated. */
+  private final SliceTable groupNeighbors;
+
+  private final WireWriter key = new WireWriter();
+  private final Slice keyView = new Slice();
+  private final PropertyReader reader = new PropertyReader();
+  private final Slice neighborProperties = new Slice();
+  private final PropertySource neighbor =
+      (name, result) -> result.wrap(neighborProperties).find(name);
+  private @Nullable Records neighborRecords;
 
   Aggregation(
-      QueryExecution execution, AggregateRequest request, Hop hop, EdgeDeduplicator deduplicator) {
+      QueryExecution execution,
+      TraversalPlan plan,
+      SliceTable startVertices,
+      boolean mayRepeatEdges) {
+    QueryBudget budget = execution.getBudget();
     this.execution = execution;
-    this.request = request;
-    this.hop = hop;
-    this.deduplicator = deduplicator;
-    this.neighbors = execution.getBudget().acquireResultTable();
-    aggregator.configure(new WireReader(encodeParameters(request)));
+    this.plan = plan;
+    this.request = plan.request.getAggregates();
+    this.startVertices = startVertices;
+    this.deduplicator = EdgeDeduplicator.create(budget, mayRepeatEdges);
+    this.edgeAggregator = Aggregator.create(request, "edge");
+    this.vertexAggregator =
+        Aggregator.create(
+            AggregateRequest.newBuilder()
+                .addAllSum(request.getVertexSumList())
+                .addAllMin(request.getVertexMinList())
+                .addAllMax(request.getVertexMaxList())
+                .build(),
+            "neighbor");
+    this.edgeKeyNames = sortNames(request.getGroupByEdgePropertiesList());
+    this.vertexKeyNames = sortNames(request.getGroupByVertexPropertiesList());
+    this.neighbors = budget.createTable(0);
+    this.groups = budget.createTable(0);
+    this.groupNeighbors = budget.createTable(0);
   }
 
-  static List<String> getPropertyNames(AggregateRequest request) {
-    return Stream.of(request.getSumList(), request.getMinList(), request.getMaxList())
+  static List<String> getEdgePropertyNames(AggregateRequest request) {
+    return Stream.of(
+            request.getSumList(),
+            request.getMinList(),
+            request.getMaxList(),
+            request.getGroupByEdgePropertiesList())
         .flatMap(List::stream)
         .toList();
   }
 
-  void addEdge(int vertexIndex, EdgeListReader edge) {
-    if (deduplicator.addEdge(hop.vertices().get(vertexIndex), edge)) {
-      aggregator.addEdge(TOTAL_GROUP, edge);
+  static boolean readsVertices(AggregateRequest request) {
+    return request.getVertexSumCount()
+            + request.getVertexMinCount()
+            + request.getVertexMaxCount()
+            + request.getGroupByVertexPropertiesCount()
+        > 0;
+  }
+
+  static boolean hasKeyOtherThanNeighbor(AggregateRequest request) {
+    return request.getGroupByStart()
+        || request.getGroupByPrevious()
+        || request.getGroupByHops()
+        || request.getGroupByEdgePropertiesCount() > 0
+        || request.getGroupByVertexPropertiesCount() > 0;
+  }
+
+  static boolean hasGroups(AggregateRequest request) {
+    return request.getGroupByNeighbor() || hasKeyOtherThanNeighbor(request);
+  }
+
+  void start(ResultEdges edges) {
+    if (readsVertices(request)) {
+      edges.forEachEdge(
+          (_, edge, _, _) -> neighbors.add(edge.getNeighbor()), () -> readNeighbors(edges));
+    } else {
+      edges.forEachEdge(this::addEdge, this::respond);
     }
-    if (!needsNeighbors(request)) {
-      return;
+  }
+
+  private void readNeighbors(ResultEdges edges) {
+    List<String> names =
+        Stream.of(
+                request.getVertexSumList(),
+                request.getVertexMinList(),
+                request.getVertexMaxList(),
+                request.getGroupByVertexPropertiesList())
+            .flatMap(List::stream)
+            .toList();
+    new VertexLookup(null, names)
+        .readVertices(
+            execution,
+            neighbors,
+            records -> {
+              neighborRecords = records;
+              edges.forEachEdge(this::addEdge, this::respond);
+            });
+  }
+
+  private void addEdge(Slice vertex, EdgeListReader edge, int startIndex, int hopCount) {
+    long oldBytes = edgeAggregator.getMemoryBytes() + vertexAggregator.getMemoryBytes();
+    int neighborIndex =
+        neighborRecords != null || request.getCountVertices()
+            ? neighbors.intern(edge.getNeighbor())
+            : -1;
+    if (neighborRecords != null) {
+      GetVertexOperator.getProperties(neighborRecords.get(neighborIndex), neighborProperties);
     }
-    int neighborIndex = neighbors.intern(edge.getNeighbor());
+    addToGroup(TOTAL_GROUP, vertex, edge, neighborIndex);
+    if (hasGroups(request)) {
+      writeKey(vertex, edge, startIndex, hopCount);
+      addToGroup(groups.putMinimum(keyView.wrap(key), hopCount) + 1, vertex, edge, neighborIndex);
+      // A key can hold a large property, so one slice could exceed the limit many times over.
+      execution.getBudget().checkMemory();
+    }
+    execution
+        .getBudget()
+        .addMemory(edgeAggregator.getMemoryBytes() + vertexAggregator.getMemoryBytes() - oldBytes);
+  }
+
+  private void addToGroup(int group, Slice vertex, EdgeListReader edge, int neighborIndex) {
+    if (deduplicator.addEdge(group, vertex, edge)) {
+      edgeAggregator.addEdge(group, edge);
+    }
+    if (neighborIndex >= 0
+        && groupNeighbors.add(keyView.wrap(key.clear().writeInt(group).writeInt(neighborIndex)))) {
+      vertexAggregator.addEdge(group, neighbor);
+    }
+  }
+
+  private void writeKey(Slice vertex, EdgeListReader edge, int startIndex, int hopCount) {
+    key.clear();
     if (request.getGroupByNeighbor()) {
-      long oldBytes = aggregator.getMemoryBytes();
-      aggregator.addEdge(neighborIndex + 1, edge);
-      execution.getBudget().addMemory(aggregator.getMemoryBytes() - oldBytes);
+      edge.getNeighbor().writeField(key, Aggregates.VERTEX_FIELD_NUMBER);
+    }
+    if (request.getGroupByPrevious()) {
+      vertex.writeField(key, Aggregates.PREVIOUS_FIELD_NUMBER);
+    }
+    if (request.getGroupByStart()) {
+      startVertices.get(startIndex).writeField(key, Aggregates.START_FIELD_NUMBER);
+    }
+    if (request.getGroupByHops()) {
+      key.writeVarintField(Aggregates.HOPS_FIELD_NUMBER, hopCount);
+    }
+    writeKeyProperties(edge, edgeKeyNames, Aggregates.EDGE_PROPERTIES_FIELD_NUMBER);
+    writeKeyProperties(neighbor, vertexKeyNames, Aggregates.VERTEX_PROPERTIES_FIELD_NUMBER);
+  }
+
+  private void writeKeyProperties(PropertySource source, List<Slice> names, int fieldNumber) {
+    for (Slice name : names) {
+      if (source.findProperty(name, reader)) {
+        reader.encoded().writeField(key, fieldNumber);
+      }
     }
   }
 
-  void respond() {
+  private void respond() {
     WireWriter response = execution.getResponse();
-    writeTotal(aggregator, request, neighbors.size(), response);
-    execution.forEachIndex(
-        request.getGroupByNeighbor() ? neighbors.size() : 0,
-        index -> {
-          int start = response.beginDelimitedField(TraverseResponse.GROUPS_FIELD_NUMBER);
-          neighbors.get(index).writeField(response, Aggregates.VERTEX_FIELD_NUMBER);
-          aggregator.writeResult(index + 1, response);
-          response.endDelimited(start);
-        },
-        execution::respond);
-  }
-
-  static void writeTotal(
-      Aggregator aggregator, AggregateRequest request, int neighborCount, WireWriter response) {
     int start = response.beginDelimitedField(TraverseResponse.AGGREGATES_FIELD_NUMBER);
-    aggregator.writeResult(TOTAL_GROUP, response);
-    if (request.getCountVertices()) {
-      response.writeVarintField(Aggregates.COUNT_VERTICES_FIELD_NUMBER, neighborCount);
-    }
+    writeValues(TOTAL_GROUP, response);
     response.endDelimited(start);
+    ResultWriter writer =
+        new ResultWriter(execution, TraverseResponse.GROUPS_FIELD_NUMBER, plan.selection);
+    execution.forEachIndex(
+        groups.size(),
+        index -> {
+          writer.beginElement();
+          groups.get(index).writeTo(response);
+          if (plan.hasHopRange && !request.getGroupByHops()) {
+            response.writeVarintField(Aggregates.HOPS_FIELD_NUMBER, groups.getValue(index));
+          }
+          writeValues(index + 1, response);
+          writer.endElement();
+        },
+        writer);
   }
 
-  private static boolean needsNeighbors(AggregateRequest request) {
-    return request.getCountVertices() || request.getGroupByNeighbor();
+  private void writeValues(int group, WireWriter response) {
+    edgeAggregator.writeResult(group, response);
+    vertexAggregator.writeValues(group, Aggregates.VERTEX_SUM_FIELD_NUMBER, response);
+    if (request.getCountVertices()) {
+      response.writeVarintField(
+          Aggregates.COUNT_VERTICES_FIELD_NUMBER, vertexAggregator.getCount(group));
+    }
   }
 
-  static byte[] encodeParameters(AggregateRequest request) {
-    WireWriter parameters = new WireWriter();
-    Aggregator.writeParameters(request, parameters);
-    return parameters.toByteArray();
+  private static List<Slice> sortNames(List<String> names) {
+    return names.stream().map(Slice::of).distinct().sorted().toList();
   }
 }

@@ -37,6 +37,7 @@ final class BidirectionalSearch {
   }
 
   private final QueryExecution execution;
+  private final Expansion firstHop;
   private final Side forward;
   private final Side backward;
   private int remainingHopCount;
@@ -45,12 +46,14 @@ final class BidirectionalSearch {
   BidirectionalSearch(QueryExecution execution, PathPlan plan) {
     FindPathsRequest request = plan.request;
     this.execution = execution;
-    this.forward = new Side(execution, request.getStart(), plan.edgeExpansions.firstHop());
+    this.forward = new Side(execution, request.getStart(), plan.edgeExpansions.laterHop());
+    this.firstHop = plan.edgeExpansions.firstHop();
     this.backward =
         new Side(
             execution,
             request.getTarget(),
-            Expansion.of(reverseStep(request.getStep()), plan.edgeOutput, false));
+            Expansion.of(
+                reverseStep(request.getStep()), plan.edgeOutput, Expansion.Input.VERTICES));
     this.remainingHopCount = request.getMaxHops();
   }
 
@@ -68,11 +71,16 @@ final class BidirectionalSearch {
         && !step.hasNeighbors()
         && !step.hasLimit()
         && !step.hasMaxDegree()
-        && !step.hasVertexFilter()
+        && !FilteredExpansion.isNeeded(step)
         && step.getVertexLabelsCount() == 0;
   }
 
-  void startHop() {
+  void expandStart() {
+    remainingHopCount--;
+    firstHop.expand(execution, forward.frontier, hop -> extendPaths(forward, hop));
+  }
+
+  private void startHop() {
     Side side = forward.frontier.size() <= backward.frontier.size() ? forward : backward;
     if (hasFoundPath || side.frontier.size() == 0 || remainingHopCount-- == 0) {
       PathSearch.respond(execution, hasFoundPath);

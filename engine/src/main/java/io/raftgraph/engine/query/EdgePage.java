@@ -6,6 +6,7 @@ import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads one page of a vertex's edges. The next page begins with a seek, not with a scan. */
@@ -29,7 +30,8 @@ final class EdgePage {
             ? null
             : PageToken.decode(request.getPageToken(), query, EdgePage::readPosition);
     long pageSize = Integer.toUnsignedLong(request.getPageSize());
-    new Expansion(request.getSteps(0), pageSize, after, output, false)
+    execution.beginStep(1);
+    new Expansion(request.getSteps(0), pageSize, after, output, Expansion.Input.START, List.of())
         .selectEdges(
             execution,
             start,
@@ -39,9 +41,7 @@ final class EdgePage {
   private static void finishPage(
       QueryExecution execution, TraverseRequest query, Hop hop, Runnable next) {
     byte status = EdgeListReader.getStatus(hop.edgeLists().get(0));
-    if (status == EdgeListReader.SKIPPED) {
-      execution.markTruncated();
-    }
+    hop.reportStatuses(execution, false);
     hop.forEachEdge(
         execution,
         (_, edge) -> {

@@ -7,6 +7,7 @@ import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +18,34 @@ final class Expansion {
   /** The cost estimate of a hop assumes at most this many edges per vertex. */
   private static final int MAX_EXPECTED_DEGREE = 64;
 
+  /** What the expanded vertices are. */
+  enum Input {
+    /** Start vertices; those that do not exist are added to {@code missing_start}. */
+    START,
+    /** Vertices whose values have no meaning for the step. */
+    VERTICES,
+    /** Vertices whose values are lowest ranks of {@link TimeOrders}. */
+    RANKED_VERTICES
+  }
+
   /**
    * A class instead of a capturing lambda, whose allocation is a native call with the node's JVM
    * options.
    */
-  private record HopBuilder(
-      @Nullable QueryExecution executionToMark, SliceTable vertices, Consumer<Hop> onComplete)
+  private record HopBuilder(SliceTable vertices, Consumer<Hop> onComplete)
       implements Consumer<Records> {
     @Override
     public void accept(Records records) {
-      Hop hop = new Hop(vertices, records);
-      if (executionToMark != null && hop.isTruncated()) {
-        executionToMark.markTruncated();
-      }
+      onComplete.accept(new Hop(vertices, records, null));
+    }
+  }
+
+  /** Adds the statuses of a hop to the response. */
+  private record HopReporter(QueryExecution execution, Consumer<Hop> onComplete)
+      implements Consumer<Hop> {
+    @Override
+    public void accept(Hop hop) {
+      hop.reportStatuses(execution, true);
       onComplete.accept(hop);
     }
   }
@@ -38,52 +54,72 @@ final class Expansion {
   private final long limit;
   private final @Nullable EdgePosition after;
   private final ExpandOutput output;
-  private final boolean hasLowerBounds;
+  private final Input input;
+
+  /**
+   * The limit of the shards, which exceeds {@link #limit} if the coordinator filters their edges.
+   */
+  private final long fetchLimit;
+
   private final byte[] parameters;
+
+  /** Evaluates the step's {@code vertex_filter}. */
+  private final @Nullable VertexLookup neighborLookup;
 
   /**
    * Encodes the operator.
    *
    * @param limit the step's limit, or the page size
    * @param after the end of the previous page
-   * @param hasLowerBounds whether the table's values are lowest ranks of {@link TimeOrders}
+   * @param neighborProperties what the lookup of a {@code vertex_filter} also reads; null for all
    */
   Expansion(
       Step step,
       long limit,
       @Nullable EdgePosition after,
       ExpandOutput output,
-      boolean hasLowerBounds) {
+      Input input,
+      @Nullable List<String> neighborProperties) {
     this.step = step;
     this.limit = limit;
     this.after = after;
-    this.output = output;
-    this.hasLowerBounds = hasLowerBounds;
-    WireWriter encoded = new WireWriter();
-    ExpandParameters.write(step, limit, after, output, encoded);
-    this.parameters = encoded.toByteArray();
+    this.output =
+        step.hasMinShare() ? ShareFilter.extendOutput(output, step.getMinShare()) : output;
+    this.input = input;
+    this.fetchLimit =
+        FilteredExpansion.isNeeded(step) ? FilteredExpansion.getFirstFetchLimit(limit) : limit;
+    this.parameters = encodeParameters(fetchLimit);
+    this.neighborLookup =
+        step.hasVertexFilter()
+            ? new VertexLookup(step.getVertexFilter(), neighborProperties)
+            : null;
   }
 
-  private Expansion(Expansion original, byte[] parameters) {
+  private Expansion(Expansion original, long fetchLimit, byte[] parameters) {
     this.step = original.step;
     this.limit = original.limit;
     this.after = original.after;
     this.output = original.output;
-    this.hasLowerBounds = original.hasLowerBounds;
+    this.input = original.input;
+    this.fetchLimit = fetchLimit;
     this.parameters = parameters;
+    this.neighborLookup = original.neighborLookup;
   }
 
-  static Expansion of(Step step, ExpandOutput output, boolean hasLowerBounds) {
-    long limit = step.hasLimit() ? Integer.toUnsignedLong(step.getLimit()) : NO_LIMIT;
-    return new Expansion(step, limit, null, output, hasLowerBounds);
+  static Expansion of(Step step, ExpandOutput output, Input input) {
+    return new Expansion(step, Steps.getLimit(step), null, output, input, List.of());
   }
 
-  /**
-   * Returns an expansion that leaves out the selected edges to other neighbors. The step must have
-   * no vertex filter.
-   */
+  /** Returns an expansion that may leave out the selected edges to other neighbors. */
   Expansion restrictToNeighbor(Slice neighbor) {
-    return new Expansion(this, ExpandParameters.restrictToNeighbor(parameters, neighbor));
+    return FilteredExpansion.isNeeded(step)
+        ? this
+        : new Expansion(
+            this, fetchLimit, ExpandParameters.restrictToNeighbor(parameters, neighbor));
+  }
+
+  Expansion multiplyFetchLimit(int factor) {
+    return new Expansion(this, factor * fetchLimit, encodeParameters(factor * fetchLimit));
   }
 
   Step getStep() {
@@ -98,46 +134,46 @@ final class Expansion {
     return limit;
   }
 
-  /** Expands {@code vertices}, and marks the request as truncated if the hop is. */
+  @Nullable VertexLookup getNeighborLookup() {
+    return neighborLookup;
+  }
+
+  /** Expands {@code vertices} as the next step of the request, and reports truncation. */
   void expand(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
-    runStep(execution, new HopBuilder(execution, vertices, onComplete));
+    execution.beginStep(vertices.size());
+    selectEdges(execution, vertices, new HopReporter(execution, onComplete));
   }
 
-  /** Expands {@code vertices}, and leaves the interpretation of truncation to the caller. */
+  /** Expands {@code vertices}, and leaves the statuses of the hop to the caller. */
   void selectEdges(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
-    runStep(execution, new HopBuilder(null, vertices, onComplete));
-  }
-
-  /** Fetches up to {@code fetchLimit} edges per vertex, regardless of the step's vertex filter. */
-  void fetchEdges(
-      QueryExecution execution, SliceTable vertices, long fetchLimit, Consumer<Hop> onComplete) {
-    new Expansion(step, fetchLimit, after, output, hasLowerBounds)
-        .startScatter(execution, new HopBuilder(null, vertices, onComplete));
-  }
-
-  private void runStep(QueryExecution execution, HopBuilder builder) {
-    execution.beginStep(builder.vertices.size());
-    if (step.hasVertexFilter()) {
-      startFilteredExpansion(execution, builder);
+    if (FilteredExpansion.isNeeded(step)) {
+      new FilteredExpansion(execution, this, vertices, onComplete).start();
     } else {
-      startScatter(execution, builder);
+      fetchEdges(execution, vertices, onComplete);
     }
   }
 
-  private void startFilteredExpansion(QueryExecution execution, HopBuilder builder) {
-    new FilteredExpansion(execution, this, builder.vertices, hop -> builder.accept(hop.edgeLists()))
-        .start();
+  /** Expands {@code vertices} with only the conditions that the shards evaluate. */
+  void fetchEdges(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
+    long vertexCost = LocalRead.ITEM_COST + Math.min(fetchLimit, MAX_EXPECTED_DEGREE);
+    if (vertices.size() == 0) {
+      onComplete.accept(new Hop(vertices, new Records(0), null));
+    } else if (execution.getBudget().needsPermit(vertices.size() * vertexCost)) {
+      execution.runAsLargeRead(() -> fetchEdges(execution, vertices, onComplete));
+    } else {
+      new Scatter(
+              execution,
+              vertices,
+              input == Input.RANKED_VERTICES,
+              parameters,
+              new HopBuilder(vertices, onComplete))
+          .start(Scatter.SHARD_OF_ITEM);
+    }
   }
 
-  private void startScatter(QueryExecution execution, HopBuilder builder) {
-    long expectedEdgeCount = Math.min(limit, MAX_EXPECTED_DEGREE);
-    if (execution
-        .getBudget()
-        .needsPermit(builder.vertices.size() * (LocalRead.ITEM_COST + expectedEdgeCount))) {
-      execution.runAsLargeRead(() -> startScatter(execution, builder));
-      return;
-    }
-    new Scatter(execution, builder.vertices, hasLowerBounds, parameters, builder)
-        .start(Scatter.SHARD_OF_ITEM);
+  private byte[] encodeParameters(long shardLimit) {
+    WireWriter encoded = new WireWriter();
+    ExpandParameters.write(step, shardLimit, after, output, input == Input.START, encoded);
+    return encoded.toByteArray();
   }
 }

@@ -1,86 +1,103 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Expands a step that has a vertex filter. The filter runs on the neighbors' shards, but the limit
- * applies after it. So each round fetches candidate edges, filters their neighbors, and leaves the
- * vertices that still have too few matches to a round with more candidates. A round starts again at
- * the newest edge, so that each edge list comes from one instant.
+ * Expands a step with conditions that need other reads: those of {@link NeighborFilter} and {@link
+ * ShareFilter}. The limit applies after them. So each round fetches candidate edges, filters them,
+ * and leaves the vertices that still have too few matches to a round with more candidates. A round
+ * starts again at the newest edge, so that each edge list comes from one instant.
  */
 final class FilteredExpansion {
+  /** One round suffices if about 40% of the edges pass. */
+  private static final int FIRST_CANDIDATE_FACTOR = 3;
+
   private static final int CANDIDATE_GROWTH_FACTOR = 4;
 
-  private final QueryExecution execution;
-  private final QueryBudget budget;
-  private final Expansion expansion;
-  private final Hop result;
-  private final Consumer<Hop> onComplete;
-
-  /** Copies one round's accepted edges to {@link #result}. */
-  private final class Round {
+  /** Copies one round's accepted edges to {@link #edgeLists}. */
+  private final class Round implements BooleanSupplier, Runnable {
     private final Hop candidates;
-    private final SliceTable neighbors;
-    private final Records filterResults;
-    private final SliceTable unfinishedVertices = budget.createTable(0);
-    private final WireWriter output = new WireWriter();
+    private final WireWriter output;
     private final EdgeListReader edge = new EdgeListReader();
-    private int vertexIndex = -1;
-
+    private @Nullable SliceTable unfinishedVertices;
+    private int candidateIndex = -1;
+    private int vertexIndex;
+    private int recordOffset;
     private long matchCount;
 
-    Round(Hop candidates, SliceTable neighbors, Records filterResults) {
+    Round(Hop candidates) {
       this.candidates = candidates;
-      this.neighbors = neighbors;
-      this.filterResults = filterResults;
+
+      this.output = new WireWriter((int) candidates.edgeLists().getByteCount());
     }
 
-    void start(long candidateLimit) {
-      execution.repeat(
-          this::advance,
-          () -> {
-            candidates.releaseBuffers(budget);
-            budget.releaseTable(neighbors);
-            filterResults.release(budget);
-            startRound(unfinishedVertices, candidateLimit);
-          });
-    }
-
-    private boolean advance() {
+    /** Examines the next edge or opens the next list. Returns false at the end. */
+    @Override
+    public boolean getAsBoolean() {
       if (matchCount <= expansion.getLimit() && edge.next()) {
-        boolean isAccepted = !filterResults.get(neighbors.indexOf(edge.getNeighbor())).isEmpty();
-        if (isAccepted && ++matchCount <= expansion.getLimit()) {
+        if (acceptsEdge(vertexIndex, edge) && ++matchCount <= expansion.getLimit()) {
           edge.copyTo(output);
         }
         return true;
       }
-      if (vertexIndex >= 0) {
+      if (candidateIndex >= 0) {
         finishVertex();
       }
-      if (++vertexIndex == candidates.vertices().size()) {
+      if (++candidateIndex == candidates.vertices().size()) {
         return false;
       }
+      Slice record = candidates.edgeLists().get(candidateIndex);
+      vertexIndex = vertices.indexOf(candidates.vertices().get(candidateIndex));
       matchCount = 0;
-      output.clear().reserve(1);
-      edge.open(candidates.edgeLists().get(vertexIndex));
+      recordOffset = output.size();
+      output.writeByte(EdgeListReader.getStatus(record));
+      edge.open(record);
       return true;
     }
 
     private void finishVertex() {
-      byte status = EdgeListReader.getStatus(candidates.edgeLists().get(vertexIndex));
-      boolean isLimited = matchCount > expansion.getLimit();
-      if (status == EdgeListReader.LIMITED && !isLimited) {
-
-        copyEntry(candidates.vertices(), vertexIndex, unfinishedVertices);
+      if (matchCount > expansion.getLimit()) {
+        output.array()[recordOffset] = EdgeListReader.LIMITED;
+      } else if (output.array()[recordOffset] == EdgeListReader.LIMITED) {
+        if (unfinishedVertices == null) {
+          unfinishedVertices = budget.createTable(0);
+        }
+        unfinishedVertices.setValue(
+            unfinishedVertices.intern(vertices.get(vertexIndex)), vertices.getValue(vertexIndex));
+        output.truncate(recordOffset);
         return;
       }
-      output.array()[0] = isLimited ? EdgeListReader.LIMITED : status;
-      int resultIndex = result.vertices().indexOf(candidates.vertices().get(vertexIndex));
-      result.edgeLists().set(resultIndex, output.toByteArray(), 0, output.size(), budget);
+      edgeLists.set(
+          vertexIndex, output.array(), recordOffset, output.size() - recordOffset, budget);
+    }
+
+    /** Completes the hop, or starts the next round. */
+    @Override
+    public void run() {
+      candidates.edgeLists().release(budget);
+      if (unfinishedVertices != null) {
+        expansion = expansion.multiplyFetchLimit(CANDIDATE_GROWTH_FACTOR);
+        startRound(unfinishedVertices);
+      } else {
+        onComplete.accept(new Hop(vertices, edgeLists, neighborFilter));
+      }
     }
   }
+
+  private final QueryExecution execution;
+  private final QueryBudget budget;
+  private final SliceTable vertices;
+  private final Records edgeLists;
+  private final Consumer<Hop> onComplete;
+  private final NeighborFilter neighborFilter;
+  private Expansion expansion;
+  private @Nullable ShareFilter shareFilter;
 
   FilteredExpansion(
       QueryExecution execution,
@@ -90,49 +107,47 @@ final class FilteredExpansion {
     this.execution = execution;
     this.budget = execution.getBudget();
     this.expansion = expansion;
-    this.result = new Hop(vertices, new Records(vertices.size()));
+    this.vertices = vertices;
+    this.edgeLists = new Records(vertices.size());
     this.onComplete = onComplete;
+    this.neighborFilter =
+        new NeighborFilter(
+            execution, expansion.getNeighborLookup(), expansion.getStep().getNeighborEdgesList());
+  }
+
+  static boolean isNeeded(Step step) {
+    return step.hasVertexFilter() || step.getNeighborEdgesCount() > 0 || step.hasMinShare();
+  }
+
+  /** The match after the limit tells whether the result is truncated. */
+  static long getFirstFetchLimit(long limit) {
+    return limit == Expansion.NO_LIMIT ? limit : FIRST_CANDIDATE_FACTOR * (limit + 1);
   }
 
   void start() {
-    SliceTable vertices = budget.createTable(result.vertices().size());
-    execution.forEachIndex(
-        result.vertices().size(),
-        index -> copyEntry(result.vertices(), index, vertices),
-        () -> startRound(vertices, expansion.getLimit()));
-  }
-
-  private void startRound(SliceTable vertices, long previousLimit) {
-    if (vertices.size() == 0) {
-      onComplete.accept(result);
-      return;
+    if (expansion.getStep().hasMinShare()) {
+      shareFilter = new ShareFilter(expansion.getStep().getMinShare(), vertices);
+      shareFilter.readTotals(execution, () -> startRound(vertices));
+    } else {
+      startRound(vertices);
     }
-    long candidateLimit =
-        previousLimit == Expansion.NO_LIMIT
-            ? previousLimit
-            : previousLimit * CANDIDATE_GROWTH_FACTOR;
-    expansion.fetchEdges(
-        execution,
-        vertices,
-        candidateLimit,
-        candidates -> filterNeighbors(candidates, candidateLimit));
   }
 
-  private void filterNeighbors(Hop candidates, long candidateLimit) {
-    SliceTable neighbors = candidates.createNeighborTable(budget);
-    candidates.forEachEdge(
-        execution,
-        (_, edge) -> neighbors.add(edge.getNeighbor()),
-        () ->
-            VertexLookup.filterVertices(
-                execution,
-                neighbors,
-                expansion.getStep().getVertexFilter(),
-                filterResults ->
-                    new Round(candidates, neighbors, filterResults).start(candidateLimit)));
+  private void startRound(SliceTable roundVertices) {
+    expansion.fetchEdges(execution, roundVertices, this::filterCandidates);
   }
 
-  private static void copyEntry(SliceTable source, int index, SliceTable target) {
-    target.setValue(target.intern(source.get(index)), source.getValue(index));
+  private void filterCandidates(Hop candidates) {
+    neighborFilter.evaluateNeighbors(
+        candidates,
+        () -> {
+          Round round = new Round(candidates);
+          execution.repeat(round, round);
+        });
+  }
+
+  private boolean acceptsEdge(int vertexIndex, EdgeListReader edge) {
+    return neighborFilter.acceptsNeighbor(edge.getNeighbor())
+        && (shareFilter == null || shareFilter.acceptsEdge(vertexIndex, edge));
   }
 }

@@ -1,9 +1,15 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import org.jspecify.annotations.Nullable;
 
-/** The result of an {@link Expansion}: the selected edges of each of {@code vertices}. */
-record Hop(SliceTable vertices, Records edgeLists) {
+/**
+ * The result of an {@link Expansion}: the selected edges of each of {@code vertices}.
+ *
+ * @param neighborFilter present if the coordinator filtered the edges
+ */
+record Hop(SliceTable vertices, Records edgeLists, @Nullable NeighborFilter neighborFilter) {
   interface EdgeVisitor {
     /**
      * Visits the current edge of {@code edge}, which belongs to the vertex at {@code vertexIndex}.
@@ -11,15 +17,19 @@ record Hop(SliceTable vertices, Records edgeLists) {
     void visitEdge(int vertexIndex, EdgeListReader edge);
   }
 
-  /** Returns whether a limit dropped a match, or {@code max_degree} skipped a vertex. */
-  boolean isTruncated() {
+  /** Sets {@code truncated} and {@code missing_start}. The limit of a page does not truncate. */
+  void reportStatuses(QueryExecution execution, boolean limitTruncates) {
     for (int index = 0; index < vertices.size(); index++) {
       byte status = EdgeListReader.getStatus(edgeLists.get(index));
-      if (status == EdgeListReader.LIMITED || status == EdgeListReader.SKIPPED) {
-        return true;
+      if (status == EdgeListReader.MISSING) {
+        vertices
+            .get(index)
+            .writeField(execution.getResponse(), TraverseResponse.MISSING_START_FIELD_NUMBER);
+      } else if (status == EdgeListReader.SKIPPED
+          || (status == EdgeListReader.LIMITED && limitTruncates)) {
+        execution.markTruncated();
       }
     }
-    return false;
   }
 
   boolean hasEdges() {
@@ -58,6 +68,13 @@ record Hop(SliceTable vertices, Records edgeLists) {
 
   void releaseBuffers(QueryBudget budget) {
     budget.releaseTable(vertices);
+    releaseEdges(budget);
+  }
+
+  void releaseEdges(QueryBudget budget) {
     edgeLists.release(budget);
+    if (neighborFilter != null) {
+      neighborFilter.releaseBuffers(budget);
+    }
   }
 }

@@ -16,8 +16,8 @@ final class PathPlan implements QueryPlan {
   record Expansions(Expansion firstHop, Expansion laterHop, boolean returnsEdges) {
     static Expansions of(FindPathsRequest request, ExpandOutput output) {
       return new Expansions(
-          Expansion.of(request.getStep(), output, false),
-          Expansion.of(request.getStep(), output, true),
+          Expansion.of(request.getStep(), output, Expansion.Input.START),
+          Expansion.of(request.getStep(), output, Expansion.Input.RANKED_VERTICES),
           output instanceof ExpandOutput.Edges);
     }
   }
@@ -54,7 +54,7 @@ final class PathPlan implements QueryPlan {
                 && options.consistency() == Consistency.LEADER
                 && ExpandParameters.canReadListHead(
                     request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
-                && !request.getStep().hasVertexFilter()
+                && !FilteredExpansion.isNeeded(request.getStep())
             ? Expansions.of(request, timestamps)
             : edgeExpansions;
   }
@@ -77,7 +77,7 @@ final class PathPlan implements QueryPlan {
   @Override
   public void start(QueryExecution execution, List<Slice> startIds) {
     if (BidirectionalSearch.canAnswer(request)) {
-      new BidirectionalSearch(execution, this).startHop();
+      new BidirectionalSearch(execution, this).expandStart();
     } else {
       new PathSearch(execution, this, initialExpansions, startIds.getFirst()).startHop();
     }

@@ -85,9 +85,7 @@ final class PathSearch {
 
   private Expansion selectExpansion() {
     Expansion expansion = hopCount == 0 ? expansions.firstHop() : expansions.laterHop();
-    return target != null
-            && hopCount + 1 == request.getMaxHops()
-            && !request.getStep().hasVertexFilter()
+    return target != null && hopCount + 1 == request.getMaxHops()
         ? expansion.restrictToNeighbor(target)
         : expansion;
   }
@@ -107,11 +105,7 @@ final class PathSearch {
             return;
           }
           paths.add(path);
-          int oldSize = ends.size();
-          int index = ends.intern(getEnd(path));
-          long minRank = getNextRank(path);
-          ends.setValue(
-              index, index == oldSize ? minRank : Math.min(minRank, ends.getValue(index)));
+          ends.putMinimum(getEnd(path), getNextRank(path));
         },
         () -> next.accept(ends));
   }
@@ -185,8 +179,8 @@ final class PathSearch {
     if (request.hasUntil() && hopCount >= request.getMinHops()) {
       collectEnds(
           ends ->
-              VertexLookup.filterVertices(
-                  execution, ends, request.getUntil(), results -> endPaths(ends, results)));
+              new VertexLookup(request.getUntil(), List.of())
+                  .readVertices(execution, ends, results -> endPaths(ends, results)));
     } else {
       startHop();
     }

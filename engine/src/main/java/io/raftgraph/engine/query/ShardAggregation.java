@@ -5,6 +5,7 @@ import io.raftgraph.graph.traversal.AggregateRecords;
 import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
@@ -21,6 +22,7 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
   private final ExpandOutput.PartialAggregates output;
   private final Records records;
   private final int recordCount;
+  private final @Nullable ResultSelection selection;
   private final @Nullable SliceTable excludedVertices;
 
   /** The group of a neighbor is its index in {@link #neighbors} + 1. */
@@ -36,21 +38,25 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
 
   ShardAggregation(
       QueryExecution execution,
-      ExpandOutput.PartialAggregates output,
-      byte[] aggregatorParameters,
+      TraversalPlan plan,
       Hop hop,
       @Nullable SliceTable excludedVertices) {
     this.execution = execution;
-    this.output = output;
+    this.output = (ExpandOutput.PartialAggregates) plan.getAggregatingExpansion().getOutput();
+    this.selection = plan.selection;
     this.records = hop.edgeLists();
     this.recordCount = hop.vertices().size();
     this.excludedVertices = excludedVertices;
     this.aggregator = execution.getResources().scratch.acquireAggregator();
-    aggregator.configure(new WireReader(aggregatorParameters));
+    aggregator.configure(new WireReader(plan.getAggregatorParameters()));
     this.neighbors =
         output.isPerNeighbor() || (output.listsNeighbors() && recordCount != 1)
             ? execution.getBudget().acquireResultTable()
             : null;
+  }
+
+  static boolean supports(AggregateRequest request) {
+    return !Aggregation.readsVertices(request) && !Aggregation.hasKeyOtherThanNeighbor(request);
   }
 
   void start() {
@@ -117,14 +123,19 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
 
   private void writeGroups(SliceTable table) {
     WireWriter response = execution.getResponse();
+    ResultWriter writer =
+        new ResultWriter(execution, TraverseResponse.GROUPS_FIELD_NUMBER, selection);
     execution.forEachIndex(
         table.size(),
         index -> {
-          int start = response.beginDelimitedField(TraverseResponse.GROUPS_FIELD_NUMBER);
+          writer.beginElement();
           table.get(index).writeField(response, Aggregates.VERTEX_FIELD_NUMBER);
           aggregator.writeResult(index + 1, response);
-          response.endDelimited(start);
+          if (output.request().getCountVertices()) {
+            response.writeVarintField(Aggregates.COUNT_VERTICES_FIELD_NUMBER, 1);
+          }
+          writer.endElement();
         },
-        execution::respond);
+        writer);
   }
 }

@@ -154,6 +154,14 @@ final class SliceTable {
     return size - 1;
   }
 
+  /** Adds {@code key} with {@code value}, or lowers its value to that. Returns its index. */
+  int putMinimum(Slice key, long value) {
+    int oldSize = size;
+    int index = intern(key);
+    setValue(index, index == oldSize ? value : Math.min(value, getValue(index)));
+    return index;
+  }
+
   private void appendEntry(int slot, byte[] key, int offset, int length, int hash, long value) {
     int index = size;
     if (2 * index == entries.length) {

@@ -12,7 +12,7 @@ import io.raftgraph.protocol.v1.SubgraphResponse;
 final class SubgraphSearch {
   private final QueryExecution execution;
   private final SubgraphRequest request;
-  private final Expansion expansion;
+  private final ExpandOutput output;
   private final SliceTable vertices;
   private final EdgeDeduplicator deduplicator;
   private final long maxVertexCount;
@@ -21,9 +21,9 @@ final class SubgraphSearch {
   private SubgraphSearch(QueryExecution execution, SubgraphRequest request) {
     this.execution = execution;
     this.request = request;
-    ExpandOutput output =
+    this.output =
         new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
-    this.expansion = Expansion.of(request.getStep(), output, false);
+
     this.vertices = VertexLookup.createTable(execution, request.getStart());
     this.deduplicator =
         EdgeDeduplicator.create(
@@ -42,13 +42,17 @@ final class SubgraphSearch {
 
   private void expandFrontier(SliceTable frontier) {
     if (frontier.size() > 0 && hopCount++ < request.getMaxHops()) {
-      expansion.expand(execution, frontier, this::addEdges);
+      Expansion.of(
+              request.getStep(),
+              output,
+              hopCount == 1 ? Expansion.Input.START : Expansion.Input.VERTICES)
+          .expand(execution, frontier, this::addEdges);
     } else {
-      VertexLookup.respondWithVertices(
-          execution,
-          vertices,
-          request.getIncludeVertexProperties(),
-          request.getVertexPropertiesList());
+      new VertexResults(execution, null, vertices, false)
+          .start(
+              VertexLookup.forProjection(
+                  request.getIncludeVertexProperties(), request.getVertexPropertiesList()),
+              null);
     }
   }
 
@@ -71,7 +75,7 @@ final class SubgraphSearch {
     if (vertices.add(edge.getNeighbor())) {
       frontier.add(edge.getNeighbor());
     }
-    if (deduplicator.addEdge(vertex, edge)) {
+    if (deduplicator.addEdge(0, vertex, edge)) {
       edge.writeEdgeField(vertex, SubgraphResponse.EDGES_FIELD_NUMBER, execution.getResponse());
     }
   }

@@ -1,17 +1,16 @@
 package io.raftgraph.engine.query;
 
-import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
-import io.raftgraph.protocol.v1.TraverseResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a {@link TraverseRequest}: one {@link Expansion} per step, then the result's operator.
+ * Runs the steps of a traversal that needs only the set of vertices between them: one {@link
+ * Expansion} per step. {@link PathTracker} runs the other traversals.
  */
 final class Traversal implements Consumer<Hop> {
   /** A class instead of a capturing lambda; see {@link Expansion}. */
@@ -26,88 +25,61 @@ final class Traversal implements Consumer<Hop> {
   private final TraversalPlan plan;
   private final QueryExecution execution;
   private final TraverseRequest request;
+
+  /**
+   * The value of a vertex, here and in each hop, is the bit set of the start vertices that reach
+   * it.
+   */
   private final SliceTable startVertices;
 
-  /** All completed hops; kept only for {@link Result#PATHS}. */
-  private final List<Hop> hops = new ArrayList<>();
+  /** The hop of each completed step; filled only if the result is paths. */
+  private final List<List<Hop>> hops;
 
   private int stepIndex;
+  private boolean aggregatesOnShards;
 
-  Traversal(QueryExecution execution, TraversalPlan plan, int startCount) {
+  Traversal(QueryExecution execution, TraversalPlan plan, SliceTable startVertices) {
     this.execution = execution;
     this.plan = plan;
     this.request = plan.request;
-    this.startVertices = execution.getBudget().createTable(startCount);
+    this.startVertices = startVertices;
+    this.hops = plan.returnsPaths() ? new ArrayList<>() : List.of();
   }
 
-  void expandStart(List<Slice> startIds) {
-    for (int index = 0; index < startIds.size(); index++) {
-      int startIndex = startVertices.intern(startIds.get(index));
-      // For COMMON_VERTICES, a vertex's value is the bit set of the start vertices that reach it.
-      startVertices.setValue(startIndex, 1L << startIndex);
-    }
+  void expandStart() {
     if (request.getPageSize() != 0) {
-      EdgePage.read(
-          execution, request, startVertices, TraversalPlan.selectOutput(request, 0), this);
+      EdgePage.read(execution, request, startVertices, plan.selectOutput(0), this);
     } else {
       expandStep(startVertices);
     }
   }
 
   private void expandStep(SliceTable vertices) {
-    if (isLastStep() && plan.aggregatingExpansion != null && !mayRepeatEdges(vertices)) {
-      var output = (ExpandOutput.PartialAggregates) plan.aggregatingExpansion.getOutput();
-      plan.aggregatingExpansion.expand(
-          execution,
-          vertices,
-          hop ->
-              new ShardAggregation(
-                      execution,
-                      output,
-                      plan.aggregatorParameters,
-                      hop,
-                      request.getExcludeStart() ? startVertices : null)
-                  .start());
-    } else {
-      plan.getExpansion(stepIndex).expand(execution, vertices, this);
-    }
+    aggregatesOnShards = isLastStep() && plan.canAggregateOnShards() && !mayRepeatEdges(vertices);
+    Expansion expansion =
+        aggregatesOnShards ? plan.getAggregatingExpansion() : plan.getExpansion(stepIndex);
+    expansion.expand(execution, vertices, this);
   }
 
   /** Continues after {@code hop}. */
   @Override
   public void accept(Hop hop) {
-    if (request.getResult() == Result.PATHS) {
-      hops.add(hop);
+    if (plan.returnsPaths()) {
+      hops.add(List.of(hop));
     }
-    if (isLastStep()) {
-      writeResult(hop);
-      return;
+    if (aggregatesOnShards) {
+      new ShardAggregation(execution, plan, hop, getExcludedVertices()).start();
+    } else if (!isLastStep() || plan.returnsVertices()) {
+      QueryBudget budget = execution.getBudget();
+      SliceTable neighbors =
+          isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
+      execution.runSlices(
+          new NeighborCollector(hop, neighbors, getExcludedVertices()),
+          new Continuation(this, hop, neighbors));
+    } else {
+      new TraversalResults(execution, plan, startVertices)
+          .respond(new LastHop(hop), hops, mayRepeatEdges(hop.vertices()));
     }
-    collectNeighbors(hop);
-  }
-
-  private void writeResult(Hop hop) {
-    switch (request.getResult()) {
-      case VERTICES, COMMON_VERTICES -> collectNeighbors(hop);
-      case EDGES -> respondWithEdges(hop);
-      case PATHS -> new PathEnumeration(execution, hops, this::isExcluded).start();
-      case AGGREGATES -> {
-        Aggregation aggregation =
-            new Aggregation(execution, request.getAggregates(), hop, createDeduplicator(hop));
-        forEachEdge(hop, aggregation::addEdge, aggregation::respond);
-      }
-      case UNRECOGNIZED -> throw new IllegalStateException("result was not validated");
-    }
-  }
-
-  private void collectNeighbors(Hop hop) {
-    QueryBudget budget = execution.getBudget();
-    SliceTable neighbors =
-        isLastStep() ? budget.acquireResultTable() : hop.createNeighborTable(budget);
-    SliceTable excludedVertices = request.getExcludeStart() && isLastStep() ? startVertices : null;
-    execution.runSlices(
-        new NeighborCollector(hop, neighbors, excludedVertices),
-        new Continuation(this, hop, neighbors));
   }
 
   private void onNeighborsCollected(Hop hop, SliceTable neighbors) {
@@ -116,73 +88,22 @@ final class Traversal implements Consumer<Hop> {
         hop.releaseBuffers(execution.getBudget());
       } else if (hops.isEmpty()) {
         // The start vertices stay in use.
-        hop.edgeLists().release(execution.getBudget());
+        hop.releaseEdges(execution.getBudget());
       }
       stepIndex++;
       expandStep(neighbors);
     } else if (request.getResult() == Result.VERTICES) {
-      respondWithVertices(neighbors);
+      NeighborFilter filter = hop.neighborFilter();
+      new VertexResults(execution, plan.selection, neighbors, false)
+          .start(plan.vertexLookup, filter != null && filter.hasRecords() ? filter : null);
     } else {
-      respondWithCommonVertices(neighbors);
+      new TraversalResults(execution, plan, startVertices)
+          .respondWithCommonVertices(neighbors, null);
     }
   }
 
-  private void respondWithVertices(SliceTable vertices) {
-    VertexLookup.respondWithVertices(
-        execution,
-        vertices,
-        request.getIncludeVertexProperties(),
-        request.getVertexPropertiesList());
-  }
-
-  private void respondWithCommonVertices(SliceTable vertices) {
-    long allStartBits = -1L >>> (Long.SIZE - startVertices.size());
-    SliceTable commonVertices = execution.getBudget().createTable(0);
-    execution.forEachIndex(
-        vertices.size(),
-        index -> {
-          if (vertices.getValue(index) == allStartBits) {
-            commonVertices.add(vertices.get(index));
-          }
-        },
-        () -> respondWithVertices(commonVertices));
-  }
-
-  private void respondWithEdges(Hop hop) {
-    EdgeDeduplicator deduplicator = createDeduplicator(hop);
-    forEachEdge(
-        hop,
-        (vertexIndex, edge) -> {
-          Slice vertex = hop.vertices().get(vertexIndex);
-          if (deduplicator.addEdge(vertex, edge)) {
-            edge.writeEdgeField(
-                vertex, TraverseResponse.EDGES_FIELD_NUMBER, execution.getResponse());
-          }
-        },
-        execution::respond);
-  }
-
-  private void forEachEdge(Hop hop, Hop.EdgeVisitor visitor, Runnable next) {
-    if (!request.getExcludeStart() || !isLastStep()) {
-      hop.forEachEdge(execution, visitor, next);
-      return;
-    }
-    hop.forEachEdge(
-        execution,
-        (vertexIndex, edge) -> {
-          if (!isExcluded(edge.getNeighbor())) {
-            visitor.visitEdge(vertexIndex, edge);
-          }
-        },
-        next);
-  }
-
-  private boolean isExcluded(Slice endVertex) {
-    return request.getExcludeStart() && startVertices.indexOf(endVertex) >= 0;
-  }
-
-  private EdgeDeduplicator createDeduplicator(Hop hop) {
-    return EdgeDeduplicator.create(execution.getBudget(), mayRepeatEdges(hop.vertices()));
+  private @Nullable SliceTable getExcludedVertices() {
+    return request.getExcludeStart() && isLastStep() ? startVertices : null;
   }
 
   private boolean mayRepeatEdges(SliceTable vertices) {
@@ -191,5 +112,21 @@ final class Traversal implements Consumer<Hop> {
 
   private boolean isLastStep() {
     return stepIndex == plan.getStepCount() - 1;
+  }
+
+  private final class LastHop implements ResultEdges {
+    private final Hop hop;
+
+    LastHop(Hop hop) {
+      this.hop = hop;
+    }
+
+    @Override
+    public void forEachEdge(Visitor visitor, Runnable next) {
+      hop.forEachEdge(
+          execution,
+          (index, edge) -> visitor.visitEdge(hop.vertices().get(index), edge, 0, stepIndex + 1),
+          next);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.AggregateRequest;
@@ -17,47 +18,42 @@ import org.jspecify.annotations.Nullable;
  */
 final class TraversalPlan implements QueryPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
+  private static final ExpandOutput TIMESTAMPS = new ExpandOutput.Timestamps();
 
   final TraverseRequest request;
+  final boolean hasHopRange;
+  final @Nullable ResultSelection selection;
+
+  /** Reads the properties of the returned vertices. */
+  final @Nullable VertexLookup vertexLookup;
+
   private final ReadOptions options;
+  private final boolean tracksPaths;
 
-  /** The last step, if the shards can compute its aggregates. */
-  final @Nullable Expansion aggregatingExpansion;
-
-  final byte[] aggregatorParameters;
-
-  /** Created on first use. */
+  // Created on first use.
   private final @Nullable Expansion[] expansions;
+  private @Nullable Expansion aggregatingExpansion;
+  private byte @Nullable [] aggregatorParameters;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
   TraversalPlan(TraverseRequest request) {
     this.options = ReadOptions.from(request);
-    QueryValidator.validate(request);
+    TraversalValidator.validate(request);
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
-
-    Step lastStep = request.getSteps(expansions.length - 1);
-    AggregateRequest aggregates = request.getAggregates();
-    this.aggregatorParameters = Aggregation.encodeParameters(aggregates);
-    this.aggregatingExpansion =
-        request.getResult() == Result.AGGREGATES && !lastStep.hasVertexFilter()
-            ? Expansion.of(
-                lastStep,
-                new ExpandOutput.PartialAggregates(
-                    aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart()),
-                false)
-            : null;
-  }
-
-  static ExpandOutput selectOutput(TraverseRequest request, int stepIndex) {
-    Result result = request.getResult();
-    boolean isLastStep = stepIndex == request.getStepsCount() - 1;
-    if (result == Result.PATHS || (result == Result.EDGES && isLastStep)) {
-      return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+    boolean foundHopRange = false;
+    boolean foundTimeOrder = false;
+    for (int index = 0; index < expansions.length; index++) {
+      foundHopRange |= request.getSteps(index).hasMaxHops();
+      foundTimeOrder |= Steps.hasTimeOrder(request.getSteps(index));
     }
-    return result == Result.AGGREGATES && isLastStep
-        ? new ExpandOutput.Edges(Aggregation.getPropertyNames(request.getAggregates()))
-        : NEIGHBORS;
+    this.hasHopRange = foundHopRange;
+    this.tracksPaths = foundHopRange || foundTimeOrder || request.getAggregates().getGroupByStart();
+    this.selection =
+        ResultSelection.isRequested(request) ? new ResultSelection(request, hasHopRange) : null;
+    this.vertexLookup =
+        VertexLookup.forProjection(
+            request.getIncludeVertexProperties(), request.getVertexPropertiesList());
   }
 
   @Override
@@ -77,20 +73,104 @@ final class TraversalPlan implements QueryPlan {
 
   @Override
   public void start(QueryExecution execution, List<Slice> startIds) {
-    new Traversal(execution, this, startIds.size()).expandStart(startIds);
+    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
+    for (int index = 0; index < startIds.size(); index++) {
+      int startIndex = startVertices.intern(startIds.get(index));
+      startVertices.setValue(startIndex, 1L << startIndex);
+    }
+    if (tracksPaths) {
+      new PathTracker(execution, this, startVertices).expandStart();
+    } else {
+      new Traversal(execution, this, startVertices).expandStart();
+    }
   }
 
   int getStepCount() {
     return expansions.length;
   }
 
+  boolean returnsVertices() {
+    return request.getResult() == Result.VERTICES || request.getResult() == Result.COMMON_VERTICES;
+  }
+
+  boolean returnsPaths() {
+    return request.getResult() == Result.PATHS || request.getResult() == Result.SIMPLE_PATHS;
+  }
+
+  /** Returns whether a path matters even if a shorter one has the same end. */
+  boolean needsAllLengths() {
+    return returnsPaths() || request.getAggregates().getGroupByHops();
+  }
+
+  boolean canAggregateOnShards() {
+    return request.getResult() == Result.AGGREGATES
+        && !FilteredExpansion.isNeeded(request.getSteps(expansions.length - 1))
+        && ShardAggregation.supports(request.getAggregates());
+  }
+
+  /** Returns the expansion of a step's first hop. */
   Expansion getExpansion(int stepIndex) {
     Expansion expansion = expansions[stepIndex];
     if (expansion == null) {
-      expansion =
-          Expansion.of(request.getSteps(stepIndex), selectOutput(request, stepIndex), false);
+      expansion = createExpansion(stepIndex, selectOutput(stepIndex), stepIndex == 0);
       expansions[stepIndex] = expansion;
     }
     return expansion;
+  }
+
+  /** Returns the expansion of a step's later hops. */
+  Expansion getRepeatedExpansion(int stepIndex) {
+    return stepIndex == 0 ? createExpansion(0, selectOutput(0), false) : getExpansion(stepIndex);
+  }
+
+  /** Returns the last step for {@link ShardAggregation}. Requires {@link #canAggregateOnShards}. */
+  Expansion getAggregatingExpansion() {
+    if (aggregatingExpansion == null) {
+      AggregateRequest aggregates = request.getAggregates();
+      ExpandOutput output =
+          new ExpandOutput.PartialAggregates(
+              aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart());
+      aggregatingExpansion = createExpansion(expansions.length - 1, output, expansions.length == 1);
+    }
+    return aggregatingExpansion;
+  }
+
+  byte[] getAggregatorParameters() {
+    if (aggregatorParameters == null) {
+      aggregatorParameters = Aggregator.encodeParameters(request.getAggregates());
+    }
+    return aggregatorParameters;
+  }
+
+  ExpandOutput selectOutput(int stepIndex) {
+    Result result = request.getResult();
+    boolean isLastStep = stepIndex == expansions.length - 1;
+    if (returnsPaths() || (result == Result.EDGES && isLastStep)) {
+      return new ExpandOutput.Edges(Projection.selectNamedOrAll(request.getEdgePropertiesList()));
+    }
+    if (result == Result.AGGREGATES && isLastStep) {
+      return new ExpandOutput.Edges(Aggregation.getEdgePropertyNames(request.getAggregates()));
+    }
+    return Steps.hasTimeOrder(request.getSteps(stepIndex)) ? TIMESTAMPS : NEIGHBORS;
+  }
+
+  private Expansion createExpansion(int stepIndex, ExpandOutput output, boolean expandsStart) {
+    Step step = request.getSteps(stepIndex);
+    Expansion.Input laterInput =
+        tracksPaths ? Expansion.Input.RANKED_VERTICES : Expansion.Input.VERTICES;
+    boolean readsResultProperties =
+        stepIndex == expansions.length - 1
+            && vertexLookup != null
+            && !tracksPaths
+            && request.getResult() == Result.VERTICES;
+    return new Expansion(
+        step,
+        Steps.getLimit(step),
+        null,
+        output,
+        expandsStart ? Expansion.Input.START : laterInput,
+        readsResultProperties
+            ? Projection.selectNamedOrAll(request.getVertexPropertiesList())
+            : List.of());
   }
 }

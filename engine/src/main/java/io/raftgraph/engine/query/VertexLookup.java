@@ -4,15 +4,33 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.GetVertexOperator;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Filter;
-import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The operators that read the vertices of a table. */
+/** The operator that filters and reads the vertices of a table. Immutable. */
 final class VertexLookup {
-  private VertexLookup() {}
+  /** The estimated cost of a prefetched lookup, in units of reading one edge. */
+  private static final long VERTEX_COST = 4;
+
+  private final byte[] parameters;
+
+  /** Encodes the operator. A null {@code propertyNames} selects all properties. */
+  VertexLookup(@Nullable Filter filter, @Nullable List<String> propertyNames) {
+    WireWriter encoded = new WireWriter();
+    GetVertexOperator.writeParameters(filter, propertyNames, false, encoded);
+    this.parameters = encoded.toByteArray();
+  }
+
+  /** Returns the lookup of a response's vertex properties, or null if the request asks for none. */
+  static @Nullable VertexLookup forProjection(
+      boolean includesProperties, List<String> propertyNames) {
+    return includesProperties || !propertyNames.isEmpty()
+        ? new VertexLookup(null, Projection.selectNamedOrAll(propertyNames))
+        : null;
+  }
 
   /** Returns a new table that holds {@code vertex}. */
   static SliceTable createTable(QueryExecution execution, VertexId vertex) {
@@ -21,64 +39,16 @@ final class VertexLookup {
     return table;
   }
 
-  /** Evaluates {@code filter}. The record of a vertex is empty if the filter rejects it. */
-  static void filterVertices(
-      QueryExecution execution, SliceTable vertices, Filter filter, Consumer<Records> onComplete) {
-    Consumer<WireWriter> operator =
-        output -> GetVertexOperator.writeParameters(filter, List.of(), false, output);
-    new Scatter(execution, vertices, false, operator, onComplete).start(Scatter.SHARD_OF_ITEM);
-  }
-
-  /** Writes the response's {@code vertices} field, with the requested properties, and responds. */
-  static void respondWithVertices(
-      QueryExecution execution,
-      SliceTable vertices,
-      boolean includesProperties,
-      List<String> propertyNames) {
-    if (!includesProperties && propertyNames.isEmpty()) {
-      writeIds(execution, vertices);
-      return;
+  /**
+   * Reads one record of {@link GetVertexOperator} per vertex; it is empty if the filter rejects it.
+   */
+  void readVertices(QueryExecution execution, SliceTable vertices, Consumer<Records> onComplete) {
+    if (vertices.size() == 0) {
+      onComplete.accept(new Records(0));
+    } else if (execution.getBudget().needsPermit(vertices.size() * VERTEX_COST)) {
+      execution.runAsLargeRead(() -> readVertices(execution, vertices, onComplete));
+    } else {
+      new Scatter(execution, vertices, false, parameters, onComplete).start(Scatter.SHARD_OF_ITEM);
     }
-    Consumer<WireWriter> operator =
-        output ->
-            GetVertexOperator.writeParameters(
-                null, Projection.selectNamedOrAll(propertyNames), false, output);
-    new Scatter(
-            execution,
-            vertices,
-            false,
-            operator,
-            records -> writeVertices(execution, vertices, records))
-        .start(Scatter.SHARD_OF_ITEM);
-  }
-
-  private static void writeIds(QueryExecution execution, SliceTable vertices) {
-    execution.runSlices(
-        new QueryExecution.SlicedWork() {
-          private int index;
-
-          @Override
-          public boolean runSlice(int maxCount) {
-            int endIndex = Math.min(vertices.size(), index + maxCount);
-            vertices.writeVertexFields(index, endIndex, execution.getResponse());
-            index = endIndex;
-            return index < vertices.size();
-          }
-        },
-        execution::respond);
-  }
-
-  private static void writeVertices(
-      QueryExecution execution, SliceTable vertices, Records details) {
-    WireWriter response = execution.getResponse();
-    execution.forEachIndex(
-        vertices.size(),
-        index -> {
-          int start = response.beginDelimitedField(TraverseResponse.VERTICES_FIELD_NUMBER);
-          vertices.get(index).writeTo(response);
-          GetVertexOperator.writeVertexDetails(details.get(index), response);
-          response.endDelimited(start);
-        },
-        execution::respond);
   }
 }

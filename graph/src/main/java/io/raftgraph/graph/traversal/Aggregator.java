@@ -44,7 +44,24 @@ public final class Aggregator {
   private long[] state = new long[0];
   private int groupSlots;
 
-  public static void writeParameters(AggregateRequest request, WireWriter output) {
+  /** The kind of the aggregated elements, for error messages. */
+  private String elementName = "edge";
+
+  /** Returns an aggregator of {@code request} over elements of the kind {@code elementName}. */
+  public static Aggregator create(AggregateRequest request, String elementName) {
+    Aggregator aggregator = new Aggregator();
+    aggregator.elementName = elementName;
+    aggregator.configure(new WireReader(encodeParameters(request)));
+    return aggregator;
+  }
+
+  public static byte[] encodeParameters(AggregateRequest request) {
+    WireWriter parameters = new WireWriter();
+    writeParameters(request, parameters);
+    return parameters.toByteArray();
+  }
+
+  static void writeParameters(AggregateRequest request, WireWriter output) {
     SliceList.write(request.getSumList(), output);
     SliceList.write(request.getMinList(), output);
     SliceList.write(request.getMaxList(), output);
@@ -61,7 +78,7 @@ public final class Aggregator {
     clear();
   }
 
-  void clear() {
+  public void clear() {
     if (state.length > MAX_RETAINED_SLOTS) {
       state = new long[0];
     }
@@ -138,17 +155,32 @@ public final class Aggregator {
 
   /** Appends {@code group} as fields of an {@link Aggregates} message. */
   public void writeResult(int group, WireWriter output) {
+    output.writeVarintField(Aggregates.COUNT_EDGES_FIELD_NUMBER, getCount(group));
+    writeValues(group, Aggregates.SUM_FIELD_NUMBER, output);
+  }
+
+  public long getCount(int group) {
     int slot = getFirstSlot(group);
-    output.writeVarintField(Aggregates.COUNT_EDGES_FIELD_NUMBER, state[slot++]);
+    return state[slot];
+  }
+
+  /** Returns the first sum of group 0, rounded to a double. */
+  public double getFirstSum() {
+    int slot = getFirstSlot(0) + 1;
+    return sums.getDouble(state, slot);
+  }
+
+  /** Appends the sums, minima and maxima of {@code group} as three consecutive fields. */
+  public void writeValues(int group, int sumFieldNumber, WireWriter output) {
+    int slot = getFirstSlot(group) + 1;
     for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
       Slice name = sumNames.get(index);
       long kind = ExactSums.isDouble(state, slot) ? KIND_DOUBLE : KIND_INTEGER;
-      writeProperty(Aggregates.SUM_FIELD_NUMBER, name, kind, getSumBits(slot, name), output);
+      writeProperty(sumFieldNumber, name, kind, getSumBits(slot, name), output);
     }
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
       if (state[slot] != KIND_NONE) {
-        int fieldNumber =
-            index < minNames.size() ? Aggregates.MIN_FIELD_NUMBER : Aggregates.MAX_FIELD_NUMBER;
+        int fieldNumber = sumFieldNumber + (index < minNames.size() ? 1 : 2);
         writeProperty(fieldNumber, getExtremeName(index), state[slot], state[slot + 1], output);
       }
     }
@@ -179,7 +211,9 @@ public final class Aggregator {
           ErrorCode.INVALID_ARGUMENT,
           "aggregates: property '"
               + name.toUtf8String()
-              + "' of a selected edge is a "
+              + "' of a selected "
+              + elementName
+              + " is a "
               + reader.kind().name().toLowerCase(Locale.ROOT).replace("_value", "")
               + "; sum, min and max need numbers");
     }
@@ -192,7 +226,9 @@ public final class Aggregator {
     }
     int order =
         Numbers.compare(kind == KIND_DOUBLE, bits, state[slot] == KIND_DOUBLE, state[slot + 1]);
-    if (state[slot] == KIND_NONE || (extremeIndex < minNames.size() ? order < 0 : order > 0)) {
+    if (state[slot] == KIND_NONE
+        || (order == 0 && kind == KIND_INTEGER)
+        || (extremeIndex < minNames.size() ? order < 0 : order > 0)) {
       state[slot] = kind;
       state[slot + 1] = bits;
     }

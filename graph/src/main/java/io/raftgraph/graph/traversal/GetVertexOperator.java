@@ -5,6 +5,7 @@ import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.Degree;
 import io.raftgraph.protocol.v1.Direction;
@@ -62,6 +63,11 @@ public final class GetVertexOperator implements LocalOperator, PropertySource {
       new Slice().readDelimited(input).writeField(output, Vertex.PROPERTIES_FIELD_NUMBER);
       output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, version);
     }
+  }
+
+  /** Points {@code result} at the encoded {@code PropertyMap} of a record that is not empty. */
+  public static void getProperties(Slice record, Slice result) {
+    Varints.wrapDelimited(record.array(), Varints.skip(record.array(), record.offset()), result);
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.raftgraph.protocol.v1.Property;
 import java.math.BigDecimal;
 
 /** Compares numbers that are stored in 64 bits, as an integer or as the bits of a finite double. */
-final class Numbers {
+public final class Numbers {
   private Numbers() {}
 
   static boolean isNumber(Property.KindCase kind) {
@@ -23,7 +23,7 @@ final class Numbers {
   }
 
   /** Compares by exact value, also for an integer that a double cannot represent. */
-  static int compare(boolean isLeftDouble, long left, boolean isRightDouble, long right) {
+  public static int compare(boolean isLeftDouble, long left, boolean isRightDouble, long right) {
     if (!isLeftDouble && !isRightDouble) {
       return Long.compare(left, right);
     }

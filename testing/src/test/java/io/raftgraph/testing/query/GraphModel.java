@@ -2,11 +2,13 @@ package io.raftgraph.testing.query;
 
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.EdgeCount;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GraphPath;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.v1.Share;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.Value;
@@ -18,8 +20,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +74,7 @@ final class GraphModel {
 
   /** Selects among the edges that {@code continuesPath} accepts. */
   List<Half> selectEdges(VertexId vertex, Step step, Predicate<Edge> continuesPath) {
+    Predicate<Edge> hasShare = compileShare(vertex, step);
     List<Half> halves = new ArrayList<>();
     for (Edge edge : edges.values()) {
       if ((step.getLabelsCount() > 0 && !step.getLabelsList().contains(edge.getLabel()))
@@ -90,7 +95,8 @@ final class GraphModel {
     }
     List<Half> matches =
         halves.stream()
-            .filter(half -> continuesPath.test(half.edge()) && matchesStep(half, step))
+            .filter(
+                half -> continuesPath.and(hasShare).test(half.edge()) && matchesStep(half, step))
             .sorted(EDGE_ORDER)
             .toList();
     if (step.hasLimit() && matches.size() > step.getLimit()) {
@@ -98,6 +104,10 @@ final class GraphModel {
       return matches.subList(0, step.getLimit());
     }
     return matches;
+  }
+
+  List<VertexId> findMissing(List<VertexId> ids) {
+    return ids.stream().distinct().filter(id -> !vertices.containsKey(id)).toList();
   }
 
   List<Property> getProperties(VertexId id) {
@@ -196,6 +206,33 @@ final class GraphModel {
         && (step.getVertexLabelsCount() == 0
             || step.getVertexLabelsList().contains(half.getNeighbor().getLabel()))
         && matchesFilter(step.getEdgeFilter(), half.edge().getPropertiesList())
-        && matchesFilter(step.getVertexFilter(), getProperties(half.getNeighbor()));
+        && matchesFilter(step.getVertexFilter(), getProperties(half.getNeighbor()))
+        && step.getNeighborEdgesList().stream()
+            .allMatch(count -> hasEdgeCount(half.getNeighbor(), count));
+  }
+
+  private boolean hasEdgeCount(VertexId vertex, EdgeCount condition) {
+    int count = selectEdges(vertex, condition.getStep()).size();
+    return count >= condition.getMinCount()
+        && (!condition.hasMaxCount() || count <= condition.getMaxCount());
+  }
+
+  private Predicate<Edge> compileShare(VertexId vertex, Step step) {
+    if (!step.hasMinShare()) {
+      return _ -> true;
+    }
+    Share share = step.getMinShare();
+    Function<Edge, Stream<BigDecimal>> readValue =
+        edge ->
+            projectProperties(edge.getPropertiesList(), List.of(share.getProperty())).stream()
+                .map(GraphModel::toNumber);
+    double total =
+        selectEdges(vertex, share.getOf()).stream()
+            .map(Half::edge)
+            .flatMap(readValue)
+            .reduce(BigDecimal.ZERO, BigDecimal::add)
+            .doubleValue();
+    return edge ->
+        readValue.apply(edge).anyMatch(value -> value.doubleValue() > share.getFraction() * total);
   }
 }

@@ -274,6 +274,19 @@ final class QueryLimitsTest {
           traverse | aggregates      | {'start': [@], 'steps': [{}], 'aggregates': {}}
           traverse | edge_properties | {'start': [@], 'steps': [{}], 'edge_properties': ['a']}
           traverse | page_size       | {'start': [@], 'steps': [{}], 'page_size': 1}
+          traverse | min_hops <= max_hops | {'start': [@], 'steps': [{'min_hops': 2}]}
+          traverse | min_hops <= max_hops | {'start': [@], 'steps': [{'min_hops': 0, 'max_hops': 2}]}
+          traverse | compares two edges | {'start': [@], 'steps': [{}, {'time_order': 'RISING'}]}
+          traverse | neighbor_edges  | {'start': [@], 'steps': [{'neighbor_edges': [{}]}]}
+          traverse | cannot have limit | {'start': [@], 'steps': [{'neighbor_edges': [{'min_count': 1, 'step': {'limit': 1}}]}]}
+          traverse | min_share.fraction | {'start': [@], 'steps': [{'min_share': {'property': 'a', 'of': {}}}]}
+          traverse | result_limit    | {'start': [@], 'steps': [{}], 'result_limit': 0}
+          traverse | Vertex has [label | {'start': [@], 'steps': [{}], 'order_by': [{'field': 'risk'}]}
+          traverse | is not returned | {'start': [@], 'steps': [{}], 'result_filter': {'property': 'properties.risk', 'gt': 1}}
+          traverse | VertexId has [label | {'start': [@], 'steps': [{}], 'result': 'EDGES', 'order_by': [{'field': 'target'}]}
+          traverse | group_by        | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'result_limit': 1}
+          traverse | page_size       | {'start': [@], 'steps': [{}], 'result': 'EDGES', 'page_size': 1, 'result_limit': 1}
+          paths    | step cannot     | {'start': @, 'cycle': true, 'max_hops': 2, 'step': {'max_hops': 2}}
           paths    | max_hops        | {'start': @, 'cycle': true}
           paths    | exactly one     | {'start': @, 'max_hops': 2}
           paths    | min_hops        | {'start': @, 'cycle': true, 'max_hops': 2, 'min_hops': 3}

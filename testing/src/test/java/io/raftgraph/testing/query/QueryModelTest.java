@@ -2,6 +2,7 @@ package io.raftgraph.testing.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
@@ -29,9 +30,12 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,7 +66,9 @@ final class QueryModelTest {
         writeVertices(cluster, random);
         IntStream.range(0, 30).forEach(_ -> writeEdge(cluster, random));
         for (int read = 0; read < READS_PER_ROUND; read++) {
-          checkTraversal(cluster, random.createTraversal());
+          checkTraversal(cluster, new RandomTraversals(random).createTraversal());
+          checkTraversal(cluster, new RandomTraversals(random).createTraversal());
+
           checkPathSearch(cluster, random.createPathSearch());
           checkPathSearch(cluster, random.createShortestPathSearch());
         }
@@ -167,9 +173,61 @@ final class QueryModelTest {
   }
 
   private void checkTraversal(BlockingCluster cluster, TraverseRequest request) {
-    assertThat(cluster.traverse(request).toBuilder().clearShards().clearEdgesExamined().build())
+    TraverseResponse response = cluster.traverse(request);
+    TraverseResponse expected = new TraversalModel(graph).traverse(request);
+    assertThat(response.getTruncated()).as("%s", request).isEqualTo(expected.getTruncated());
+    if (response.getTruncated()
+        && request.getStepsList().stream().anyMatch(QueryModelTest::hasSharedLimit)) {
+      if (request.getResult() == TraverseRequest.Result.EDGES) {
+        TraverseRequest.Builder unlimited = request.toBuilder();
+        unlimited.getStepsBuilderList().forEach(Step.Builder::clearLimit);
+        assertThat(response.getEdgesList())
+            .as("%s", request)
+            .isSubsetOf(new TraversalModel(graph).traverse(unlimited.build()).getEdgesList());
+      }
+      return;
+    }
+    assertThat(response.getAggregates()).as("%s", request).isEqualTo(expected.getAggregates());
+    assertThat(response.getMissingStartList())
         .as("%s", request)
-        .isEqualTo(new TraversalModel(graph).traverse(request));
+        .isEqualTo(expected.getMissingStartList());
+    checkElements(
+        request,
+        response,
+        SelectionModel.filterAndSort(request, SelectionModel.getElements(expected)));
+  }
+
+  private static void checkElements(
+      TraverseRequest request, TraverseResponse response, List<Message> candidates) {
+    Function<Message, Object> getIdentity =
+        element ->
+            request.getResult() == TraverseRequest.Result.SIMPLE_PATHS
+                ? ((GraphPath) element).getVerticesList()
+                : element;
+    Set<Object> identities = new HashSet<>();
+    List<Message> matches =
+        candidates.stream().filter(element -> identities.add(getIdentity.apply(element))).toList();
+    List<Message> expected =
+        matches.stream()
+            .limit(request.hasResultLimit() ? request.getResultLimit() : matches.size())
+            .toList();
+    List<Message> actual = SelectionModel.getElements(response);
+    if (request.hasResultLimit()) {
+      assertThat(response.getResultCount()).as("%s", request).isEqualTo(matches.size());
+    }
+    if (request.getStepsList().stream()
+        .noneMatch(step -> step.hasMaxHops() || step.getTimeOrderValue() != 0)) {
+      assertThat(actual).as("%s", request).isEqualTo(expected);
+      return;
+    }
+    // The order of elements with equal sort keys is unspecified.
+    Function<Message, String> formatKeys =
+        element -> SelectionModel.formatSortKeys(request, element);
+    assertThat(actual.stream().map(formatKeys).toList())
+        .as("%s", request)
+        .isEqualTo(expected.stream().map(formatKeys).toList());
+    assertThat(actual).as("%s", request).allMatch(Set.copyOf(candidates)::contains);
+    assertThat(actual.stream().map(getIdentity).distinct()).as("%s", request).hasSameSizeAs(actual);
   }
 
   private void checkSubgraph(BlockingCluster cluster, SubgraphRequest request) {
@@ -184,6 +242,8 @@ final class QueryModelTest {
 
   private void checkPathSearch(BlockingCluster cluster, FindPathsRequest request) {
     FindPathsResponse response = cluster.call(request, FindPathsResponse.parser());
+    assertThat(response.getMissingStartList())
+        .isEqualTo(graph.findMissing(List.of(request.getStart())));
     if (response.getTruncated() && hasSharedLimit(request.getStep())) {
       FindPathsRequest unlimited =
           request.toBuilder()

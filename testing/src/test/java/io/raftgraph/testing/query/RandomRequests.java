@@ -1,5 +1,6 @@
 package io.raftgraph.testing.query;
 
+import io.raftgraph.protocol.v1.EdgeCount;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.FilterList;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -7,7 +8,6 @@ import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphRequest;
-import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.ValueList;
 import io.raftgraph.protocol.v1.VertexId;
@@ -32,7 +32,7 @@ final class RandomRequests {
           .toList();
 
   private static final List<String> EDGE_LABELS = List.of("transfer", "used", "paid");
-  private static final List<String> NUMERIC_NAMES = List.of("amount", "score");
+
   private static final List<String> PROPERTY_NAMES = List.of("amount", "channel", "flag", "score");
   private static final VertexId MISSING_VERTEX =
       VertexId.newBuilder().setLabel("account").setKey("missing").build();
@@ -49,6 +49,10 @@ final class RandomRequests {
 
   boolean chooseOneIn(int count) {
     return random.nextInt(count) == 0;
+  }
+
+  int chooseInteger(int origin, int bound) {
+    return random.nextInt(origin, bound);
   }
 
   VertexId chooseVertex() {
@@ -121,6 +125,27 @@ final class RandomRequests {
   }
 
   Step.Builder createStep() {
+    Step.Builder step = createNestedStep();
+    while (chooseOneIn(8)) {
+      EdgeCount.Builder count =
+          step.addNeighborEdgesBuilder()
+              .setMinCount(random.nextInt(3))
+              .setStep(createNestedStep().clearLimit().clearMaxDegree());
+      if (count.getMinCount() == 0 || chooseOneIn(3)) {
+        count.setMaxCount(count.getMinCount() + random.nextInt(4));
+      }
+    }
+    runOneIn(
+        10,
+        () ->
+            step.getMinShareBuilder()
+                .setProperty("score")
+                .setFraction(random.nextInt(4) / 8.0)
+                .setOf(createNestedStep().clearVertexFilter()));
+    return step;
+  }
+
+  private Step.Builder createNestedStep() {
     Step.Builder step =
         Step.newBuilder()
             .setDirectionValue(random.nextInt(3))
@@ -140,31 +165,9 @@ final class RandomRequests {
     return step;
   }
 
-  TraverseRequest createTraversal() {
-    TraverseRequest.Builder request =
-        TraverseRequest.newBuilder()
-            .setResultValue(random.nextInt(5))
-            .setExcludeStart(chooseOneIn(3));
-    IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> request.addStart(chooseVertex()));
-    IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> request.addSteps(createStep()));
-    switch (request.getResult()) {
-      case EDGES -> request.addAllEdgeProperties(choosePropertyNames());
-      case PATHS ->
-          request.getStepsBuilderList().stream().skip(1).forEach(step -> step.setLimit(2));
-      case AGGREGATES ->
-          request
-              .getAggregatesBuilder()
-              .setCountVertices(chooseOneIn(4))
-              .setGroupByNeighbor(chooseOneIn(4))
-              .addAllSum(chooseSeveral(NUMERIC_NAMES))
-              .addAllMin(chooseSeveral(NUMERIC_NAMES))
-              .addAllMax(chooseSeveral(NUMERIC_NAMES));
-      default ->
-          request
-              .setIncludeVertexProperties(chooseOneIn(3))
-              .addAllVertexProperties(choosePropertyNames());
-    }
-    return request.build();
+  /** Returns a projection with the property of {@code min_share}, which is always returned. */
+  List<String> chooseEdgeProperties(Step step) {
+    return step.hasMinShare() ? List.of("score", "flag") : choosePropertyNames();
   }
 
   FindPathsRequest createPathSearch() {
@@ -196,7 +199,12 @@ final class RandomRequests {
         .setStart(chooseVertex())
         .setTarget(chooseVertex())
         .setMaxHops(random.nextInt(1, 5))
-        .setStep(createStep().clearLimit().clearMaxDegree().clearVertexFilter().clearVertexLabels())
+        .setStep(
+            createNestedStep()
+                .clearLimit()
+                .clearMaxDegree()
+                .clearVertexFilter()
+                .clearVertexLabels())
         .build();
   }
 
@@ -206,8 +214,8 @@ final class RandomRequests {
             .setStart(chooseVertex())
             .setStep(createStep())
             .setMaxHops(random.nextInt(1, 5))
-            .setIncludeVertexProperties(random.nextBoolean())
-            .addAllEdgeProperties(choosePropertyNames());
+            .setIncludeVertexProperties(random.nextBoolean());
+    request.addAllEdgeProperties(chooseEdgeProperties(request.getStep()));
     runOneIn(2, () -> request.setMaxVertices(random.nextInt(1, 12)));
     return request.build();
   }
@@ -230,11 +238,11 @@ final class RandomRequests {
   }
 
   /** Returns up to two values, which may be equal. */
-  private List<String> chooseSeveral(List<String> values) {
+  List<String> chooseSeveral(List<String> values) {
     return IntStream.range(0, random.nextInt(3)).mapToObj(_ -> chooseOne(values)).toList();
   }
 
-  private void runOneIn(int count, Runnable action) {
+  void runOneIn(int count, Runnable action) {
     if (chooseOneIn(count)) {
       action.run();
     }

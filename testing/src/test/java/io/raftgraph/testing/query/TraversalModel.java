@@ -1,59 +1,67 @@
 package io.raftgraph.testing.query;
 
-import io.raftgraph.protocol.v1.AggregateRequest;
-import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.GraphPath;
-import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.SubgraphRequest;
 import io.raftgraph.protocol.v1.SubgraphResponse;
+import io.raftgraph.protocol.v1.TimeOrder;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.query.GraphModel.Half;
-import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Computes the expected response of a traversal or a subgraph request by brute force. */
 final class TraversalModel {
+  /** The start vertex, the last edge and the length of a path. */
+  record PathEnd(VertexId start, Half half, int hopCount) {
+    VertexId getVertex() {
+      return half.getNeighbor();
+    }
+  }
+
   private final GraphModel graph;
 
   TraversalModel(GraphModel graph) {
     this.graph = graph;
   }
 
+  static boolean hasHopRange(TraverseRequest request) {
+    return request.getStepsList().stream().anyMatch(Step::hasMaxHops);
+  }
+
+  /** Returns the response before {@link SelectionModel} applies. */
   TraverseResponse traverse(TraverseRequest request) {
     List<VertexId> starts = request.getStartList().stream().distinct().toList();
-    List<Half> halves = selectLastEdges(request, starts);
-    TraverseResponse.Builder response = TraverseResponse.newBuilder();
-    List<VertexId> ends = new ArrayList<>(getNeighbors(halves));
+    boolean returnsPaths = request.getResult().name().endsWith("PATHS");
+    List<List<Half>> paths =
+        starts.stream()
+            .flatMap(start -> findPaths(request, start, returnsPaths).stream())
+            .filter(
+                path ->
+                    !(request.getExcludeStart() && starts.contains(path.getLast().getNeighbor())))
+            .toList();
+    List<PathEnd> ends = paths.stream().map(TraversalModel::getEnd).toList();
+    TraverseResponse.Builder response =
+        TraverseResponse.newBuilder().addAllMissingStart(graph.findMissing(starts));
     switch (request.getResult()) {
       case EDGES ->
-          getEdges(halves)
+          getEdges(ends.stream().map(PathEnd::half).toList())
               .forEach(
                   edge ->
                       response.addEdges(
                           GraphModel.projectEdge(edge, request.getEdgePropertiesList())));
-      case PATHS ->
-          starts.forEach(
-              start ->
-                  addPaths(request, GraphPath.newBuilder().addVertices(start).build(), response));
-      case AGGREGATES -> addAggregates(request.getAggregates(), halves, response);
-      default -> {
-        if (request.getResult() == TraverseRequest.Result.COMMON_VERTICES) {
-          starts.forEach(
-              start -> ends.retainAll(getNeighbors(selectLastEdges(request, List.of(start)))));
-        }
-        for (VertexId end : ends) {
-          response.addVertices(
-              graph.projectVertex(
-                  end, request.getIncludeVertexProperties(), request.getVertexPropertiesList()));
-        }
-      }
+      case PATHS, SIMPLE_PATHS -> addPaths(request, paths, response);
+      case AGGREGATES ->
+          new AggregateModel(graph, request.getAggregates(), hasHopRange(request))
+              .addAggregates(ends, response);
+      default -> addVertices(request, ends, response);
     }
     return response.setTruncated(graph.takeTruncated()).build();
   }
@@ -74,7 +82,9 @@ final class TraversalModel {
       }
     }
     boolean hasDroppedVertex = halves.removeIf(half -> !vertices.contains(half.getNeighbor()));
-    SubgraphResponse.Builder response = SubgraphResponse.newBuilder();
+    SubgraphResponse.Builder response =
+        SubgraphResponse.newBuilder()
+            .addAllMissingStart(graph.findMissing(List.of(request.getStart())));
     for (VertexId id : vertices) {
       response.addVertices(
           graph.projectVertex(
@@ -87,80 +97,81 @@ final class TraversalModel {
     return response.setTruncated(graph.takeTruncated() || hasDroppedVertex).build();
   }
 
-  private List<Half> selectLastEdges(TraverseRequest request, List<VertexId> starts) {
-    List<VertexId> frontier = starts;
-    List<Half> halves = List.of();
+  /** Returns all paths, or one for each {@link PathEnd}. */
+  private List<List<Half>> findPaths(TraverseRequest request, VertexId start, boolean keepsAll) {
+    List<List<Half>> completed = List.of(List.of());
+    boolean followsOrderedStep = false;
     for (Step step : request.getStepsList()) {
-      halves =
-          frontier.stream().flatMap(vertex -> graph.selectEdges(vertex, step).stream()).toList();
-      frontier = getNeighbors(halves);
-    }
-    return halves.stream().filter(half -> !isExcluded(request, half.getNeighbor())).toList();
-  }
-
-  private void addPaths(
-      TraverseRequest request, GraphPath path, TraverseResponse.Builder response) {
-    VertexId end = path.getVerticesList().getLast();
-    if (path.getEdgesCount() < request.getStepsCount()) {
-      for (Half half : graph.selectEdges(end, request.getSteps(path.getEdgesCount()))) {
-        addPaths(
-            request, GraphModel.extendPath(path, half, request.getEdgePropertiesList()), response);
+      List<List<Half>> open = completed;
+      completed = new ArrayList<>();
+      for (int hop = 1; hop <= Math.max(1, step.getMaxHops()); hop++) {
+        boolean isOrdered = hop > 1 || followsOrderedStep;
+        Set<Object> seen = new HashSet<>();
+        open =
+            open.stream()
+                .flatMap(path -> extendPath(start, path, step, isOrdered))
+                .filter(path -> seen.add(keepsAll ? path : getEnd(path)))
+                .toList();
+        if (hop >= step.getMinHops()) {
+          completed.addAll(open);
+        }
       }
-    } else if (!isExcluded(request, end)) {
-      response.addPaths(path);
+      followsOrderedStep = step.getTimeOrder() != TimeOrder.UNORDERED;
     }
+    return completed;
   }
 
-  private static void addAggregates(
-      AggregateRequest request, List<Half> halves, TraverseResponse.Builder response) {
-    response.setAggregates(aggregateEdges(request, halves));
-    if (request.getCountVertices()) {
-      response.getAggregatesBuilder().setCountVertices(getNeighbors(halves).size());
-    }
-    if (request.getGroupByNeighbor()) {
-      for (VertexId neighbor : getNeighbors(halves)) {
-        List<Half> group =
-            halves.stream().filter(half -> half.getNeighbor().equals(neighbor)).toList();
-        response.addGroups(aggregateEdges(request, group).setVertex(neighbor));
+  private Stream<List<Half>> extendPath(
+      VertexId start, List<Half> path, Step step, boolean isOrdered) {
+    return graph
+        .selectEdges(
+            path.isEmpty() ? start : path.getLast().getNeighbor(),
+            step,
+            edge ->
+                !isOrdered
+                    || GraphModel.isInOrder(step.getTimeOrder(), path.getLast().edge(), edge))
+        .stream()
+        .map(half -> Stream.concat(path.stream(), Stream.of(half)).toList());
+  }
+
+  private void addVertices(
+      TraverseRequest request, List<PathEnd> ends, TraverseResponse.Builder response) {
+    for (VertexId id : ends.stream().map(PathEnd::getVertex).distinct().toList()) {
+      List<PathEnd> arrivals = ends.stream().filter(end -> end.getVertex().equals(id)).toList();
+      Vertex.Builder vertex =
+          graph
+              .projectVertex(
+                  id, request.getIncludeVertexProperties(), request.getVertexPropertiesList())
+              .toBuilder();
+      if (hasHopRange(request)) {
+        vertex.setHops(arrivals.stream().mapToInt(PathEnd::hopCount).min().orElseThrow());
+      }
+      if (request.getResult() == TraverseRequest.Result.VERTICES
+          || arrivals.stream().map(PathEnd::start).toList().containsAll(request.getStartList())) {
+        response.addVertices(vertex);
       }
     }
   }
 
-  private static Aggregates.Builder aggregateEdges(AggregateRequest request, List<Half> halves) {
-    Aggregates.Builder result = Aggregates.newBuilder().setCountEdges(getEdges(halves).size());
-    for (String name : new TreeSet<>(request.getSumList())) {
-      List<Property> values = getValues(halves, name);
-      BigDecimal sum =
-          values.stream().map(GraphModel::toNumber).reduce(BigDecimal.ZERO, BigDecimal::add);
-      Property.Builder property =
-          result.addSumBuilder().setName(name).setIntegerValue(sum.longValue());
-      if (values.stream().anyMatch(Property::hasDoubleValue)) {
-        property.setDoubleValue(sum.doubleValue());
+  /** For SIMPLE_PATHS, adds all paths of which the response has one per sequence of vertices. */
+  private static void addPaths(
+      TraverseRequest request, List<List<Half>> paths, TraverseResponse.Builder response) {
+    Set<GraphPath> seen = new HashSet<>();
+    for (List<Half> halves : paths) {
+      GraphPath path = GraphPath.newBuilder().addVertices(halves.getFirst().vertex()).build();
+      for (Half half : halves) {
+        path = GraphModel.extendPath(path, half, request.getEdgePropertiesList());
+      }
+      if (seen.add(path)
+          && (request.getResult() == TraverseRequest.Result.PATHS
+              || Set.copyOf(path.getVerticesList()).size() == path.getVerticesCount())) {
+        response.addPaths(path);
       }
     }
-    Comparator<Property> order = Comparator.comparing(GraphModel::toNumber);
-    for (String name : new TreeSet<>(request.getMinList())) {
-      getValues(halves, name).stream().min(order).ifPresent(result::addMin);
-    }
-    for (String name : new TreeSet<>(request.getMaxList())) {
-      getValues(halves, name).stream().max(order).ifPresent(result::addMax);
-    }
-    return result;
   }
 
-  private static List<Property> getValues(List<Half> halves, String name) {
-    return getEdges(halves).stream()
-        .flatMap(
-            edge -> GraphModel.projectProperties(edge.getPropertiesList(), List.of(name)).stream())
-        .toList();
-  }
-
-  private static boolean isExcluded(TraverseRequest request, VertexId end) {
-    return request.getExcludeStart() && request.getStartList().contains(end);
-  }
-
-  private static List<VertexId> getNeighbors(List<Half> halves) {
-    return halves.stream().map(Half::getNeighbor).distinct().toList();
+  private static PathEnd getEnd(List<Half> path) {
+    return new PathEnd(path.getFirst().vertex(), path.getLast(), path.size());
   }
 
   private static List<Edge> getEdges(List<Half> halves) {

@@ -1,0 +1,81 @@
+package io.raftgraph.engine.query;
+
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.GetVertexOperator;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
+import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the {@code vertices} of a response, and responds. */
+final class VertexResults implements QueryExecution.SlicedWork, Consumer<Records> {
+  private final QueryExecution execution;
+  private final ResultWriter writer;
+  private final SliceTable vertices;
+
+  /** Whether the values of {@link #vertices} are their {@code hops}. */
+  private final boolean hasHopCounts;
+
+  private @Nullable Records details;
+  private @Nullable NeighborFilter filteredDetails;
+  private int index;
+
+  VertexResults(
+      QueryExecution execution,
+      @Nullable ResultSelection selection,
+      SliceTable vertices,
+      boolean hasHopCounts) {
+    this.execution = execution;
+    this.writer = new ResultWriter(execution, TraverseResponse.VERTICES_FIELD_NUMBER, selection);
+    this.vertices = vertices;
+    this.hasHopCounts = hasHopCounts;
+  }
+
+  /**
+   * Responds with the properties that {@code lookup} reads.
+   *
+   * @param filter if present, it has accepted the vertices and has already read those properties
+   */
+  void start(@Nullable VertexLookup lookup, @Nullable NeighborFilter filter) {
+    if (lookup != null && filter == null) {
+      lookup.readVertices(execution, vertices, this);
+    } else {
+      filteredDetails = lookup == null ? null : filter;
+      execution.runSlices(this, writer);
+    }
+  }
+
+  @Override
+  public void accept(Records records) {
+    details = records;
+    execution.runSlices(this, writer);
+  }
+
+  @Override
+  public boolean runSlice(int maxCount) {
+    int endIndex = (int) Math.min(vertices.size(), (long) index + maxCount);
+    if (details == null && filteredDetails == null && !hasHopCounts && !writer.hasSelection()) {
+      vertices.writeVertexFields(index, endIndex, execution.getResponse());
+      index = endIndex;
+    }
+    for (; index < endIndex && !execution.isResponseTooLarge(); index++) {
+      writeVertex(vertices.get(index), execution.getResponse());
+    }
+    return index < vertices.size();
+  }
+
+  private void writeVertex(Slice vertex, WireWriter response) {
+    writer.beginElement();
+    vertex.writeTo(response);
+    if (details != null) {
+      GetVertexOperator.writeVertexDetails(details.get(index), response);
+    } else if (filteredDetails != null) {
+      GetVertexOperator.writeVertexDetails(filteredDetails.getRecord(vertex), response);
+    }
+    if (hasHopCounts) {
+      response.writeVarintField(Vertex.HOPS_FIELD_NUMBER, vertices.getValue(index));
+    }
+    writer.endElement();
+  }
+}
