@@ -3,6 +3,7 @@ package io.raftgraph.engine.query;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Value;
+import java.util.List;
 
 /** Validates one {@link Filter} and bounds its size. */
 public final class FilterValidator {
@@ -40,10 +41,16 @@ public final class FilterValidator {
           field,
           "needs a property with eq, ne, lt, lte, gt, gte, exists or in; or one of or, not and a non-empty and");
     }
-    filter.getAndList().forEach(operand -> validateFilter(operand, depth + 1));
-    filter.getOr().getFiltersList().forEach(operand -> validateFilter(operand, depth + 1));
+    validateFilters(filter.getAndList(), depth + 1);
+    validateFilters(filter.getOr().getFiltersList(), depth + 1);
     if (filter.hasNot()) {
       validateFilter(filter.getNot(), depth + 1);
+    }
+  }
+
+  private void validateFilters(List<Filter> filters, int depth) {
+    for (int index = 0; index < filters.size(); index++) {
+      validateFilter(filters.get(index), depth);
     }
   }
 
@@ -66,7 +73,9 @@ public final class FilterValidator {
     if (filter.hasGte()) {
       validateBound(filter.getGte());
     }
-    filter.getIn().getValuesList().forEach(this::validateValue);
+    if (filter.hasIn()) {
+      filter.getIn().getValuesList().forEach(this::validateValue);
+    }
   }
 
   private void validateBound(Value value) {

@@ -2,10 +2,12 @@ package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.EdgeListReader;
+import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +26,28 @@ final class FilteredExpansion {
   private final class Round implements BooleanSupplier, Runnable {
     private final Hop candidates;
     private final WireWriter output;
+    private final IntArrayList neighborIds = neighborFilter.getCandidateIds();
     private final EdgeListReader edge = new EdgeListReader();
     private @Nullable SliceTable unfinishedVertices;
     private int candidateIndex = -1;
     private int vertexIndex;
+    private int edgeIndex;
     private int recordOffset;
     private long matchCount;
 
     Round(Hop candidates) {
       this.candidates = candidates;
 
-      this.output = new WireWriter((int) candidates.edgeLists().getByteCount());
+      this.output =
+          new WireWriter(
+              (int) candidates.edgeLists().getByteCount() + Integer.BYTES * neighborIds.size());
     }
 
     /** Examines the next edge or opens the next list. Returns false at the end. */
     @Override
     public boolean getAsBoolean() {
-      if (matchCount <= expansion.getLimit() && edge.next()) {
-        if (acceptsEdge(vertexIndex, edge) && ++matchCount <= expansion.getLimit()) {
-          edge.copyTo(output);
-        }
+      if (edge.next()) {
+        examineEdge(neighborIds.getInt(edgeIndex++));
         return true;
       }
       if (candidateIndex >= 0) {
@@ -53,12 +57,28 @@ final class FilteredExpansion {
         return false;
       }
       Slice record = candidates.edgeLists().get(candidateIndex);
-      vertexIndex = vertices.indexOf(candidates.vertices().get(candidateIndex));
+      vertexIndex =
+          candidates.vertices().equals(vertices)
+              ? candidateIndex
+              : vertices.indexOf(candidates.vertices().get(candidateIndex));
       matchCount = 0;
       recordOffset = output.size();
       output.writeByte(EdgeListReader.getStatus(record));
       edge.open(record);
       return true;
+    }
+
+    private void examineEdge(int neighborId) {
+      if (!neighborFilter.acceptsNeighbor(neighborId)
+          || (shareFilter != null && !shareFilter.acceptsEdge(vertexIndex, edge))
+          || ++matchCount > expansion.getLimit()) {
+        return;
+      }
+      if (expansion.getOutput() instanceof ExpandOutput.Neighbors) {
+        NeighborFilter.writeEdgeWithId(edge.getNeighbor(), neighborId, output);
+      } else {
+        edge.copyTo(output);
+      }
     }
 
     private void finishVertex() {
@@ -144,10 +164,5 @@ final class FilteredExpansion {
           Round round = new Round(candidates);
           execution.repeat(round, round);
         });
-  }
-
-  private boolean acceptsEdge(int vertexIndex, EdgeListReader edge) {
-    return neighborFilter.acceptsNeighbor(edge.getNeighbor())
-        && (shareFilter == null || shareFilter.acceptsEdge(vertexIndex, edge));
   }
 }

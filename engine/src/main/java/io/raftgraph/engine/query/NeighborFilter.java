@@ -2,11 +2,15 @@ package io.raftgraph.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.EdgeCount;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +20,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class NeighborFilter {
   private static final long REJECTED = 0;
+  private static final int INITIAL_CANDIDATE_COUNT = 64;
 
-  /** The new neighbors of one round. A value is {@link #REJECTED} once a condition is false. */
-  private static final class Batch {
+  /**
+   * The new neighbors of one round. Their ids are consecutive from {@link #firstId}. A value is
+   * {@link #REJECTED} once a condition is false.
+   */
+  private static final class Batch implements Hop.EdgeVisitor {
     final SliceTable neighbors;
     final @Nullable Batch previous;
+    final int firstId;
     @Nullable Records records;
+
+    /** The neighbor's id for each candidate edge of the round, so that it is hashed only once. */
+    final IntArrayList candidateIds = new IntArrayList(INITIAL_CANDIDATE_COUNT, -1);
 
     Batch(SliceTable neighbors, @Nullable Batch previous) {
       this.neighbors = neighbors;
       this.previous = previous;
+      this.firstId = previous == null ? 0 : previous.firstId + previous.neighbors.size();
+    }
+
+    @Override
+    public void visitEdge(int vertexIndex, EdgeListReader edge) {
+      int id = previous == null ? -1 : previous.findId(edge.getNeighbor());
+      candidateIds.addInt(id >= 0 ? id : firstId + neighbors.intern(edge.getNeighbor()));
     }
 
     boolean isAccepted(int index) {
@@ -33,8 +52,9 @@ final class NeighborFilter {
           && (records == null || !records.get(index).isEmpty());
     }
 
-    boolean contains(Slice neighbor) {
-      return neighbors.indexOf(neighbor) >= 0 || (previous != null && previous.contains(neighbor));
+    private int findId(Slice neighbor) {
+      int index = neighbors.indexOf(neighbor);
+      return index >= 0 ? firstId + index : previous == null ? -1 : previous.findId(neighbor);
     }
   }
 
@@ -43,14 +63,22 @@ final class NeighborFilter {
   private final List<EdgeCount> edgeCounts;
   private @Nullable Batch lastBatch;
 
-  /** The index of the neighbor in the batch that {@link #findBatch} returned. */
-  private int foundIndex;
-
   NeighborFilter(
       QueryExecution execution, @Nullable VertexLookup lookup, List<EdgeCount> edgeCounts) {
     this.execution = execution;
     this.lookup = lookup;
     this.edgeCounts = edgeCounts;
+  }
+
+  /** Appends an edge whose details are the id of its {@code neighbor}. */
+  static void writeEdgeWithId(Slice neighbor, int id, WireWriter output) {
+    neighbor.writeDelimited(output);
+    output.writeByte(Integer.BYTES).writeInt(id);
+  }
+
+  /** Reads the id that {@link #writeEdgeWithId} wrote. */
+  static int readId(EdgeListReader edge) {
+    return ShortRanges.getInt(edge.getNeighbor().array(), edge.getNeighbor().end() + 1);
   }
 
   /**
@@ -60,28 +88,27 @@ final class NeighborFilter {
   void evaluateNeighbors(Hop candidates, Runnable next) {
     Batch batch = new Batch(candidates.createNeighborTable(execution.getBudget()), lastBatch);
     lastBatch = batch;
-    candidates.forEachEdge(
-        execution,
-        (_, edge) -> {
-          if (batch.previous == null || !batch.previous.contains(edge.getNeighbor())) {
-            batch.neighbors.add(edge.getNeighbor());
-          }
-        },
-        () -> lookUpNeighbors(batch, next));
+    candidates.forEachEdge(execution, batch, () -> lookUpNeighbors(batch, next));
   }
 
-  /** Requires an evaluated {@code neighbor}. */
-  boolean acceptsNeighbor(Slice neighbor) {
-    return findBatch(neighbor).isAccepted(foundIndex);
+  /** Returns the neighbor's id for each edge of the last evaluated candidates. */
+  IntArrayList getCandidateIds() {
+    return requireNonNull(lastBatch).candidateIds;
+  }
+
+  boolean acceptsNeighbor(int id) {
+    Batch batch = findBatch(id);
+    return batch.isAccepted(id - batch.firstId);
   }
 
   boolean hasRecords() {
     return lookup != null;
   }
 
-  /** Returns the lookup's record of an accepted {@code neighbor}. Requires {@link #hasRecords}. */
-  Slice getRecord(Slice neighbor) {
-    return requireNonNull(findBatch(neighbor).records).get(foundIndex);
+  /** Returns the lookup's record of an accepted neighbor. Requires {@link #hasRecords}. */
+  Slice getRecord(int id) {
+    Batch batch = findBatch(id);
+    return requireNonNull(batch.records).get(id - batch.firstId);
   }
 
   void releaseBuffers(QueryBudget budget) {
@@ -93,13 +120,12 @@ final class NeighborFilter {
     }
   }
 
-  private Batch findBatch(Slice neighbor) {
-    for (Batch batch = requireNonNull(lastBatch); ; batch = requireNonNull(batch.previous)) {
-      foundIndex = batch.neighbors.indexOf(neighbor);
-      if (foundIndex >= 0) {
-        return batch;
-      }
+  private Batch findBatch(int id) {
+    Batch batch = requireNonNull(lastBatch);
+    while (id < batch.firstId) {
+      batch = requireNonNull(batch.previous);
     }
+    return batch;
   }
 
   private void lookUpNeighbors(Batch batch, Runnable next) {

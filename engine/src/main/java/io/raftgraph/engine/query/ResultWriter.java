@@ -10,6 +10,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class ResultWriter implements Runnable {
   private final QueryExecution execution;
   private final int fieldNumber;
   private final @Nullable ResultSelection selection;
-  private final @Nullable TreeSet<Element> elements;
+  private final @Nullable SortedSet<Element> elements;
   private int fieldOffset;
   private int elementOffset;
   private long matchCount;
@@ -74,7 +75,8 @@ final class ResultWriter implements Runnable {
     }
   }
 
-  private void holdElement(ResultSelection criteria, TreeSet<Element> heldElements, byte[] field) {
+  private void holdElement(
+      ResultSelection criteria, SortedSet<Element> heldElements, byte[] field) {
     List<Property> values = criteria.readValues(Varints.wrapDelimited(field, 1, new Slice()));
     if (!criteria.acceptsElement(values)) {
       return;

@@ -16,7 +16,7 @@ final class StepValidator {
 
   private StepValidator() {}
 
-  /** Validates a step that is not one of a traversal's {@code steps}, and so has no hop range. */
+  /** Validates a nested step or the step of a search, which has no hop range. */
   static void validateSingleHop(Step step, String field) {
     require(!step.hasMinHops() && !step.hasMaxHops(), field, "cannot have min_hops or max_hops");
     validate(step);

@@ -51,8 +51,7 @@ final class SubgraphSearch {
       new VertexResults(execution, null, vertices, false)
           .start(
               VertexLookup.forProjection(
-                  request.getIncludeVertexProperties(), request.getVertexPropertiesList()),
-              null);
+                  request.getIncludeVertexProperties(), request.getVertexPropertiesList()));
     }
   }
 

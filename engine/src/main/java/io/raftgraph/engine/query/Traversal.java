@@ -1,5 +1,6 @@
 package io.raftgraph.engine.query;
 
+import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
@@ -67,8 +68,15 @@ final class Traversal implements Consumer<Hop> {
     if (plan.returnsPaths()) {
       hops.add(List.of(hop));
     }
+    NeighborFilter filter = hop.neighborFilter();
     if (aggregatesOnShards) {
       new ShardAggregation(execution, plan, hop, getExcludedVertices()).start();
+    } else if (isLastStep()
+        && request.getResult() == Result.VERTICES
+        && filter != null
+        && filter.hasRecords()
+        && plan.getExpansion(stepIndex).getOutput() instanceof ExpandOutput.Neighbors) {
+      new FilteredVertexResults(execution, plan, filter, getExcludedVertices()).respond(hop);
     } else if (!isLastStep() || plan.returnsVertices()) {
       QueryBudget budget = execution.getBudget();
       SliceTable neighbors =
@@ -93,9 +101,8 @@ final class Traversal implements Consumer<Hop> {
       stepIndex++;
       expandStep(neighbors);
     } else if (request.getResult() == Result.VERTICES) {
-      NeighborFilter filter = hop.neighborFilter();
-      new VertexResults(execution, plan.selection, neighbors, false)
-          .start(plan.vertexLookup, filter != null && filter.hasRecords() ? filter : null);
+
+      new VertexResults(execution, plan.selection, neighbors, false).start(plan.vertexLookup);
     } else {
       new TraversalResults(execution, plan, startVertices)
           .respondWithCommonVertices(neighbors, null);

@@ -77,7 +77,7 @@ record TraversalResults(QueryExecution execution, TraversalPlan plan, SliceTable
 
   private void respondWithVertices(SliceTable hopCounts) {
     new VertexResults(execution, plan.selection, hopCounts, plan.hasHopRange)
-        .start(plan.vertexLookup, null);
+        .start(plan.vertexLookup);
   }
 
   private void respondWithEdges(ResultEdges edges, boolean mayRepeatEdges) {

@@ -18,7 +18,7 @@ final class VertexResults implements QueryExecution.SlicedWork, Consumer<Records
   private final boolean hasHopCounts;
 
   private @Nullable Records details;
-  private @Nullable NeighborFilter filteredDetails;
+
   private int index;
 
   VertexResults(
@@ -32,17 +32,12 @@ final class VertexResults implements QueryExecution.SlicedWork, Consumer<Records
     this.hasHopCounts = hasHopCounts;
   }
 
-  /**
-   * Responds with the properties that {@code lookup} reads.
-   *
-   * @param filter if present, it has accepted the vertices and has already read those properties
-   */
-  void start(@Nullable VertexLookup lookup, @Nullable NeighborFilter filter) {
-    if (lookup != null && filter == null) {
-      lookup.readVertices(execution, vertices, this);
-    } else {
-      filteredDetails = lookup == null ? null : filter;
+  /** Responds, with the properties that {@code lookup} reads if it is present. */
+  void start(@Nullable VertexLookup lookup) {
+    if (lookup == null) {
       execution.runSlices(this, writer);
+    } else {
+      lookup.readVertices(execution, vertices, this);
     }
   }
 
@@ -55,7 +50,7 @@ final class VertexResults implements QueryExecution.SlicedWork, Consumer<Records
   @Override
   public boolean runSlice(int maxCount) {
     int endIndex = (int) Math.min(vertices.size(), (long) index + maxCount);
-    if (details == null && filteredDetails == null && !hasHopCounts && !writer.hasSelection()) {
+    if (details == null && !hasHopCounts && !writer.hasSelection()) {
       vertices.writeVertexFields(index, endIndex, execution.getResponse());
       index = endIndex;
     }
@@ -70,8 +65,6 @@ final class VertexResults implements QueryExecution.SlicedWork, Consumer<Records
     vertex.writeTo(response);
     if (details != null) {
       GetVertexOperator.writeVertexDetails(details.get(index), response);
-    } else if (filteredDetails != null) {
-      GetVertexOperator.writeVertexDetails(filteredDetails.getRecord(vertex), response);
     }
     if (hasHopCounts) {
       response.writeVarintField(Vertex.HOPS_FIELD_NUMBER, vertices.getValue(index));
