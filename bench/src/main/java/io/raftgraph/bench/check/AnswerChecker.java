@@ -53,6 +53,7 @@ public final class AnswerChecker {
         new TwoHopMatcher(model.accountDevices, model.deviceAccounts, true);
     private final TwoHopMatcher transfers =
         new TwoHopMatcher(model.transferTargets, model.transferTargets, false);
+    private final RiskyAccountsMatcher riskyAccounts = new RiskyAccountsMatcher(model);
     private final CycleMatcher cycles = new CycleMatcher(model);
     private final RecordedAnswer answer = new RecordedAnswer();
 
@@ -64,7 +65,7 @@ public final class AnswerChecker {
         }
         answer.remainingSteps = stepBudget;
         RiskQuery query = check.getQuery(queryIndex);
-        if (matchAnswer(check, query)) {
+        if (matchAnswer(log, check, query)) {
           correctCount.increment();
         } else if (answer.isBudgetExhausted()) {
           undecidedCount.increment();
@@ -81,12 +82,14 @@ public final class AnswerChecker {
       }
     }
 
-    private boolean matchAnswer(RiskCheck check, RiskQuery query) {
+    private boolean matchAnswer(AnswerLog log, RiskCheck check, RiskQuery query) {
       return switch (query) {
         case RECENT_PAYMENTS -> oneHop.matchRecentPayments(answer, check.card());
-        case TRANSFER_TOTALS ->
-            oneHop.matchTransferTotals(answer, check.account(), check.windowStartMs());
-        case SHARED_DEVICES -> sharedDevices.matchAnswer(answer, check.account());
+        case TRANSFER_TOTALS -> oneHop.matchTransferTotals(answer, check);
+        case SHARED_DEVICES ->
+            model.keys.getVariant().isProduction()
+                ? riskyAccounts.matchAnswer(answer, check.account(), log.readAccounts(answer))
+                : sharedDevices.matchAnswer(answer, check.account());
         case TWO_HOP_TRANSFERS -> transfers.matchAnswer(answer, check.account());
         case TRANSFER_CYCLE -> cycles.matchAnswer(answer, check.account());
       };

@@ -1,6 +1,9 @@
 package io.raftgraph.bench.check;
 
+import io.raftgraph.bench.workload.Keys;
+import io.raftgraph.bench.workload.PropertyNames;
 import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GraphPath;
@@ -12,8 +15,13 @@ public final class AnswerDecoder {
   private final ElementDecoder elements = new ElementDecoder();
   private final WireReader reader = elements.reader;
   private final AnswerDigest digest = new AnswerDigest();
+  private final Keys keys;
   private boolean truncated;
   private long edgesExamined;
+
+  public AnswerDecoder(Keys keys) {
+    this.keys = keys;
+  }
 
   /** Returns a digest that is valid until the next call. */
   public AnswerDigest decodeAnswer(RiskQuery query, byte[] bytes, int offset, int length) {
@@ -24,7 +32,7 @@ public final class AnswerDecoder {
     if (query == RiskQuery.TRANSFER_CYCLE) {
       readSearch();
     } else {
-      readTraversal();
+      readTraversal(query == RiskQuery.SHARED_DEVICES && keys.getVariant().isProduction());
     }
     return digest.setTruncated(truncated);
   }
@@ -34,16 +42,31 @@ public final class AnswerDecoder {
     return edgesExamined;
   }
 
-  private void readTraversal() {
+  private void readTraversal(boolean hasRisks) {
     while (reader.hasRemaining()) {
       int tag = reader.readVarint32();
       switch (tag >>> 3) {
-        case TraverseResponse.VERTICES_FIELD_NUMBER -> digest.addVertex(elements.readVertex());
+        case TraverseResponse.VERTICES_FIELD_NUMBER -> readVertex(hasRisks);
         case TraverseResponse.EDGES_FIELD_NUMBER -> digest.addListElement(elements.readEdge());
         case TraverseResponse.AGGREGATES_FIELD_NUMBER -> readAggregates();
         default -> readSharedField(tag);
       }
     }
+  }
+
+  private void readVertex(boolean hasRisk) {
+    long vertexHash = elements.readVertex();
+    if (!hasRisk) {
+      digest.addVertex(vertexHash);
+      return;
+    }
+    boolean isValid =
+        vertexHash == Digests.hashVertex(VertexLabel.ACCOUNT, elements.vertexKey)
+            && elements.vertexPropertiesHash
+                == Digests.hashProperty(PropertyNames.RISK, elements.propertyValue);
+    digest.addAccount(
+        isValid ? keys.findVertexIndex(VertexLabel.ACCOUNT, elements.vertexKey) : -1,
+        elements.propertyValue);
   }
 
   private void readAggregates() {

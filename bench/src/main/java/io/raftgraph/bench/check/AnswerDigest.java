@@ -2,11 +2,13 @@ package io.raftgraph.bench.check;
 
 import io.raftgraph.bench.workload.RiskQuery;
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The 20 bytes that are kept of one traversal's answer: a hash of its content, and 128 bits of
  * evidence that guide the checker's search. For a vertex set the evidence is a Bloom filter, and
- * for a cycle it holds the hash of each edge. Reusable; not thread-safe.
+ * for a cycle it holds the hash of each edge. Accounts with their risks are kept exactly. Reusable;
+ * not thread-safe.
  */
 public final class AnswerDigest {
   static final int EVIDENCE_LENGTH = 4;
@@ -15,7 +17,11 @@ public final class AnswerDigest {
   int hash;
   final int[] evidence = new int[EVIDENCE_LENGTH];
 
+  /** Each is an account's index times {@link RiskQuery#RISK_LEVEL_COUNT}, plus its risk. */
+  final IntArrayList accounts = new IntArrayList();
+
   public AnswerDigest clear() {
+    accounts.clear();
     hash = 0;
     Arrays.fill(evidence, 0);
     return this;
@@ -30,6 +36,21 @@ public final class AnswerDigest {
   public void addVertex(long vertexHash) {
     hash += (int) vertexHash;
     evidence[(int) (vertexHash >>> 62)] |= getFilterBit(vertexHash);
+  }
+
+  /**
+   * Adds an account with its {@code risk}. A value out of range makes the checker reject the
+   * answer.
+   */
+  public void addAccount(int index, long risk) {
+    if (index < 0
+        || index >= Integer.MAX_VALUE / RiskQuery.RISK_LEVEL_COUNT
+        || risk < 0
+        || risk >= RiskQuery.RISK_LEVEL_COUNT) {
+      hash = -1;
+    } else {
+      accounts.addInt(index * RiskQuery.RISK_LEVEL_COUNT + (int) risk);
+    }
   }
 
   /** Adds the next edge of the cycle that a search found. */

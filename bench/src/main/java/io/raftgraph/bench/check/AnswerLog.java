@@ -4,8 +4,9 @@ import io.raftgraph.bench.workload.RiskCheck;
 import java.util.function.IntUnaryOperator;
 
 /**
- * The answers of one run's risk checks, in 100 bytes per check. Each row has one writing thread.
- * Times are positive ticks of the run's clock.
+ * The answers of one run's risk checks, in 100 bytes per check and about 3 per account that is
+ * returned with its risk. Each row has one writing thread. Times are positive ticks of the run's
+ * clock.
  */
 public final class AnswerLog {
   private static final int ANSWER_LENGTH = 2 + AnswerDigest.EVIDENCE_LENGTH;
@@ -17,6 +18,7 @@ public final class AnswerLog {
   private final int rowCount;
   private final IntUnaryOperator paymentOfRow;
   private final int[][] chunks;
+  private final IntSetLog accountSets = new IntSetLog();
 
   public AnswerLog(int rowCount, IntUnaryOperator paymentOfRow) {
     this.rowCount = rowCount;
@@ -34,6 +36,20 @@ public final class AnswerLog {
     chunk[offset] = receiveTick;
     chunk[offset + 1] = digest.hash;
     System.arraycopy(digest.evidence, 0, chunk, offset + 2, AnswerDigest.EVIDENCE_LENGTH);
+    if (!digest.accounts.isEmpty()) {
+      long address = accountSets.addSet(digest.accounts.toIntArray());
+      chunk[offset + 2] = (int) (address >>> Integer.SIZE);
+      chunk[offset + 3] = (int) address;
+    }
+  }
+
+  /**
+   * Returns the sorted {@link AnswerDigest#accounts} of {@code answer}, whose evidence is their
+   * address.
+   */
+  int[] readAccounts(RecordedAnswer answer) {
+    return accountSets.readSet(
+        ((long) answer.digest.evidence[0] << Integer.SIZE) + answer.digest.evidence[1]);
   }
 
   int getRowCount() {

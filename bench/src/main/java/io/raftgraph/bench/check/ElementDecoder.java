@@ -1,9 +1,10 @@
 package io.raftgraph.bench.check;
 
 import com.google.protobuf.CodedInputStream;
-import io.raftgraph.bench.workload.Keys;
+import io.raftgraph.bench.workload.KeyFormat;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 
@@ -15,6 +16,8 @@ final class ElementDecoder {
   long sourceHash;
   long targetHash;
   long propertyValue;
+  long vertexKey;
+  long vertexPropertiesHash;
 
   /** Reads the length of a nested message, and returns the position of its end. */
   int readMessageEnd() {
@@ -23,16 +26,18 @@ final class ElementDecoder {
 
   long readVertex() {
     int labelHash = 0;
-    long key = 0;
+    vertexKey = 0;
+    vertexPropertiesHash = Digests.ABSENT;
     for (int end = readMessageEnd(); reader.position() < end; ) {
       int tag = reader.readVarint32();
       switch (tag >>> 3) {
         case VertexId.LABEL_FIELD_NUMBER -> labelHash = readTextHash();
-        case VertexId.KEY_FIELD_NUMBER -> key = readKey();
+        case VertexId.KEY_FIELD_NUMBER -> vertexKey = readKey();
+        case Vertex.PROPERTIES_FIELD_NUMBER -> vertexPropertiesHash = readPropertyMap();
         default -> reader.skipField(tag);
       }
     }
-    return Digests.hashVertex(labelHash, key);
+    return Digests.hashVertex(labelHash, vertexKey);
   }
 
   long readEdge() {
@@ -98,6 +103,6 @@ final class ElementDecoder {
   long readKey() {
     int length = reader.readVarint32();
     int offset = reader.skip(length);
-    return length == Keys.LENGTH ? Keys.parseKey(reader.array(), offset) : 0;
+    return KeyFormat.parseKey(reader.array(), offset, length);
   }
 }

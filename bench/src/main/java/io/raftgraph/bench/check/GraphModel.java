@@ -19,6 +19,7 @@ final class GraphModel {
   final NeighborTable accountDevices;
   final NeighborTable deviceAccounts;
 
+  final VersionedRisks risks;
   final long firstWindowStartMs;
 
   /** By row: the hash of the answer, or 0 until needed. Racing threads store the same value. */
@@ -37,6 +38,7 @@ final class GraphModel {
     var transfers = startBuild.apply(EdgeLabel.TRANSFER, Direction.OUT);
     var devices = startBuild.apply(EdgeLabel.USED, Direction.OUT);
     var accounts = startBuild.apply(EdgeLabel.USED, Direction.IN);
+    risks = new VersionedRisks(workload, history);
     accountDevices =
         new NeighborTable(devices.join(), keys, VertexLabel.DEVICE, RiskQuery.DEVICE_LIMIT);
     deviceAccounts =

@@ -2,6 +2,7 @@ package io.raftgraph.bench.check;
 
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.Keys;
+import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
 import io.raftgraph.bench.workload.VertexLabel;
 
@@ -34,11 +35,19 @@ final class OneHopMatcher {
         });
   }
 
-  boolean matchTransferTotals(RecordedAnswer answer, int account, long fromMs) {
+  boolean matchTransferTotals(RecordedAnswer answer, RiskCheck check) {
     return answer.findVersion(
         model.accountTransfers,
-        account,
-        version -> getTotalsHash(account, version, fromMs) == answer.digest.hash);
+        check.account(),
+        version -> {
+          if (check.windowEndMs() == Long.MAX_VALUE) {
+            return getTotalsHash(check.account(), version, check.windowStartMs())
+                == answer.digest.hash;
+          }
+          model.accountTransfers.selectEdges(
+              check.account(), version, check.windowStartMs(), check.windowEndMs(), transfers);
+          return hashTotals() == answer.digest.hash;
+        });
   }
 
   /**

@@ -104,7 +104,11 @@ public final class WriteChecker {
 
   private void checkRiskUpdates() {
     long[] propertyHashes = new long[dataSet.getVertexCount(VertexLabel.ACCOUNT)];
-    Arrays.fill(propertyHashes, Digests.hashProperty(PropertyNames.RISK, 0));
+    Arrays.setAll(
+        propertyHashes,
+        account ->
+            Digests.hashProperty(
+                PropertyNames.RISK, keys.getInitialRisk(VertexLabel.ACCOUNT, account)));
     for (int payment : listPayments(PaymentWrite.RiskUpdate.class)) {
       PaymentWrite.RiskUpdate update = (PaymentWrite.RiskUpdate) workload.getWrite(payment);
       long vertexHash =

@@ -66,7 +66,13 @@ public final class BulkLoader {
     for (VertexLabel label : VertexLabel.values()) {
       loadItems(
           dataSet.getVertexCount(label),
-          (request, index) -> encoder.writeVertex(request, label, index, 0, Workload.NO_PAYMENT));
+          (request, index) ->
+              encoder.writeVertex(
+                  request,
+                  label,
+                  index,
+                  dataSet.getKeys().getInitialRisk(label, index),
+                  Workload.NO_PAYMENT));
     }
     for (EdgeLabel label : EdgeLabel.values()) {
       // Falling edge numbers write each vertex's edges oldest first, as they would have arrived.

@@ -24,7 +24,8 @@ import java.util.concurrent.ScheduledExecutorService;
 public final class RaftGraphTarget implements PaymentTarget {
   private final RaftGraphClient client;
   private final RequestEncoder encoder;
-  private final AnswerDecoder decoder = new AnswerDecoder();
+  private final AnswerDecoder decoder;
+  private final boolean setsRequestIds;
   private final WireWriter request = new WireWriter();
   private final Violations violations;
 
@@ -32,6 +33,8 @@ public final class RaftGraphTarget implements PaymentTarget {
     this.client = client;
     this.violations = violations;
     encoder = new RequestEncoder(keys);
+    decoder = new AnswerDecoder(keys);
+    setsRequestIds = keys.getVariant().isProduction();
   }
 
   @Override
@@ -41,9 +44,13 @@ public final class RaftGraphTarget implements PaymentTarget {
 
   @Override
   public void sendWrite(int payment, PaymentWrite write, Callback callback) {
+    long routingHash = encoder.writePayment(request.clear(), payment, write);
+    if (setsRequestIds) {
+      encoder.appendRequestId(request, payment);
+    }
     client.sendEncoded(
         CallType.WRITE,
-        encoder.writePayment(request.clear(), payment, write),
+        routingHash,
         request,
         new ResponseHandler() {
           @Override

@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.GeneratedEdge;
+import io.raftgraph.bench.workload.KeyFormat;
 import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.PropertyNames;
@@ -13,9 +14,11 @@ import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
 import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.bench.workload.Workload;
+import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
@@ -36,18 +39,26 @@ import java.util.function.LongSupplier;
  */
 public final class RequestEncoder {
   // Encoded messages concatenate, so the constant part of each request is encoded once.
-  private static final Map<RiskQuery, byte[]> QUERY_TEMPLATES = new EnumMap<>(RiskQuery.class);
-
-  static {
-    for (RiskQuery query : RiskQuery.values()) {
-      QUERY_TEMPLATES.put(query, createTemplate(query).build().toByteArray());
-    }
-  }
-
+  private final Map<RiskQuery, byte[]> queryTemplates = new EnumMap<>(RiskQuery.class);
+  private final byte[] totalsStepTemplate;
   private final Keys keys;
 
   public RequestEncoder(Keys keys) {
     this.keys = keys;
+    for (RiskQuery query : RiskQuery.values()) {
+      queryTemplates.put(query, createTemplate(query).build().toByteArray());
+    }
+    totalsStepTemplate = createTransferStep(RiskQuery.TOTALS_LIMIT).toByteArray();
+  }
+
+  /** Replaces the id that the client generates for a WriteRequest with the caller's own. */
+  public void appendRequestId(WireWriter request, int payment) {
+    writeKey(
+        request,
+        WriteRequest.REQUEST_ID_FIELD_NUMBER,
+        KeyFormat.PAYMENT_ID,
+        keys.getEdgeKey(payment));
+    request.writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 0);
   }
 
   /** Appends the mutation of {@code payment} to a WriteRequest. */
@@ -117,12 +128,14 @@ public final class RequestEncoder {
                 request, TraverseRequest.START_FIELD_NUMBER, VertexLabel.ACCOUNT, check.account());
     if (query == RiskQuery.TRANSFER_TOTALS) {
       int start = request.beginDelimitedField(TraverseRequest.STEPS_FIELD_NUMBER);
-      request.writeDelimitedTag(Step.LABELS_FIELD_NUMBER).writeString(EdgeLabel.TRANSFER.getText());
+      request.writeRaw(totalsStepTemplate);
       request.writeVarintField(Step.FROM_MS_FIELD_NUMBER, check.windowStartMs());
-      request.writeVarintField(Step.LIMIT_FIELD_NUMBER, RiskQuery.TOTALS_LIMIT);
+      if (check.windowEndMs() != Long.MAX_VALUE) {
+        request.writeVarintField(Step.TO_MS_FIELD_NUMBER, check.windowEndMs());
+      }
       request.endDelimited(start);
     }
-    request.writeRaw(requireNonNull(QUERY_TEMPLATES.get(query)));
+    request.writeRaw(requireNonNull(queryTemplates.get(query)));
     return routingHash;
   }
 
@@ -134,8 +147,36 @@ public final class RequestEncoder {
         .build();
   }
 
-  private static MessageLite.Builder createTemplate(RiskQuery query) {
-    Step transferStep = createStep(Direction.OUT, EdgeLabel.TRANSFER, RiskQuery.TRANSFER_LIMIT);
+  private static Filter createMinimumFilter(String property, long minimum) {
+    return Filter.newBuilder().setProperty(property).setGte(Elements.createValue(minimum)).build();
+  }
+
+  private Step createTransferStep(int limit) {
+    Step step = createStep(Direction.OUT, EdgeLabel.TRANSFER, limit);
+    return keys.getVariant().isProduction()
+        ? step.toBuilder()
+            .setEdgeFilter(createMinimumFilter(PropertyNames.AMOUNT, RiskQuery.MIN_AMOUNT))
+            .build()
+        : step;
+  }
+
+  private TraverseRequest.Builder createSharedDevicesTemplate() {
+    TraverseRequest.Builder request =
+        TraverseRequest.newBuilder()
+            .addSteps(createStep(Direction.OUT, EdgeLabel.USED, RiskQuery.DEVICE_LIMIT))
+            .addSteps(createStep(Direction.IN, EdgeLabel.USED, RiskQuery.DEVICE_ACCOUNT_LIMIT))
+            .setExcludeStart(true);
+    if (keys.getVariant().isProduction()) {
+      request
+          .addVertexProperties(PropertyNames.RISK)
+          .getStepsBuilder(1)
+          .setVertexFilter(createMinimumFilter(PropertyNames.RISK, RiskQuery.MIN_RISK));
+    }
+    return request;
+  }
+
+  private MessageLite.Builder createTemplate(RiskQuery query) {
+    Step transferStep = createTransferStep(RiskQuery.TRANSFER_LIMIT);
     return switch (query) {
       case RECENT_PAYMENTS ->
           TraverseRequest.newBuilder()
@@ -146,11 +187,7 @@ public final class RequestEncoder {
               .setResult(TraverseRequest.Result.AGGREGATES)
               .setAggregates(
                   AggregateRequest.newBuilder().setCountEdges(true).addSum(PropertyNames.AMOUNT));
-      case SHARED_DEVICES ->
-          TraverseRequest.newBuilder()
-              .addSteps(createStep(Direction.OUT, EdgeLabel.USED, RiskQuery.DEVICE_LIMIT))
-              .addSteps(createStep(Direction.IN, EdgeLabel.USED, RiskQuery.DEVICE_ACCOUNT_LIMIT))
-              .setExcludeStart(true);
+      case SHARED_DEVICES -> createSharedDevicesTemplate();
       case TWO_HOP_TRANSFERS ->
           TraverseRequest.newBuilder().addSteps(transferStep).addSteps(transferStep);
       case TRANSFER_CYCLE ->
@@ -195,22 +232,34 @@ public final class RequestEncoder {
     request.writeDelimitedTag(PutEdge.LABEL_FIELD_NUMBER).writeString(edge.label().getText());
     writeVertexId(
         request, PutEdge.TARGET_FIELD_NUMBER, edge.label().getTargetLabel(), edge.target());
-    writeKey(request, PutEdge.KEY_FIELD_NUMBER, keys.getEdgeKey(edge.id()));
+    writeKey(
+        request,
+        PutEdge.KEY_FIELD_NUMBER,
+        keys.getEdgeFormat(edge.label()),
+        keys.getEdgeKey(edge.id()));
     return routingHash;
   }
 
   private long writeVertexId(WireWriter request, int field, VertexLabel label, int index) {
     int start = request.beginDelimitedField(field);
     request.writeDelimitedTag(VertexId.LABEL_FIELD_NUMBER).writeString(label.getText());
-    writeKey(request, VertexId.KEY_FIELD_NUMBER, keys.getVertexKey(label, index));
+    writeKey(
+        request,
+        VertexId.KEY_FIELD_NUMBER,
+        keys.getVertexFormat(),
+        keys.getVertexKey(label, index));
     long routingHash = ShardRouting.hashVertex(request.array(), start, request.size() - start);
     request.endDelimited(start);
     return routingHash;
   }
 
-  private static void writeKey(WireWriter request, int field, long key) {
-    int offset = request.writeDelimitedTag(field).writeVarint(Keys.LENGTH).reserve(Keys.LENGTH);
-    Keys.writeKey(key, request.array(), offset);
+  private static void writeKey(WireWriter request, int field, KeyFormat format, long key) {
+    int offset =
+        request
+            .writeDelimitedTag(field)
+            .writeVarint(format.getLength())
+            .reserve(format.getLength());
+    format.writeKey(key, request.array(), offset);
   }
 
   private static void writeInteger(WireWriter request, int field, String name, long value) {

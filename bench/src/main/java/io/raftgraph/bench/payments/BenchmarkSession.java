@@ -14,6 +14,9 @@ import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CredentialServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +33,7 @@ public final class BenchmarkSession implements Closeable {
   private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_IN_FLIGHT_BYTES = 256L << 20;
   private static final int MAX_DEFAULT_THREADS = 7;
+  private static final int PRODUCTION_CLIENT_COUNT = 60;
 
   private final SessionOptions options;
   private final Consumer<String> progress;
@@ -40,13 +44,16 @@ public final class BenchmarkSession implements Closeable {
   private final Supplier<ClientBuilder> clientBuilders;
   private final Map<String, ClientGroup> clientGroups = new HashMap<>();
 
+  /** Replaces the root token of a secured cluster that the session has started. */
+  private @Nullable String applicationToken;
+
   /** Starts the cluster, unless it is external. {@code progress} receives lines for the user. */
   public BenchmarkSession(SessionOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
     this.options = options;
     this.progress = progress;
     progress.accept("Seed " + options.seed());
-    workload = new Workload(new DataSet(options.seed(), options.scale()));
+    workload = new Workload(new DataSet(options.seed(), options.scale(), options.variant()));
     switch (options.cluster()) {
       case SessionOptions.Launched cluster -> {
         cpuPlan = CpuPlan.create(cluster.nodeCount(), cluster.coresPerNode());
@@ -62,8 +69,14 @@ public final class BenchmarkSession implements Closeable {
                 .launcher()
                 .startCluster(
                     new ClusterShape(
-                        cluster.nodeCount(), cluster.shardCount(), cpuPlan.getNodeCpuLists()));
+                        cluster.nodeCount(),
+                        cluster.shardCount(),
+                        cpuPlan.getNodeCpuLists(),
+                        options.variant().isProduction()));
         clientBuilders = control::createClientBuilder;
+        if (options.variant().isProduction()) {
+          applicationToken = createApplicationToken();
+        }
       }
       case SessionOptions.External cluster -> {
         cpuPlan = CpuPlan.create(1, 0);
@@ -85,7 +98,7 @@ public final class BenchmarkSession implements Closeable {
 
   public BulkLoader createLoader() {
     return new BulkLoader(
-        getClients("loader", 1, 1, LOAD_TIMEOUT).getFirst(),
+        getClients("loader", 1, 1, LOAD_TIMEOUT, null).getFirst(),
         options.generator(),
         getRequestThreadCount());
   }
@@ -97,13 +110,19 @@ public final class BenchmarkSession implements Closeable {
 
   /** Returns a client for status and other requests outside the measured load. */
   public RaftGraphClient getAdminClient() {
-    return getClients("admin", 1, 1, LatencySeries.FAILURE_LATENCY).getFirst();
+    return getClients("admin", 1, 1, LatencySeries.FAILURE_LATENCY, null).getFirst();
   }
 
-  /** Returns one client per request thread. */
+  /** Returns this generator's share of the scoring clients: at least one per request thread. */
   public List<RaftGraphClient> getRequestClients() {
+    int clientCount =
+        options.variant().isProduction() ? options.generator().getSize(PRODUCTION_CLIENT_COUNT) : 0;
     return getClients(
-        "request", getRequestThreadCount(), getRequestThreadCount(), LatencySeries.FAILURE_LATENCY);
+        "request",
+        Math.max(clientCount, getRequestThreadCount()),
+        getRequestThreadCount(),
+        LatencySeries.FAILURE_LATENCY,
+        applicationToken);
   }
 
   public ClusterControl getControl() {
@@ -153,23 +172,36 @@ public final class BenchmarkSession implements Closeable {
         "consumer",
         setCount * options.consumersPerSet(),
         Math.max(1, getThreadCount() - getRequestThreadCount()),
-        LatencySeries.FAILURE_LATENCY);
+        LatencySeries.FAILURE_LATENCY,
+        applicationToken);
   }
 
   private List<RaftGraphClient> getClients(
-      String purpose, int clientCount, int threadCount, Duration timeout) {
+      String purpose, int clientCount, int threadCount, Duration timeout, @Nullable String token) {
     return clientGroups
         .computeIfAbsent(
             purpose,
             _ ->
                 new ClientGroup(
-                    clientBuilders
-                        .get()
+                    (token == null ? clientBuilders.get() : clientBuilders.get().setToken(token))
                         .setTimeout(timeout)
                         .setMaxInFlightBytes(MAX_IN_FLIGHT_BYTES),
                     clientCount,
                     threadCount))
         .getClients();
+  }
+
+  private String createApplicationToken() {
+    return getAdminClient()
+        .call(
+            CredentialServiceGrpc.getCreateCredentialMethod(),
+            CreateCredentialRequest.newBuilder()
+                .setName("payments")
+                .addRoles(AccessRole.ROLE_READ)
+                .addRoles(AccessRole.ROLE_WRITE)
+                .addRoles(AccessRole.ROLE_STREAM)
+                .build())
+        .getToken();
   }
 
   private int getRequestThreadCount() {

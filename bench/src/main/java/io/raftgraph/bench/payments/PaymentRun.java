@@ -41,6 +41,9 @@ public final class PaymentRun {
   /** Per payment per second: twice what is allocated between two collections. */
   private static final long HEAP_BYTES_PER_RATE = 40 << 10;
 
+  /** An estimate of the space for the accounts that one production check returns. */
+  private static final long ACCOUNT_BYTES_PER_PAYMENT = 60;
+
   private static final int FILLER_BYTES = 250 << 10;
 
   /** The measurements of a finished run. */
@@ -75,7 +78,12 @@ public final class PaymentRun {
             session.getOptions().generator(),
             MAX_CLOCK_SKEW,
             session.getHistory());
-    growHeap(schedule.getRate());
+    growHeap(
+        schedule.getRate() * HEAP_BYTES_PER_RATE
+            + (session.getOptions().variant().isProduction()
+                ? session.getOptions().generator().getSize(schedule.getOperationCount())
+                    * ACCOUNT_BYTES_PER_PAYMENT
+                : 0));
     consumers = new ConsumerFleet(session, schedule, load, violations);
     List<RaftGraphTarget> targets =
         session.getRequestClients().stream()
@@ -101,12 +109,11 @@ public final class PaymentRun {
    * Commits the heap that the run's garbage needs. Page faults would otherwise stall the threads
    * that measure latency.
    */
-  private static void growHeap(int rate) {
+  private static void growHeap(long byteCount) {
     Runtime runtime = Runtime.getRuntime();
     runtime.gc();
     long availableBytes = runtime.maxMemory() - runtime.totalMemory() + runtime.freeMemory();
-    byte[][] fillers =
-        new byte[(int) (Math.min(rate * HEAP_BYTES_PER_RATE, availableBytes / 2) / FILLER_BYTES)][];
+    byte[][] fillers = new byte[(int) (Math.min(byteCount, availableBytes / 2) / FILLER_BYTES)][];
     Arrays.parallelSetAll(fillers, _ -> new byte[FILLER_BYTES]);
     Arrays.fill(fillers, null);
 

@@ -5,6 +5,7 @@ import io.raftgraph.bench.cluster.NodeCounters;
 import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.load.PaymentLoad;
 import io.raftgraph.bench.load.Schedule;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,7 @@ public record PaymentsReport(
   public record Setup(
       long seed,
       double scale,
+      Variant variant,
       int nodeCount,
       int coresPerNode,
       int generatorCores,
@@ -120,6 +122,7 @@ public record PaymentsReport(
         new Setup(
             session.getOptions().seed(),
             session.getOptions().scale(),
+            session.getOptions().variant(),
             session.getAdminClient().getTopology().getNodes().size(),
             session.getCpuPlan().getCoresPerNode(),
             session.getCpuPlan().getGeneratorCoreCount(),

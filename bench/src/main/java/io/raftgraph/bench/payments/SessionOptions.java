@@ -2,6 +2,7 @@ package io.raftgraph.bench.payments;
 
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.load.Partition;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.client.ClientBuilder;
 import java.util.function.Supplier;
 
@@ -16,6 +17,7 @@ public record SessionOptions(
     Cluster cluster,
     long seed,
     double scale,
+    Variant variant,
     Partition generator,
     int threadCount,
     int consumerSetCount,

@@ -27,6 +27,12 @@ final class UnrecordedWrites {
   private UnrecordedWrites() {}
 
   static void requireNone(BenchmarkSession session) throws IOException {
+    if (!session
+        .getAdminClient()
+        .get(createVertexId(session.getWorkload().getDataSet().getKeys(), VertexLabel.ACCOUNT, 0))
+        .getFound()) {
+      throw new IOException("the cluster does not hold the data set of this --seed and --variant");
+    }
     WriteHistory history = session.getHistory();
     if (history.getEndPayment() > 0) {
       long changeCount =
@@ -61,12 +67,11 @@ final class UnrecordedWrites {
                 .setSource(createVertexId(keys, edge.label().getSourceLabel(), edge.source()))
                 .setLabel(edge.label().getText())
                 .setTarget(createVertexId(keys, edge.label().getTargetLabel(), edge.target()))
-                .setKey(Keys.formatKey(keys.getEdgeKey(edge.id()))))
+                .setKey(keys.formatEdgeKey(edge)))
         .build();
   }
 
   private static VertexId createVertexId(Keys keys, VertexLabel label, int index) {
-    return Elements.createVertexId(
-        label.getText(), Keys.formatKey(keys.getVertexKey(label, index)));
+    return Elements.createVertexId(label.getText(), keys.formatVertexKey(label, index));
   }
 }

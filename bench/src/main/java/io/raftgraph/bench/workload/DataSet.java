@@ -25,15 +25,19 @@ public final class DataSet {
   private final SeededHash targets;
   private final SeededHash timestamps;
 
-  /** Scale 1 has 40 million vertices and 600 million edges. */
   public DataSet(long seed, double scale) {
+    this(seed, scale, Variant.STANDARD);
+  }
+
+  /** Scale 1 has 40 million vertices and 600 million edges. */
+  public DataSet(long seed, double scale, Variant variant) {
     if (!(scale >= MIN_SCALE && scale <= MAX_SCALE)) {
       throw new IllegalArgumentException(
           "scale must be between %.5f and %.0f, but is %s".formatted(MIN_SCALE, MAX_SCALE, scale));
     }
     this.seed = seed;
     this.scale = scale;
-    keys = new Keys(seed);
+    keys = new Keys(seed, variant);
     targets = new SeededHash(seed, "data set target");
     timestamps = new SeededHash(seed, "data set timestamp");
     for (VertexLabel label : VertexLabel.values()) {
@@ -50,6 +54,10 @@ public final class DataSet {
 
   public double getScale() {
     return scale;
+  }
+
+  public Variant getVariant() {
+    return keys.getVariant();
   }
 
   public Keys getKeys() {

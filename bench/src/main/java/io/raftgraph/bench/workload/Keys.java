@@ -9,8 +9,8 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * Derives keys and payment properties from ids. A key is a 64-bit value written as 16 hexadecimal
- * digits, so keys sort as their unsigned values do.
+ * Derives keys and payment properties from ids. A key is a 64-bit value written in a {@link
+ * KeyFormat}; the static methods use the hexadecimal one.
  */
 public final class Keys {
   public static final int LENGTH = 16;
@@ -25,9 +25,47 @@ public final class Keys {
   private final SeededHash vertexKeys;
   private final SeededHash edgeKeys;
 
-  Keys(long seed) {
+  private final Variant variant;
+
+  Keys(long seed, Variant variant) {
+    this.variant = variant;
     vertexKeys = new SeededHash(seed, "vertex key");
     edgeKeys = new SeededHash(seed, "edge key");
+  }
+
+  public Variant getVariant() {
+    return variant;
+  }
+
+  public KeyFormat getVertexFormat() {
+    return variant.isProduction() ? KeyFormat.UUID : KeyFormat.HEXADECIMAL;
+  }
+
+  public KeyFormat getEdgeFormat(EdgeLabel label) {
+    return variant.isProduction() && label.isPayment()
+        ? KeyFormat.PAYMENT_ID
+        : KeyFormat.HEXADECIMAL;
+  }
+
+  public String formatVertexKey(VertexLabel label, int index) {
+    return getVertexFormat().formatKey(getVertexKey(label, index));
+  }
+
+  public String formatEdgeKey(GeneratedEdge edge) {
+    return getEdgeFormat(edge.label()).formatKey(getEdgeKey(edge.id()));
+  }
+
+  /** Inverts {@link #getVertexKey}. Returns -1 if no index with {@code label} gives {@code key}. */
+  public int findVertexIndex(VertexLabel label, long key) {
+    long index = vertexKeys.getIndex(key) - ((long) label.ordinal() << 32);
+    return index >= 0 && index <= Integer.MAX_VALUE ? (int) index : -1;
+  }
+
+  /** Returns the {@code risk} of a vertex in the data set. */
+  public int getInitialRisk(VertexLabel label, int index) {
+    return variant.isProduction()
+        ? Math.floorMod(getVertexKey(label, index), RiskQuery.RISK_LEVEL_COUNT)
+        : 0;
   }
 
   public long getVertexKey(VertexLabel label, int index) {
@@ -68,11 +106,11 @@ public final class Keys {
 
   /** Parses the digits at {@code offset} of {@code source}. */
   public static long parseKey(byte[] source, int offset) {
-    return (parseEightDigits(source, offset) << 32) | parseEightDigits(source, offset + Long.BYTES);
+    return (parseEightDigits((long) BIG_ENDIAN_LONG.get(source, offset)) << 32)
+        | parseEightDigits((long) BIG_ENDIAN_LONG.get(source, offset + Long.BYTES));
   }
 
-  private static long parseEightDigits(byte[] source, int offset) {
-    long digits = (long) BIG_ENDIAN_LONG.get(source, offset);
+  static long parseEightDigits(long digits) {
     // Converts all bytes at once: a letter has bit 6 set, and its low four bits are 9 too small.
     long value = (digits & 0x0f0f0f0f0f0f0f0fL) + 9 * ((digits >>> 6) & 0x0101010101010101L);
     value = (value | (value >>> 4)) & 0x00ff00ff00ff00ffL;

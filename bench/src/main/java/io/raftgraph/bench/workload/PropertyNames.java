@@ -9,7 +9,7 @@ public final class PropertyNames {
   /** Of a {@code used} edge; 1 in the data set. */
   public static final String COUNT = "count";
 
-  /** Of a vertex; 0 in the data set. */
+  /** Of a vertex; see {@link Keys#getInitialRisk}. */
   public static final String RISK = "risk";
 
   /** The payment that last updated a vertex or a {@code used} edge; absent in the data set. */

@@ -4,8 +4,10 @@ package io.raftgraph.bench.workload;
  * The parameters of one payment's four traversals.
  *
  * @param windowStartMs the start of the 24-hour window of {@link RiskQuery#TRANSFER_TOTALS}
+ * @param windowEndMs its exclusive end, or {@link Long#MAX_VALUE} if it has none
  */
-public record RiskCheck(int card, int account, long windowStartMs, boolean searchesCycle) {
+public record RiskCheck(
+    int card, int account, long windowStartMs, long windowEndMs, boolean searchesCycle) {
   public static final int QUERY_COUNT = 4;
 
   public RiskQuery getQuery(int queryIndex) {

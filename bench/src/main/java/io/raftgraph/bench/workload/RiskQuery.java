@@ -19,4 +19,19 @@ public enum RiskQuery {
   public static final int DEVICE_ACCOUNT_LIMIT = 20;
   public static final int TRANSFER_LIMIT = 10;
   public static final int MAX_CYCLE_HOPS = 3;
+
+  /**
+   * In {@link Variant#PRODUCTION}, the least amount of a transfer that the checks read. Half have
+   * it.
+   */
+  public static final int MIN_AMOUNT = 50_001;
+
+  /** In {@link Variant#PRODUCTION}, risks are below this number. */
+  public static final int RISK_LEVEL_COUNT = 10;
+
+  /**
+   * In {@link Variant#PRODUCTION}, the least risk of an account that {@link #SHARED_DEVICES}
+   * returns.
+   */
+  public static final int MIN_RISK = 5;
 }

@@ -35,7 +35,20 @@ public final class Workload {
   private static final int HOT_RANK_COUNT = 1024;
   private static final int HOT_RANK_SHIFT = 37;
 
+  private static final long MAX_WINDOW_EXTENSION_MS = Duration.ofMinutes(1).toMillis();
+
+  /** These blocks have 100 transfers. The first has one hop of each of three rings. */
+  private static final int BLOCKS_PER_RING = 5;
+
+  /** The distance between two hops of a ring. */
+  private static final int RING_LAG_BLOCKS = 10 * BLOCKS_PER_RING;
+
+  private static final int RING_OPENING_SLOT = FIRST_TRANSFER_SLOT + 1;
+  private static final int RING_MIDDLE_SLOT = FIRST_TRANSFER_SLOT + 2;
+  private static final int RING_CLOSING_SLOT = FIRST_TRANSFER_SLOT + 3;
+
   private final DataSet dataSet;
+  private final boolean isProduction;
   private final int paymentsPerEpoch;
   private final int paidEdgeCount;
   private final long inverseDeletionStride;
@@ -45,9 +58,12 @@ public final class Workload {
   private final SeededHash targets;
   private final SeededHash lateness;
   private final SeededHash cycleSearches;
+  private final SeededHash hotVertices;
+  private final SeededHash windowExtensions;
 
   public Workload(DataSet dataSet) {
     this.dataSet = dataSet;
+    isProduction = dataSet.getVariant().isProduction();
     paymentsPerEpoch = (int) (10e6 * dataSet.getScale());
     paidEdgeCount = dataSet.getEdgeCount(EdgeLabel.PAID);
     inverseDeletionStride =
@@ -61,6 +77,8 @@ public final class Workload {
     targets = new SeededHash(seed, "target");
     lateness = new SeededHash(seed, "lateness");
     cycleSearches = new SeededHash(seed, "cycle search");
+    hotVertices = new SeededHash(seed, "hot vertex");
+    windowExtensions = new SeededHash(seed, "window extension");
   }
 
   public DataSet getDataSet() {
@@ -69,7 +87,7 @@ public final class Workload {
 
   public PaymentWrite getWrite(int payment) {
     int block = payment / BLOCK_SIZE;
-    int slot = (payment % BLOCK_SIZE * SLOT_STRIDE + getSlotOffset(block)) % BLOCK_SIZE;
+    int slot = getSlot(payment);
     if (slot < FIRST_TRANSFER_SLOT) {
       return new PaymentWrite.NewEdge(createEdge(EdgeLabel.PAID, getCard(payment), payment));
     }
@@ -81,17 +99,23 @@ public final class Workload {
     }
     if (slot < FIRST_PAID_DELETION_SLOT) {
       return new PaymentWrite.RiskUpdate(
-          getAccount(payment), (int) targets.getBounded(payment, 100));
+          getAccount(payment),
+          (int) targets.getBounded(payment, isProduction ? RiskQuery.RISK_LEVEL_COUNT : 100));
     }
     return new PaymentWrite.EdgeDeletion(getDeletedEdge(payment, block, slot));
   }
 
   /** The check reads the card and the account that the payment's write names. */
   public RiskCheck getRiskCheck(int payment) {
+    long endMs = isProduction ? getTimestampMs(payment) + 1 : Long.MAX_VALUE;
     return new RiskCheck(
         getCard(payment),
         getAccount(payment),
-        getClockMs(payment) - WINDOW_MS,
+        (isProduction
+                ? endMs - windowExtensions.getBounded(payment, MAX_WINDOW_EXTENSION_MS)
+                : getClockMs(payment))
+            - WINDOW_MS,
+        endMs,
         cycleSearches.getBounded(payment, 5) == 0);
   }
 
@@ -132,7 +156,10 @@ public final class Workload {
   }
 
   private GeneratedEdge createEdge(EdgeLabel label, int source, int payment) {
-    int target = drawVertex(label.getTargetLabel(), targets, payment);
+    int target =
+        findPreviousRingHop(payment) != NO_PAYMENT && getSlot(payment) == RING_CLOSING_SLOT
+            ? getAccount(getPayment(payment / BLOCK_SIZE - 2 * RING_LAG_BLOCKS, RING_OPENING_SLOT))
+            : drawVertex(label.getTargetLabel(), targets, payment);
     return new GeneratedEdge(label, source, target, payment, getTimestampMs(payment));
   }
 
@@ -141,14 +168,43 @@ public final class Workload {
   }
 
   private int getAccount(int payment) {
-    return drawVertex(VertexLabel.ACCOUNT, accounts, payment);
+    int previousHop = findPreviousRingHop(payment);
+    return previousHop == NO_PAYMENT
+        ? drawVertex(VertexLabel.ACCOUNT, accounts, payment)
+        : drawVertex(VertexLabel.ACCOUNT, targets, previousHop);
   }
 
-  /** Traffic follows degree, except that the hottest ranks rotate with each epoch. */
+  /** Returns the transfer that {@code payment} passes on in a ring, or {@link #NO_PAYMENT}. */
+  private int findPreviousRingHop(int payment) {
+    int block = payment / BLOCK_SIZE;
+    if (!isProduction || block % BLOCKS_PER_RING != 0) {
+      return NO_PAYMENT;
+    }
+    int slot = getSlot(payment);
+    int openingBlock = block - (slot - RING_OPENING_SLOT) * RING_LAG_BLOCKS;
+    boolean hasThreeHops = openingBlock / BLOCKS_PER_RING % 2 == 1;
+    if (openingBlock < 0
+        || !(slot == RING_CLOSING_SLOT || (slot == RING_MIDDLE_SLOT && hasThreeHops))) {
+      return NO_PAYMENT;
+    }
+    return slot == RING_CLOSING_SLOT && hasThreeHops
+        ? getPayment(block - RING_LAG_BLOCKS, RING_MIDDLE_SLOT)
+        : getPayment(openingBlock, RING_OPENING_SLOT);
+  }
+
+  /**
+   * Traffic follows degree, except that the hottest ranks move with each epoch: among themselves,
+   * or in {@link Variant#PRODUCTION} over all vertices.
+   */
   private int drawVertex(VertexLabel label, SeededHash hash, int payment) {
     int rank = dataSet.getRank(label, hash.getDouble(payment));
     int hotRankCount = Math.min(HOT_RANK_COUNT, dataSet.getVertexCount(label));
     int epoch = payment / paymentsPerEpoch;
+    if (isProduction && rank < hotRankCount) {
+      return (int)
+          hotVertices.getBounded(
+              (long) epoch * HOT_RANK_COUNT + rank, dataSet.getVertexCount(label));
+    }
     return rank < hotRankCount ? (rank + epoch * HOT_RANK_SHIFT) % hotRankCount : rank;
   }
 
@@ -159,6 +215,10 @@ public final class Workload {
 
   private static long getClockMs(int payment) {
     return DataSet.END_TIME_MS + payment / PAYMENTS_PER_MS;
+  }
+
+  private int getSlot(int payment) {
+    return (payment % BLOCK_SIZE * SLOT_STRIDE + getSlotOffset(payment / BLOCK_SIZE)) % BLOCK_SIZE;
   }
 
   private int getSlotOffset(int block) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import java.util.Optional;
@@ -20,7 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AnswerCheckerTest {
   private static final int PAYMENT_COUNT = 500;
 
-  private final SimulatedRun run = new SimulatedRun();
+  private final SimulatedRun run = new SimulatedRun(getVariant());
+
+  Variant getVariant() {
+    return Variant.STANDARD;
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 100, 3000})
@@ -120,7 +125,7 @@ class AnswerCheckerTest {
             answer -> answer.setOutcome(FindPathsResponse.Outcome.FOUND)));
   }
 
-  private static Named<BiFunction<RiskQuery, Message, Message>> alterTraversal(
+  static Named<BiFunction<RiskQuery, Message, Message>> alterTraversal(
       String name,
       Predicate<TraverseResponse.Builder> condition,
       Consumer<TraverseResponse.Builder> alteration) {

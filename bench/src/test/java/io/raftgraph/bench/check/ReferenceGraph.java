@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DeleteEdge;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GraphPath;
@@ -17,6 +18,7 @@ import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -101,11 +103,20 @@ final class ReferenceGraph {
           frontier.stream()
               .filter(vertex -> !(request.getExcludeStart() && vertex.equals(request.getStart(0))))
               .forEach(
-                  vertex ->
-                      response
-                          .addVerticesBuilder()
-                          .setLabel(vertex.getLabel())
-                          .setKey(vertex.getKey()));
+                  vertex -> {
+                    Vertex.Builder result =
+                        response
+                            .addVerticesBuilder()
+                            .setLabel(vertex.getLabel())
+                            .setKey(vertex.getKey());
+                    for (String name : request.getVertexPropertiesList()) {
+                      result
+                          .getPropertiesBuilder()
+                          .addProperties(
+                              Elements.createProperty(
+                                  name, Elements.toMap(vertices.get(vertex)).get(name)));
+                    }
+                  });
     }
     return response.build();
   }
@@ -139,6 +150,11 @@ final class ReferenceGraph {
     List<Edge> matches =
         getList(vertex, step.getDirection(), step.getLabels(0)).values().stream()
             .filter(edge -> edge.getTimestampMs() >= fromMs)
+            .filter(edge -> !step.hasToMs() || edge.getTimestampMs() < step.getToMs())
+            .filter(edge -> matchesFilter(step.getEdgeFilter(), edge.getPropertiesList()))
+            .filter(
+                edge ->
+                    matchesFilter(step.getVertexFilter(), vertices.get(getNeighbor(edge, step))))
             .sorted(
                 Comparator.comparingLong(Edge::getTimestampMs)
                     .reversed()
@@ -147,6 +163,12 @@ final class ReferenceGraph {
             .toList();
     truncated |= matches.size() > step.getLimit();
     return matches.subList(0, Math.min(matches.size(), step.getLimit()));
+  }
+
+  private static boolean matchesFilter(Filter filter, List<Property> properties) {
+    return !filter.hasGte()
+        || (Long) Elements.toMap(properties).get(filter.getProperty())
+            >= filter.getGte().getIntegerValue();
   }
 
   private static VertexId getNeighbor(Edge edge, Step step) {

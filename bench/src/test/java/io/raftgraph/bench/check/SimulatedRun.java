@@ -6,6 +6,7 @@ import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.RiskCheck;
 import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.VertexLabel;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.protocol.v1.Change;
@@ -34,7 +35,7 @@ final class SimulatedRun {
   private record Event(int tick, Runnable action) {}
 
   final Violations violations = new Violations();
-  final Workload workload = new Workload(new DataSet(42, 0.00001));
+  final Workload workload;
   int maxDelayTicks = 1;
   int stepBudget = AnswerChecker.DEFAULT_STEP_BUDGET;
 
@@ -48,9 +49,14 @@ final class SimulatedRun {
 
   private final Random random = new Random(7);
   private final ReferenceGraph graph = new ReferenceGraph();
-  private final RequestEncoder encoder = new RequestEncoder(workload.getDataSet().getKeys());
+  private final RequestEncoder encoder;
   private final WriteHistory history = new WriteHistory();
   private final List<Event> events = new ArrayList<>();
+
+  SimulatedRun(Variant variant) {
+    workload = new Workload(new DataSet(42, 0.00001, variant));
+    encoder = new RequestEncoder(workload.getDataSet().getKeys());
+  }
 
   AnswerChecker.Result runAndCheck(int paymentCount) {
     loadDataSet();
@@ -78,7 +84,11 @@ final class SimulatedRun {
                 applyWrite(
                     request ->
                         encoder.writeVertex(
-                            request, VertexLabel.ACCOUNT, index, 0, Workload.NO_PAYMENT)));
+                            request,
+                            VertexLabel.ACCOUNT,
+                            index,
+                            dataSet.getKeys().getInitialRisk(VertexLabel.ACCOUNT, index),
+                            Workload.NO_PAYMENT)));
     for (EdgeLabel label : EdgeLabel.values()) {
       IntStream.range(0, dataSet.getEdgeCount(label))
           .forEach(
@@ -118,7 +128,8 @@ final class SimulatedRun {
             () -> {
               byte[] answer = executeQuery(check, query).toByteArray();
               AnswerDigest digest =
-                  new AnswerDecoder().decodeAnswer(query, answer, 0, answer.length);
+                  new AnswerDecoder(workload.getDataSet().getKeys())
+                      .decodeAnswer(query, answer, 0, answer.length);
               answers.recordAnswer(
                   payment,
                   queryIndex,

@@ -2,6 +2,7 @@ package io.raftgraph.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.PropertyMap;
@@ -11,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WriteCheckerTest {
-  private final SimulatedRun run = new SimulatedRun();
+  private final SimulatedRun run = new SimulatedRun(Variant.STANDARD);
 
   @Test
   void reportsAnAcknowledgedWriteThatIsNotInTheStream() {

@@ -1,13 +1,19 @@
 package io.raftgraph.bench.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WorkloadTest {
@@ -92,6 +98,57 @@ class WorkloadTest {
         .isEqualTo(workload.getWrite(12_345));
     assertThat(new Workload(new DataSet(4, 0.005)).getWrite(12_345))
         .isNotEqualTo(workload.getWrite(12_345));
+  }
+
+  @Test
+  void productionKeysHaveTheirSyntaxAndSortAsTheirValues() {
+    Keys keys = new DataSet(3, 0.0001, Variant.PRODUCTION).getKeys();
+    assertThat(UUID.fromString(keys.formatVertexKey(VertexLabel.CARD, 7)))
+        .matches(key -> key.version() == 4 && key.variant() == 2);
+    assertThat(keys.getEdgeFormat(EdgeLabel.PAID).formatKey(-1)).matches("pi_[0-9A-Za-z]{24}");
+    List<Long> values = new Random(1).longs(1000).boxed().sorted(Long::compareUnsigned).toList();
+    for (KeyFormat format : KeyFormat.values()) {
+      assertThat(
+              values.stream()
+                  .map(format::formatKey)
+                  .sorted()
+                  .map(text -> KeyFormat.parseKey(text.getBytes(UTF_8), 0, text.length()))
+                  .toList())
+          .isEqualTo(values);
+    }
+  }
+
+  @Test
+  void onePercentOfProductionTransfersCloseARing() {
+    Workload production = new Workload(new DataSet(3, 0.05, Variant.PRODUCTION));
+    // Only every fifth block has ring hops, which keeps accidental rings rare in this sample.
+    List<GeneratedEdge> transfers =
+        IntStream.range(0, 60_000)
+            .filter(payment -> payment % 500 < 100)
+            .mapToObj(production::getWrite)
+            .filter(PaymentWrite.NewEdge.class::isInstance)
+            .map(write -> ((PaymentWrite.NewEdge) write).edge())
+            .filter(edge -> edge.label() == EdgeLabel.TRANSFER)
+            .toList();
+    Map<Integer, List<GeneratedEdge>> bySource =
+        transfers.stream().collect(Collectors.groupingBy(GeneratedEdge::source));
+    Function<GeneratedEdge, Stream<GeneratedEdge>> getNextHops =
+        edge ->
+            bySource.getOrDefault(edge.target(), List.of()).stream()
+                .filter(next -> next.id() > edge.id());
+
+    long closingCount =
+        transfers.stream()
+            .flatMap(
+                first ->
+                    Stream.concat(
+                            getNextHops.apply(first), getNextHops.apply(first).flatMap(getNextHops))
+                        .filter(last -> last.target() == first.source()))
+            .distinct()
+            .count();
+
+    // The payments from 10,000 on, when the first ring closes, have 10,000 transfers.
+    assertThat(closingCount).isBetween(100L, 110L);
   }
 
   private int findHottestCard(int firstPayment) {

@@ -5,7 +5,9 @@ import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.cli.ClientCredentials;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.NodeProgram;
 import io.raftgraph.cli.cluster.PortRange;
+import io.raftgraph.cli.security.LoopbackSecurity;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +43,12 @@ public final class LauncherOptions implements ClusterControl.Launcher {
       description = "A JVM option for the nodes. Repeatable.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--server-home",
+      paramLabel = "DIR",
+      description = "An unpacked release or built checkout that the nodes run. Default: this one.")
+  @Nullable Path serverHome;
+
   @Override
   public ClusterControl startCluster(ClusterShape shape) throws IOException {
     return startCluster(shape, ClientCredentials.NONE);
@@ -66,7 +74,13 @@ public final class LauncherOptions implements ClusterControl.Launcher {
                 settings.containsKey(ServerSettings.TLS_CERTIFICATE.key())
                     ? credentials
                     : ClientCredentials.NONE)
+            .setProgram(new NodeProgram(serverHome, shape.isSecured(), List.of()))
             .addJvmOptions(jvmOptions);
+    if (shape.isSecured()) {
+      LoopbackSecurity security = LoopbackSecurity.create(clusterDirectory);
+      security.settings().forEach(options::putSetting);
+      options.setCredentials(security.credentials());
+    }
     settings.forEach(options::putSetting);
     for (int i = 0; i < shape.cpuLists().size(); i++) {
       options.setCpuList(i + 1, shape.cpuLists().get(i));

@@ -4,6 +4,7 @@ import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.cli.CredentialOptions;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.server.config.HostPort;
@@ -63,8 +64,9 @@ public final class ProfileOptions {
 
   @Option(
       names = "--variant",
-      paramLabel = "full-fanout",
-      description = "Every consumer follows all shards.")
+      paramLabel = "production|full-fanout",
+      description =
+          "production: UUIDs, filters, request ids, TLS and 60 clients. full-fanout: every consumer follows all shards.")
   @Nullable String variant;
 
   @Option(
@@ -104,8 +106,11 @@ public final class ProfileOptions {
     output.requireUsage(
         generatorCount == 1 || (usesExternalCluster() && seed != null),
         "--generators requires --address and --seed");
+    boolean isFullFanout = "full-fanout".equals(variant);
+    boolean isProduction = "production".equals(variant);
     output.requireUsage(
-        variant == null || variant.equals("full-fanout"), "--variant must be full-fanout");
+        variant == null || isFullFanout || isProduction,
+        "--variant must be production or full-fanout");
     output.requireUsage(consumerCount >= 1, "--consumers must be at least 1");
     output.requireUsage(
         generatorIndex >= 0 && generatorIndex < generatorCount,
@@ -114,11 +119,12 @@ public final class ProfileOptions {
     output.requireUsage(
         dataScale >= DataSet.MIN_SCALE && dataScale <= DataSet.MAX_SCALE,
         "--scale must be from %.5f to %.0f".formatted(DataSet.MIN_SCALE, DataSet.MAX_SCALE));
-    int setCount = variant != null ? consumerCount : Math.min(CONSUMER_SET_COUNT, consumerCount);
+    int setCount = isFullFanout ? consumerCount : Math.min(CONSUMER_SET_COUNT, consumerCount);
     return new SessionOptions(
         createCluster(output),
         seed != null ? seed : ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE),
         dataScale,
+        isProduction ? Variant.PRODUCTION : Variant.STANDARD,
         new Partition(generatorIndex, generatorCount),
         threadCount,
         setCount,

@@ -61,6 +61,7 @@ final class ReconnectCommand implements Callable<Integer> {
             options.cluster(),
             options.seed(),
             options.scale(),
+            options.variant(),
             options.generator(),
             options.threadCount(),
             1,

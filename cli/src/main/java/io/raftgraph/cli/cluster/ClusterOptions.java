@@ -18,6 +18,7 @@ public final class ClusterOptions {
   OptionalInt replicaCount = OptionalInt.empty();
   int basePort = 7400;
   boolean isDetached;
+  NodeProgram program = NodeProgram.DEFAULT;
   ClientCredentials credentials = ClientCredentials.NONE;
   final List<String> jvmOptions = new ArrayList<>();
   final Map<Integer, String> cpuListByNode = new HashMap<>();
@@ -70,6 +71,11 @@ public final class ClusterOptions {
   /** Sets how the launcher connects if the settings enable TLS or authentication. */
   public ClusterOptions setCredentials(ClientCredentials credentials) {
     this.credentials = credentials;
+    return this;
+  }
+
+  public ClusterOptions setProgram(NodeProgram program) {
+    this.program = program;
     return this;
   }
 

@@ -31,15 +31,18 @@ public final class LocalCluster {
 
   private final Path directory;
   private final ClientCredentials credentials;
+  private final NodeProgram program;
   private volatile ClusterFile file;
 
-  private LocalCluster(Path directory, ClientCredentials credentials, ClusterFile file) {
+  private LocalCluster(
+      Path directory, ClientCredentials credentials, NodeProgram program, ClusterFile file) {
     try {
       this.directory = Files.createDirectories(directory).toRealPath();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     this.credentials = credentials;
+    this.program = program;
     this.file = file;
   }
 
@@ -49,7 +52,8 @@ public final class LocalCluster {
 
   /** Returns the cluster that was created in {@code directory} earlier. Starts nothing. */
   public static LocalCluster open(Path directory, ClientCredentials credentials) {
-    return new LocalCluster(directory, credentials, ClusterFile.read(directory));
+    return new LocalCluster(
+        directory, credentials, NodeProgram.DEFAULT, ClusterFile.read(directory));
   }
 
   /** Starts a new cluster, and returns when every shard has a leader and all its replicas. */
@@ -61,6 +65,7 @@ public final class LocalCluster {
         new LocalCluster(
             directory,
             options.credentials,
+            options.program,
             new ClusterFile(
                 ClusterFile.VERSION,
                 List.of(),
@@ -166,7 +171,7 @@ public final class LocalCluster {
     }
     try {
       for (int id : stoppedIds) {
-        file = file.withNode(getNode(id).withPid(getProcess(id).start(file)));
+        file = file.withNode(getNode(id).withPid(getProcess(id).start(file, program)));
         file.write(directory);
       }
     } catch (IOException e) {

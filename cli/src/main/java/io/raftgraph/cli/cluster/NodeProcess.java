@@ -1,12 +1,8 @@
 package io.raftgraph.cli.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.cli.CommandException;
 import io.raftgraph.server.config.NodeDirectories;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +39,8 @@ final class NodeProcess {
     return directory.resolve("server.log");
   }
 
-  /** Starts the node on this JVM's runtime and class path, and returns its pid. */
-  long start(ClusterFile cluster) throws IOException {
+  /** Starts the node on this JVM's runtime, and returns its pid. */
+  long start(ClusterFile cluster, NodeProgram program) throws IOException {
     List<String> command = new ArrayList<>();
     if (cluster.detached() && Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       command.add("/usr/bin/setsid");
@@ -52,10 +48,7 @@ final class NodeProcess {
     if (!node.cpuList().isEmpty()) {
       Collections.addAll(command, "taskset", "-c", node.cpuList());
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(readDefaultJvmOptions());
-    ArchiveClassesCommand.findArchive()
-        .ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
+    command.addAll(program.createJavaCommand());
     command.addAll(cluster.jvmOptions());
     Collections.addAll(
         command, "io.raftgraph.cli.Main", "server", "--config", getConfigFile().toString());
@@ -64,7 +57,7 @@ final class NodeProcess {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     // Not an argument, because ProcessHandle reports only the first page of a command line.
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", program.getClassPath());
     Process process = builder.start();
     process.getOutputStream().close();
     // The command line is briefly empty at each exec on the way to the JVM.
@@ -115,16 +108,6 @@ final class NodeProcess {
                           Math.max(0, lines.size() - REPORTED_LOG_LINES), lines.size()))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static List<String> readDefaultJvmOptions() throws IOException {
-    try (InputStream input =
-        requireNonNull(NodeProcess.class.getResourceAsStream("/jvm.options"))) {
-      return new String(input.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.comparisons.harness.ComparisonOptions;
@@ -100,6 +101,7 @@ public final class PostgresComparison implements Callable<Integer> {
                 options.serverCoreCount / nodeCount),
             options.seed,
             options.scale,
+            Variant.STANDARD,
             Partition.WHOLE,
             2 * options.threadCount - 1,
             VertexStore.Watchable.CONSUMER_SET_COUNT,

@@ -1,0 +1,166 @@
+package io.raftgraph.bench.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * The text of a 64-bit key. Texts sort as the unsigned values do. A format that has room for more
+ * than 64 bits fills it with a hash of the value, which parsing verifies.
+ */
+public enum KeyFormat {
+  HEXADECIMAL(Keys.LENGTH),
+  /** A UUID of version 4. */
+  UUID(36),
+  /** {@code pi_} and 24 letters or digits. */
+  PAYMENT_ID(27);
+
+  private static final VarHandle BIG_ENDIAN_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final SeededHash FILLERS = new SeededHash(0, "key filler");
+  private static final int[] UUID_DASH_OFFSETS = {8, 13, 18, 23};
+
+  /** The offset of each group of four digits. */
+  private static final int[] UUID_GROUP_OFFSETS = {0, 4, 9, 14, 19, 24, 28, 32};
+
+  private static final byte[] PAYMENT_PREFIX = "pi_".getBytes(UTF_8);
+  private static final byte[] BASE62_DIGITS =
+      "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
+  private static final byte[] BASE62_VALUES = new byte[256];
+  private static final int PAYMENT_FILLER_OFFSET = 14;
+
+  static {
+    for (byte value = 0; value < BASE62_DIGITS.length; value++) {
+      BASE62_VALUES[BASE62_DIGITS[value]] = value;
+    }
+  }
+
+  private final int length;
+
+  KeyFormat(int length) {
+    this.length = length;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public String formatKey(long key) {
+    byte[] text = new byte[length];
+    writeKey(key, text, 0);
+    return new String(text, UTF_8);
+  }
+
+  public void writeKey(long key, byte[] target, int offset) {
+    switch (this) {
+      case HEXADECIMAL -> Keys.writeKey(key, target, offset);
+      case UUID -> writeUuid(key, target, offset);
+      case PAYMENT_ID -> writePaymentId(key, target, offset);
+    }
+  }
+
+  /** Returns the value of a key in any format, or 0 for a text that no format writes. */
+  public static long parseKey(byte[] source, int offset, int length) {
+    if (length == HEXADECIMAL.length) {
+      return Keys.parseKey(source, offset);
+    } else if (length == UUID.length) {
+      return parseUuid(source, offset);
+    }
+    return length == PAYMENT_ID.length ? parsePaymentId(source, offset) : 0;
+  }
+
+  private static long getUuidHighBits(long key) {
+    return (key & ~0xffffL) | 0x4000 | ((key >>> 4) & 0xfff);
+  }
+
+  private static long getUuidLowBits(long key) {
+    return Long.MIN_VALUE | ((key & 15) << 58) | (FILLERS.getLong(key) >>> 6);
+  }
+
+  private static void writeUuid(long key, byte[] target, int offset) {
+    long high = getUuidHighBits(key);
+    long low = getUuidLowBits(key);
+    for (int group = 0; group < 4; group++) {
+      BIG_ENDIAN_INT.set(target, offset + UUID_GROUP_OFFSETS[group], formatGroup(high, group));
+      BIG_ENDIAN_INT.set(target, offset + UUID_GROUP_OFFSETS[4 + group], formatGroup(low, group));
+      target[offset + UUID_DASH_OFFSETS[group]] = '-';
+    }
+  }
+
+  private static long parseUuid(byte[] source, int offset) {
+    long high = 0;
+    for (int group = 0; group < 4; group++) {
+      high = (high << 16) | parseGroup(readGroup(source, offset, group));
+    }
+    long key =
+        (high & ~0xffffL)
+            | ((high & 0xfff) << 4)
+            | ((parseGroup(readGroup(source, offset, 4)) >>> 10) & 15);
+    long low = getUuidLowBits(key);
+    int difference = 0;
+    for (int group = 0; group < 4; group++) {
+      difference |= readGroup(source, offset, group) ^ formatGroup(getUuidHighBits(key), group);
+      difference |= readGroup(source, offset, 4 + group) ^ formatGroup(low, group);
+      difference |= source[offset + UUID_DASH_OFFSETS[group]] ^ '-';
+    }
+    return difference == 0 ? key : 0;
+  }
+
+  private static int readGroup(byte[] source, int offset, int group) {
+    return (int) BIG_ENDIAN_INT.get(source, offset + UUID_GROUP_OFFSETS[group]);
+  }
+
+  /** Returns four hexadecimal digits of {@code bits}, one in each byte. */
+  private static int formatGroup(long bits, int group) {
+    int value = (int) (bits >>> (48 - 16 * group)) & 0xffff;
+    value = (value | (value << 8)) & 0x00ff00ff;
+    value = (value | (value << 4)) & 0x0f0f0f0f;
+    return value + 0x30303030 + ('a' - '9' - 1) * (((value + 0x06060606) >>> 4) & 0x01010101);
+  }
+
+  private static int parseGroup(int digits) {
+    return (int) Keys.parseEightDigits(Integer.toUnsignedLong(digits));
+  }
+
+  private static void writePaymentId(long key, byte[] target, int offset) {
+    System.arraycopy(PAYMENT_PREFIX, 0, target, offset, PAYMENT_PREFIX.length);
+    long value = key;
+    for (int index = PAYMENT_FILLER_OFFSET - 1; index >= PAYMENT_PREFIX.length; index--) {
+      target[offset + index] = BASE62_DIGITS[(int) Long.remainderUnsigned(value, 62)];
+      value = Long.divideUnsigned(value, 62);
+    }
+    long filler = FILLERS.getLong(key);
+    for (int index = PAYMENT_FILLER_OFFSET; index < PAYMENT_ID.length; index++, filler *= 62) {
+      target[offset + index] = getLeadingDigit(filler);
+    }
+  }
+
+  private static long parsePaymentId(byte[] source, int offset) {
+    long key = 0;
+    for (int index = PAYMENT_PREFIX.length; index < PAYMENT_FILLER_OFFSET; index++) {
+      key = 62 * key + BASE62_VALUES[source[offset + index] & 0xff];
+    }
+    boolean isValid =
+        Arrays.equals(
+            source,
+            offset,
+            offset + PAYMENT_PREFIX.length,
+            PAYMENT_PREFIX,
+            0,
+            PAYMENT_PREFIX.length);
+    long filler = FILLERS.getLong(key);
+    for (int index = PAYMENT_FILLER_OFFSET; index < PAYMENT_ID.length; index++, filler *= 62) {
+      isValid &= source[offset + index] == getLeadingDigit(filler);
+    }
+    return isValid ? key : 0;
+  }
+
+  /** Reads {@code fraction} as a number from 0 to 1. */
+  private static byte getLeadingDigit(long fraction) {
+    return BASE62_DIGITS[(int) Math.unsignedMultiplyHigh(fraction, 62)];
+  }
+}

@@ -1,0 +1,74 @@
+package io.raftgraph.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.raftgraph.cli.CommandException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes of a {@link LocalCluster} run.
+ *
+ * @param home an unpacked release or a built checkout; null for the classes of this process
+ * @param dropsPrivileges whether nodes that root starts lose all capabilities, such as raising a
+ *     thread's priority
+ * @param extraClassPath entries that follow the libraries of {@code home}
+ */
+public record NodeProgram(
+    @Nullable Path home, boolean dropsPrivileges, List<String> extraClassPath) {
+  static final NodeProgram DEFAULT = new NodeProgram(null, false, List.of());
+
+  /** Returns the command that starts a JVM with the program's default options. */
+  List<String> createJavaCommand() throws IOException {
+    List<String> command = new ArrayList<>();
+    // The user id stays, because another user may be unable to read the installation.
+    if (dropsPrivileges && "root".equals(System.getProperty("user.name"))) {
+      Collections.addAll(command, "setpriv", "--bounding-set=-all", "--inh-caps=-all");
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    try (InputStream options =
+        home == null
+            ? requireNonNull(NodeProgram.class.getResourceAsStream("/jvm.options"))
+            : Files.newInputStream(home.resolve("conf/jvm.options"))) {
+      new String(options.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(command::add);
+    }
+    Optional<Path> archive =
+        home == null
+            ? ArchiveClassesCommand.findArchive()
+            : Optional.of(findLibraries(home).resolve("server.jsa")).filter(Files::exists);
+    archive.ifPresent(file -> command.add("-XX:SharedArchiveFile=" + file));
+    return command;
+  }
+
+  String getClassPath() {
+    return home == null
+        ? System.getProperty("java.class.path")
+        : Stream.concat(Stream.of(findLibraries(home) + "/*"), extraClassPath.stream())
+            .collect(Collectors.joining(":"));
+  }
+
+  private static Path findLibraries(Path home) {
+    return Stream.of("lib", "target/lib")
+        .map(home.toAbsolutePath()::resolve)
+        .filter(Files::isDirectory)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    home
+                        + " has neither lib nor target/lib; run its bin/raftgraph --version to build it"));
+  }
+}
