@@ -65,7 +65,29 @@ final class CookbookIT {
                 .parseJson();
         assertContains(output, isScan ? expected.at("/vertices/0") : expected, request + output);
       }
+      checkCommandOptions(cluster);
     }
+  }
+
+  private static void checkCommandOptions(TestCluster cluster) {
+    JsonNode sources =
+        cluster
+            .runCommand(
+                "traverse account:eve --step in:transfer::2-4:falling --order-by hops:desc --result-limit 1 --format json"
+                    .split(" "))
+            .requireSuccess()
+            .parseJson();
+    JsonNode ring =
+        cluster
+            .runCommand(
+                "find-paths account:ann --cycle --step in:transfer --max-hops 4 --time-order falling_or_equal --format json"
+                    .split(" "))
+            .requireSuccess()
+            .parseJson();
+
+    assertThat(sources.path("vertices").findValuesAsText("key")).containsExactly("ann");
+    assertThat(sources.path("result_count").asInt()).isEqualTo(2);
+    assertThat(ring.at("/paths/0/edges/2/key").asText()).isEqualTo("t1");
   }
 
   /** Asserts equality, except that an object of {@code actual} may have further fields. */
