@@ -50,11 +50,18 @@ public final class Engine implements AutoCloseable {
           .flatMap(List::stream)
           .toList();
 
+  /** Quiescent groups rely on these probes for failure detection. */
+  private static final int PROBES_PER_ELECTION_TIMEOUT = 3;
+
   private final Node node;
   private final NodeReplicas replicas;
 
   private Engine(NodeConfig config, Platform platform, MetadataImage image, boolean isNewCluster) {
     node = new Node(config, platform, image.clusterMap());
+    node.startProbes(
+        Math.ceilDiv(
+            config.settings().get(ShardSettings.ELECTION_TIMEOUT).toNanos(),
+            PROBES_PER_ELECTION_TIMEOUT));
     replicas = new NodeReplicas(node);
     if (isNewCluster) {
       // In this order, a node that restarts with the map also remembers that it is a founder.

@@ -33,6 +33,12 @@ public interface RaftHost {
    */
   long getNodeSilenceNs(int nodeId);
 
+  /**
+   * Returns whether the leader's node is so slow or silent that this replica supports a pre-vote of
+   * {@code candidateId} before the election timeout.
+   */
+  boolean shouldReplaceLeader(int leaderId, int candidateId);
+
   /** Sends a message, without any delivery guarantee. */
   void sendMessage(int nodeId, Envelope envelope);
 

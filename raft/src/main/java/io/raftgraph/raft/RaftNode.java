@@ -190,6 +190,20 @@ public final class RaftNode {
   }
 
   /**
+   * Starts a pre-vote against the known leader if {@link RaftHost#shouldReplaceLeader} says so. It
+   * succeeds only if the hosts of a majority do.
+   *
+   * @return whether the pre-vote started
+   */
+  public boolean challengeLeader() {
+    if (notifier.isStopped() || !roles.challengeLeader()) {
+      return false;
+    }
+    notifier.notifyHost();
+    return true;
+  }
+
+  /**
    * Starts to hand leadership to {@code nodeId}, or to the best follower if that is {@link
    * Configuration#NO_NODE}. The attempt ends after an election timeout.
    *

@@ -1,5 +1,7 @@
 package io.raftgraph.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /** Owns the transitions between roles, and routes each event to the part that handles it. */
@@ -17,6 +19,12 @@ final class RoleMachine {
 
   /** When the leader was last heard from, or 0 if it is unknown or presumed dead. */
   private long leaderContactTimeNs;
+
+  /**
+   * Until this time the leader's appends are dropped, because a growing log would defeat a
+   * challenger.
+   */
+  private long ignoreLeaderUntilNs;
 
   private long lastTickNs;
   private boolean repairing;
@@ -177,11 +185,39 @@ final class RoleMachine {
   void onPeerDisconnected(int nodeId) {
     if (leader != null) {
       leader.onPeerDisconnected(nodeId);
-    } else if (follower != null && nodeId == getLeaderId()) {
-      follower.suspectLeader();
-      leaderContactTimeNs = 0;
+    } else if (nodeId == getLeaderId()) {
+      suspectLeader();
       startCampaign();
     }
+  }
+
+  boolean challengeLeader() {
+    if (!canCampaign() || !ignoreLeaderFor(state.nodeId)) {
+      return false;
+    }
+    startCampaign();
+    return true;
+  }
+
+  /**
+   * Treats the leader as disconnected for one heartbeat interval if {@code candidateId} should
+   * replace it.
+   */
+  private boolean ignoreLeaderFor(int candidateId) {
+    if (follower == null
+        || !hasLiveLeader()
+        || !state.isCurrent()
+        || !state.host.shouldReplaceLeader(getLeaderId(), candidateId)) {
+      return false;
+    }
+    ignoreLeaderUntilNs = state.uptimeNs() + state.options.heartbeatIntervalNs();
+    suspectLeader();
+    return true;
+  }
+
+  private void suspectLeader() {
+    requireNonNull(follower).suspectLeader();
+    leaderContactTimeNs = 0;
   }
 
   void startCampaign() {
@@ -219,6 +255,9 @@ final class RoleMachine {
   }
 
   private void onAppend(Envelope envelope, Message.Append append) {
+    if (state.uptimeNs() < ignoreLeaderUntilNs) {
+      return;
+    }
     FollowerReplication replication = followSender(envelope);
     if (replication != null) {
       recovery.onAppend(append);
@@ -243,6 +282,9 @@ final class RoleMachine {
       leaderContactTimeNs = 0;
     }
     if (request.preVote()) {
+      if (envelope.term() == state.term()) {
+        ignoreLeaderFor(envelope.senderId());
+      }
       election.onPreVoteRequest(envelope, request, hasLiveLeader());
     } else {
       election.onVoteRequest(envelope, request);
@@ -308,6 +350,7 @@ final class RoleMachine {
     leader = null;
     follower = null;
     leaderContactTimeNs = 0;
+    ignoreLeaderUntilNs = 0;
     state.quiescence.recordActivity();
     election.cancelCampaign();
     recovery.onLeaderLost();

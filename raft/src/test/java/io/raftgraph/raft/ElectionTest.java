@@ -52,6 +52,40 @@ class ElectionTest {
     assertThat(cluster.getLeaderIds()).hasSize(1).doesNotContain(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityReplacesASlowLeaderThatKeepsAppending(boolean isChallengerBehind) {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.isolateReplica(isChallengerBehind ? 2 : 3);
+    cluster.proposeEntries(1, 1);
+    cluster.healNetwork();
+    cluster.replicas.values().forEach(replica -> replica.slowNodeId = 1);
+
+    assertThat(cluster.getNode(2).challengeLeader()).isTrue();
+    cluster.getNode(1).propose(new byte[1]);
+    cluster.getNode(1).flush();
+    cluster.runUntilIdle();
+
+    assertThat(cluster.getLeaderIds()).containsExactly(isChallengerBehind ? 3 : 2);
+    assertThat(cluster.getNode(2).term()).isEqualTo(2);
+  }
+
+  @Test
+  void oneFollowerCannotReplaceALeaderAndFollowsItAgain() {
+    TestCluster cluster = TestCluster.startWithLeader(3);
+    cluster.replicas.get(2).slowNodeId = 1;
+
+    assertThat(cluster.getNode(3).challengeLeader()).isFalse();
+    assertThat(cluster.getNode(2).challengeLeader()).isTrue();
+    Entry entry = cluster.proposeEntries(1, 1);
+    assertThat(cluster.committedEntries).endsWith(entry);
+    cluster.runFor(500);
+
+    assertThat(cluster.getNode(2).leaderId()).isOne();
+    assertThat(cluster.getNode(2).term()).isOne();
+    assertThat(cluster.getNode(2).appliedIndex()).isEqualTo(entry.index());
+  }
+
   @Test
   void rejoiningFollowerDoesNotDeposeLeader() {
     TestCluster cluster = TestCluster.startWithLeader(3);

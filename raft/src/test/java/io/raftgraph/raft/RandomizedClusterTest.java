@@ -125,7 +125,7 @@ class RandomizedClusterTest {
 
     private void injectFault(int nodeId) {
       int otherId = pickNodeId();
-      switch (random.nextInt(14)) {
+      switch (random.nextInt(15)) {
         case 0 -> {
           cluster.crashReplica(nodeId);
           cluster.replicas.values().forEach(replica -> replica.node.onPeerDisconnected(nodeId));
@@ -143,6 +143,12 @@ class RandomizedClusterTest {
         case 8 -> new TreeMap<>(cluster.disks).forEach(cluster::startWithoutWitness);
         case 9 -> cluster.replicas.values().forEach(r -> r.node.transferLeadership(nodeId));
         case 10 -> cluster.replicas.values().forEach(r -> r.node.onPeerDisconnected(nodeId));
+        case 11 -> {
+          cluster.replicas.values().forEach(replica -> replica.slowNodeId = nodeId);
+          cluster.replicas.values().stream()
+              .filter(_ -> random.nextBoolean())
+              .forEach(replica -> replica.node.challengeLeader());
+        }
         default -> healCluster();
       }
     }

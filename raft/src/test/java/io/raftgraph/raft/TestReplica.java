@@ -12,6 +12,7 @@ final class TestReplica implements RaftHost {
   private record PendingRead(long round, long committedCount) {}
 
   final int nodeId;
+  int slowNodeId;
   final TestDisk disk;
   final RaftNode node;
   final Map<Integer, Long> nodeHeartbeatTimesNs = new HashMap<>();
@@ -87,6 +88,11 @@ final class TestReplica implements RaftHost {
   @Override
   public long nowNs() {
     return cluster.nowNs;
+  }
+
+  @Override
+  public boolean shouldReplaceLeader(int leaderId, int candidateId) {
+    return leaderId == slowNodeId;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.server.loop.LoadMonitor;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.MemoryThread;
 import io.raftgraph.server.loop.ThreadScheduling;
@@ -18,8 +19,6 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
@@ -42,8 +41,6 @@ final class ServerPlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger(ServerPlatform.class);
   private static final int MIN_POOL_THREADS = 4;
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   /**
    * A full second of the wall clock, so that the timers of all nodes expire together. A heartbeat
    * then arrives while its receiver is awake. Only the CPU time of an idle node depends on this.
@@ -59,7 +56,6 @@ final class ServerPlatform implements Platform {
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
-  private volatile @Nullable Thread heapWarmUp;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
@@ -107,7 +103,7 @@ final class ServerPlatform implements Platform {
         .getNode()
         .getLoops()
         .getFirst()
-        .scheduleRepeating(PeerTransport.TRAFFIC_CHECK_INTERVAL_NS, peers::startSilenceChecks);
+        .scheduleRepeating(LoadMonitor.SAMPLE_INTERVAL_NS, loops.getLoad()::takeSample);
     walThread.start(engine.getWal());
     MemoryThread.start();
     // No call may be sent to a peer before its connect notice, because it would be lost silently.
@@ -118,9 +114,8 @@ final class ServerPlatform implements Platform {
     }
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
     peers.start();
-    heapWarmUp =
-        HeapWarmUp.start(
-            engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
+    HeapWarmUp.start(
+        engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
   }
 
   @Override
@@ -129,19 +124,13 @@ final class ServerPlatform implements Platform {
   }
 
   @Override
-  public long getThreadCpuTimeNs() {
-    return THREADS.getCurrentThreadCpuTime();
+  public double getUtilization() {
+    return loops.getLoad().getUtilization();
   }
 
   @Override
   public boolean isBusy() {
     return loops.get(0).getPacer().isBusy(System.nanoTime());
-  }
-
-  @Override
-  public boolean isGrowingHeap() {
-    Thread thread = heapWarmUp;
-    return thread != null && thread.isAlive();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.metadata.MetadataImage;
-import io.raftgraph.engine.metadata.NodeMonitor;
+import io.raftgraph.engine.metadata.VersionAnnouncer;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -31,12 +31,12 @@ final class MembershipController {
   private static final long MAX_RESPONSIVE_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final EngineLoop loop;
-  private final NodeMonitor monitor;
+  private final VersionAnnouncer announcer;
   private final long deadTimeoutNs;
 
   MembershipController(EngineLoop loop) {
     this.loop = loop;
-    this.monitor = loop.getServices().get(NodeMonitor.class);
+    this.announcer = loop.getServices().get(VersionAnnouncer.class);
     this.deadTimeoutNs =
         Math.max(
             MAX_RESPONSIVE_SILENCE_NS,
@@ -91,13 +91,13 @@ final class MembershipController {
   private void planMoves(MapEditor map) {
     new MovePlanner(
             map,
-            nodeId -> monitor.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS,
-            nodeId -> monitor.getSilenceNs(nodeId) > deadTimeoutNs)
+            nodeId -> announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS,
+            nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
         .planMoves();
   }
 
   private void editIfLeading(Consumer<MapEditor> edit) {
-    Replica replica = monitor.getLeaderReplica();
+    Replica replica = announcer.getLeaderReplica();
     if (replica != null && replica.getRaft().canPropose() && !isReplaced(replica)) {
       editMap(replica, edit);
     }

@@ -4,7 +4,6 @@ import io.raftgraph.engine.metadata.StatusService;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -53,10 +52,7 @@ public final class MembershipService {
                         loop.getNowNs() + CHANGE_TIMEOUT_NS,
                         ShardCall.of(
                             request -> request.writeMessage(change),
-                            reply -> {
-                              onChangeSaved(loop, change);
-                              context.respond(reply.readMessage(ClusterMap.parser()));
-                            },
+                            reply -> context.respond(reply.readMessage(ClusterMap.parser())),
                             context::fail)));
     loop.getEndpoints()
         .register(
@@ -72,15 +68,6 @@ public final class MembershipService {
                           context.respond(
                               checkSafeToStop(status, Set.copyOf(request.getNodesList()))));
             });
-  }
-
-  private static void onChangeSaved(EngineLoop loop, MembershipChange change) {
-    if (change.hasPreferLeader()) {
-      loop.getServices()
-          .get(LeaderBalancer.class)
-          .expediteTransfer(
-              change.getPreferLeader().getShard(), change.getPreferLeader().getNode());
-    }
   }
 
   private static SafeToStopResponse checkSafeToStop(

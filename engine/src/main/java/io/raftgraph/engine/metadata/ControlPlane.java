@@ -15,6 +15,8 @@ public final class ControlPlane {
     EngineLoop controlLoop = node.getControlLoop();
     controlLoop
         .getServices()
-        .add(NodeMonitor.class, new NodeMonitor(controlLoop, new MetadataSync(controlLoop, image)));
+        .add(
+            VersionAnnouncer.class,
+            new VersionAnnouncer(controlLoop, new MetadataSync(controlLoop, image)));
   }
 }

@@ -55,7 +55,6 @@ final class RepairBudgets {
     var counter =
         new ReplicaListener() {
           long byteCount;
-          long cpuTimeNs;
 
           @Override
           public void onEntryApplied(Replica replica, Entry entry) {
@@ -67,9 +66,7 @@ final class RepairBudgets {
     loop.scheduleRepeating(
         PERIOD_NS,
         () -> {
-          long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
-          addCpuSample(cpuTimeNs - counter.cpuTimeNs);
-          counter.cpuTimeNs = cpuTimeNs;
+          addCpuSample((long) (PERIOD_NS * loop.getNode().getPlatform().getUtilization()));
           // Repeating timers are due at multiples of their period.
           addSample(
               counter.byteCount,

@@ -17,7 +17,15 @@ public record MessageType(int id, boolean isBulk) {
   static final MessageType REPLY = new MessageType(2);
   static final MessageType BULK_REPLY = new MessageType(REPLY.id, true);
 
+  static final MessageType PROBE = new MessageType(3);
+  static final MessageType PROBE_REPLY = new MessageType(4);
+  static final MessageType HEALTH_REPORT = new MessageType(5);
+
   public MessageType(int id) {
     this(id, false);
+  }
+
+  boolean isHealthCheck() {
+    return id >= PROBE.id && id <= HEALTH_REPORT.id;
   }
 }

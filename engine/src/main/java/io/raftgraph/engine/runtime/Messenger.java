@@ -105,6 +105,9 @@ public final class Messenger {
           .beginMessage(header);
     }
     uncountedMessages++;
+    if (!type.isHealthCheck()) {
+      node.getPeerHealth().recordTraffic(targetNode);
+    }
     MessageBatch batch = getBatch(targetNode, -1, type.isBulk());
     if (batch.size() == 0 && senderCheck != null) {
       batch.beginMessage(STAMP_HEADER).writeLong(senderCheck.getGeneration());

@@ -29,6 +29,7 @@ public final class Node {
   private final Routes routes;
   private final NodeFailures failures;
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
+  private final PeerHealth peerHealth;
   private volatile long activeUntilNs;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
@@ -36,13 +37,27 @@ public final class Node {
     this.platform = platform;
     this.failures = new NodeFailures(config.nodeId(), platform);
     addProblemSource(failures::listProblems);
+    this.peerHealth = new PeerHealth(config.nodeId(), platform);
 
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {
       loops.add(new EngineLoop(this, index, new Topology(clusterMap)));
     }
     routes = new Routes(platform);
-    new LinkMonitor(loops.getFirst(), routes).start();
+  }
+
+  /**
+   * Starts to probe the peers. Those that share a shard are probed at least every {@code
+   * idleIntervalNs}.
+   */
+  public void startProbes(long idleIntervalNs) {
+    EngineLoop loop = loops.getFirst();
+    new PeerProber(loop, peerHealth, new RelaySelector(loop, routes, peerHealth), idleIntervalNs)
+        .start();
+  }
+
+  public PeerHealth getPeerHealth() {
+    return peerHealth;
   }
 
   /**

@@ -25,20 +25,13 @@ public interface Platform {
   /** Returns the time since the Unix epoch, which may jump in either direction. */
   long getWallTimeMs();
 
-  /** Returns the CPU time of the calling thread, or 0 if it is not measured. */
-  default long getThreadCpuTimeNs() {
+  /** Returns the share of their CPUs, from 0 to 1, that the node's loops have lately used. */
+  default double getUtilization() {
     return 0;
   }
 
   /** Returns whether the node serves so many requests that throughput matters more than latency. */
   boolean isBusy();
-
-  /**
-   * Returns whether the process is still faulting in its heap, which can pause all of its threads.
-   */
-  default boolean isGrowingHeap() {
-    return false;
-  }
 
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Sends a node's batches, through a third node where {@link LinkMonitor} has found the direct link
- * broken. Two leaders that cannot reach each other both keep their majorities, so without a relay
- * the edges between their shards would wait until the link heals. Thread-safe.
+ * Sends a node's batches, through a third node where {@link RelaySelector} has found the direct
+ * link broken. Two leaders that cannot reach each other both keep their majorities, so without a
+ * relay the edges between their shards would wait until the link heals. Thread-safe.
  */
 public final class Routes {
   private static final MessageType FORWARD = new MessageType(6);

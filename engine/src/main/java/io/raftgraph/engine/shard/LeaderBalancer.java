@@ -2,85 +2,65 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
 import io.raftgraph.raft.Role;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Moves leadership to the replica that the cluster map prefers, and away from a node that stops.
+ * Moves leadership away from a node that is slow, silent or stopping, and back to the healthy
+ * replica that the cluster map prefers.
  *
- * <p>The receiving replica asks, because only it knows whether it is ready. A loop asks for one
- * shard at a time, so a restarted node's load rises gradually.
+ * <p>A slow leader transfers its shards. If it is too slow for that, its followers elect another.
+ * For the way back, the receiving replica asks, because only it knows whether it is ready. A loop
+ * asks for one shard at a time, so its load rises only while its latency stays normal.
  */
 public final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
-  private static final MessageType LEADERSHIP_ORDER = new MessageType(27);
-  private static final long ORDER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long ORDER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
-  private static final long REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final int WARM_UP_INTERVALS = 20;
-  private static final long BUSY_CHANGES_PER_INTERVAL = 200;
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A busier loop asks for nothing: it would starve the compiler, which runs at a low priority. */
-  private static final long MAX_CPU_TIME_PER_INTERVAL_NS = REQUEST_INTERVAL_NS * 8 / 10;
+  /** The checks for which followers wait for a slow leader's own transfer. */
+  private static final int TRANSFER_CHECKS = 4;
 
+  /** A failed transfer or challenge delays writes, so this many checks pass before the next. */
+  private static final int MIN_RETRY_CHECKS = 12;
+
+  private static final int MAX_RETRY_CHECKS = 600;
   private static final long MAX_REQUESTER_LAG_MS = 500;
-  private static final long HANDOVER_POLL_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The attempts to replace a shard's leader, for as long as that is not healthy. */
+  private static final class Eviction {
+    int checkCount;
+    int nextAttemptCheck;
+    int retryChecks = MIN_RETRY_CHECKS;
+  }
 
   private final EngineLoop loop;
   private final Replicas replicas;
+  private final PeerHealth health;
+  private final Int2ObjectHashMap<Eviction> evictionsByShard = new Int2ObjectHashMap<>();
   private boolean isStopping;
-  private long lastSequenceSum;
-  private int busyIntervals;
-  private long lastCpuTimeNs;
 
-  private LeaderBalancer(EngineLoop loop) {
+  private LeaderBalancer(EngineLoop loop, Replicas replicas) {
     this.loop = loop;
-    this.replicas = loop.getServices().get(Replicas.class);
+    this.replicas = replicas;
+    this.health = loop.getNode().getPeerHealth();
   }
 
-  static void install(EngineLoop loop) {
-    LeaderBalancer balancer = new LeaderBalancer(loop);
+  static void install(EngineLoop loop, Replicas replicas) {
+    LeaderBalancer balancer = new LeaderBalancer(loop, replicas);
     loop.getServices().add(LeaderBalancer.class, balancer);
+    loop.scheduleRepeating(
+        CHECK_INTERVAL_NS, () -> replicas.getAll().forEach(balancer::checkLeader));
     loop.scheduleRepeating(REQUEST_INTERVAL_NS, balancer::requestLeadership);
     loop.getMessenger()
         .register(
-            LEADERSHIP_REQUEST,
-            (requester, _, shard, _) -> {
-              Replica replica = balancer.replicas.get(shard);
-              if (replica != null
-                  && replica.isLeader()
-                  && balancer.isPreferred(shard, requester, loop.getNodeId())) {
-                transferLeadership(replica, requester);
-              }
-            });
-    loop.getMessenger()
-        .register(
-            LEADERSHIP_ORDER,
-            (_, _, shard, _) -> {
-              Replica replica = balancer.replicas.get(shard);
-              if (replica != null && !balancer.isStopping && balancer.shouldLead(replica)) {
-                balancer.sendRequest(replica);
-              }
-            });
-  }
-
-  /**
-   * Makes the preferred leader {@code nodeId} ask for {@code shard} regardless of its warm-up and
-   * load.
-   */
-  public void expediteTransfer(int shard, int nodeId) {
-    repeatOrder(shard, nodeId, loop.getNowNs() + ORDER_TIMEOUT_NS);
-  }
-
-  private void repeatOrder(int shard, int nodeId, long deadlineNs) {
-    if (loop.getTopology().getLeader(shard) != nodeId && loop.getNowNs() < deadlineNs) {
-      loop.getMessenger().sendToShard(nodeId, shard, LEADERSHIP_ORDER);
-      loop.schedule(ORDER_INTERVAL_NS, () -> repeatOrder(shard, nodeId, deadlineNs));
-    }
+            LEADERSHIP_REQUEST, (requester, _, shard, _) -> balancer.onRequest(requester, shard));
   }
 
   /**
@@ -98,62 +78,94 @@ public final class LeaderBalancer {
       isTransferring |= transferLeadership(replica, Configuration.NO_NODE);
     }
     if (isTransferring && loop.getNowNs() < deadlineNs) {
-      loop.schedule(HANDOVER_POLL_NS, () -> continueHandover(deadlineNs, onDone));
+      loop.schedule(CHECK_INTERVAL_NS, () -> continueHandover(deadlineNs, onDone));
     } else {
       onDone.run();
     }
   }
 
+  private void checkLeader(Replica replica) {
+    int leaderId = replica.getRaft().leaderId();
+    if (leaderId == Configuration.NO_NODE) {
+      return;
+    }
+    PeerHealth.State leaderState = health.getState(leaderId);
+    if (leaderState == PeerHealth.State.HEALTHY) {
+      evictionsByShard.remove(replica.getShard());
+      return;
+    }
+    loop.markActive();
+    Eviction eviction = evictionsByShard.computeIfAbsent(replica.getShard(), _ -> new Eviction());
+    if (++eviction.checkCount < eviction.nextAttemptCheck) {
+      return;
+    }
+    boolean isChallengeDue =
+        leaderState == PeerHealth.State.DOWN || eviction.checkCount > TRANSFER_CHECKS;
+    if (leaderId == loop.getNodeId()
+        ? transferToHealthyNode(replica)
+        : isChallengeDue && challengeLeader(replica)) {
+      loop.getMeterRegistry().counter("raftgraph.leader.evictions").increment();
+      eviction.nextAttemptCheck = eviction.checkCount + eviction.retryChecks;
+      eviction.retryChecks = Math.min(4 * eviction.retryChecks, MAX_RETRY_CHECKS);
+    }
+  }
+
+  private boolean transferToHealthyNode(Replica replica) {
+    for (int nodeId : loop.getTopology().getPlacement(replica.getShard()).getNodesList()) {
+      if (health.canTakeLoad(nodeId) && transferLeadership(replica, nodeId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean challengeLeader(Replica replica) {
+    RaftNode raft = replica.getRaft();
+    long supporterCount =
+        raft.configuration().voters().stream()
+            .filter(
+                nodeId ->
+                    nodeId != raft.leaderId() && health.getState(nodeId) != PeerHealth.State.DOWN)
+            .count();
+    return canLead(replica)
+        && supporterCount >= raft.configuration().quorumSize()
+        && raft.challengeLeader();
+  }
+
   private void requestLeadership() {
-    List<Replica> candidates =
-        replicas.isCatchingUp()
-            ? List.of()
-            : replicas.getAll().stream().filter(this::shouldLead).toList();
-    long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
-    boolean isSaturated = cpuTimeNs - lastCpuTimeNs > MAX_CPU_TIME_PER_INTERVAL_NS;
-    lastCpuTimeNs = cpuTimeNs;
-    if (!isStopping
-        && !isWarmingUp(!candidates.isEmpty())
-        && !isSaturated
-        && !candidates.isEmpty()) {
-      sendRequest(candidates.get(loop.getRandom().nextInt(candidates.size())));
+    if (replicas.isCatchingUp() || !health.canTakeLoad(loop.getNodeId())) {
+      return;
+    }
+    List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
+    if (!candidates.isEmpty()) {
+      Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
+      loop.getMessenger()
+          .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
     }
   }
 
-  private void sendRequest(Replica replica) {
-    loop.getMessenger()
-        .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
+  private void onRequest(int requester, int shard) {
+    Replica replica = replicas.get(shard);
+    if (replica != null
+        && replica.isLeader()
+        && health.canTakeLoad(requester)
+        && isPreferred(shard, requester, loop.getNodeId())) {
+      transferLeadership(replica, requester);
+    }
   }
 
-  /**
-   * Under heavy load, spaces the requests of the node's loops, so that its JVM compiles the
-   * leader's code before it leads much.
-   */
-  private boolean isWarmingUp(boolean hasCandidates) {
-    long sequenceSum =
-        replicas.getAll().stream().mapToLong(replica -> replica.getState().getNextSequence()).sum();
-    boolean isBusy = sequenceSum - lastSequenceSum > BUSY_CHANGES_PER_INTERVAL;
-    lastSequenceSum = sequenceSum;
-    if (isBusy && (hasCandidates || replicas.getAll().stream().anyMatch(Replica::isLeader))) {
-      busyIntervals++;
-    }
-    int firstRequest =
-        WARM_UP_INTERVALS + loop.getIndex() * WARM_UP_INTERVALS / loop.getNode().getLoops().size();
-    if (busyIntervals == firstRequest && loop.getNode().getPlatform().isGrowingHeap()) {
-      busyIntervals -= 1 + loop.getIndex();
-    }
-    return isBusy
-        && busyIntervals < firstRequest + WARM_UP_INTERVALS
-        && busyIntervals != firstRequest;
+  private boolean canLead(Replica replica) {
+    return !isStopping
+        && replica.getRaft().role() == Role.FOLLOWER
+        && !replica.getRaft().hasSlowDisk();
   }
 
   private boolean shouldLead(Replica replica) {
-    RaftNode raft = replica.getRaft();
-    return raft.role() == Role.FOLLOWER
-        && raft.leaderId() != Configuration.NO_NODE
-        && !raft.hasSlowDisk()
+    int leaderId = replica.getRaft().leaderId();
+    return canLead(replica)
+        && leaderId != Configuration.NO_NODE
         && replica.isCaughtUp(MAX_REQUESTER_LAG_MS)
-        && isPreferred(replica.getShard(), loop.getNodeId(), raft.leaderId());
+        && isPreferred(replica.getShard(), loop.getNodeId(), leaderId);
   }
 
   private boolean isPreferred(int shard, int candidate, int leader) {

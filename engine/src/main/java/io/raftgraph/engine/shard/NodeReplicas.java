@@ -32,7 +32,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             this);
     storage.getDamagedPaths().forEach(node.getFailures()::recordDamage);
     node.getServices().add(NodeStorage.class, storage);
-    node.getServices().add(PeerLiveness.class, new PeerLiveness(node));
+
     node.getServices().add(LeaderViews.class, new LeaderViews(node));
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
@@ -48,7 +48,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
       replicasByLoop.add(replicas);
       loop.getServices().add(Replicas.class, replicas);
       LeaderNotices.install(loop);
-      LeaderBalancer.install(loop);
+      LeaderBalancer.install(loop, replicas);
       SystemValueCalls.install(loop);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();

@@ -2,6 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
@@ -21,7 +22,7 @@ final class ReplicaRaftHost implements RaftHost {
   private final Replicas replicas;
   private final EngineLoop loop;
   private final ShardLog log;
-  private final PeerLiveness liveness;
+  private final PeerHealth health;
   private final Runnable applyTask = this::applyPostponedEntries;
   private boolean isApplyPostponed;
   private boolean isApplyDue;
@@ -38,7 +39,7 @@ final class ReplicaRaftHost implements RaftHost {
     this.replicas = replicas;
     this.loop = replica.getLoop();
     this.log = replica.getShardLog();
-    this.liveness = loop.getNode().getServices().get(PeerLiveness.class);
+    this.health = loop.getNode().getPeerHealth();
   }
 
   /** Returns what the replica's files hold, or the state of an empty disk. */
@@ -92,7 +93,16 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public long getNodeSilenceNs(int nodeId) {
-    return liveness.getSilenceNs(nodeId, loop.getNowNs());
+    return health.getSilenceNs(nodeId, loop.getNowNs());
+  }
+
+  @Override
+  public boolean shouldReplaceLeader(int leaderId, int candidateId) {
+    return switch (health.getState(leaderId)) {
+      case HEALTHY -> false;
+      case SLOW -> health.canTakeLoad(candidateId) && !lacksSpaceForElection();
+      case DOWN -> true;
+    };
   }
 
   @Override

@@ -24,15 +24,9 @@ final class LingerPolicy {
   /** The change of utilization that multiplies the factor by {@link #MAX_FACTOR}. */
   private static final double UTILIZATION_STEP = 0.15;
 
-  private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private final EngineLoop loop;
   private final long nominalIntervalNs;
   private final boolean isAdaptive;
-  private long sampleTimeNs;
-  private long sampleCpuTimeNs;
-  private double utilization;
-  private double utilizationFactor;
 
   LingerPolicy(EngineLoop loop) {
     this.loop = loop;
@@ -46,22 +40,11 @@ final class LingerPolicy {
   }
 
   private double computeFactor(int subscriptionCount) {
-    if (loop.getNowNs() - sampleTimeNs >= SAMPLE_INTERVAL_NS) {
-      sampleUtilization();
-    }
+    double utilization = loop.getNode().getPlatform().getUtilization();
+    double utilizationFactor =
+        Math.pow(MAX_FACTOR, (utilization - NOMINAL_UTILIZATION) / UTILIZATION_STEP);
     double countRatio = subscriptionCount / NOMINAL_SUBSCRIPTION_COUNT;
     return Math.clamp(
         Math.max(countRatio * countRatio, utilizationFactor), 1 / MAX_FACTOR, MAX_FACTOR);
-  }
-
-  private void sampleUtilization() {
-    long cpuTimeNs = loop.getNode().getPlatform().getThreadCpuTimeNs();
-    double sample = (double) (cpuTimeNs - sampleCpuTimeNs) / (loop.getNowNs() - sampleTimeNs);
-    // The interval changes the utilization in turn, and would oscillate without an average.
-    utilization += (sample - utilization) / 4;
-    utilizationFactor =
-        Math.pow(MAX_FACTOR, (utilization - NOMINAL_UTILIZATION) / UTILIZATION_STEP);
-    sampleTimeNs = loop.getNowNs();
-    sampleCpuTimeNs = cpuTimeNs;
   }
 }

@@ -16,13 +16,19 @@ public final class LoopThreads implements AutoCloseable {
 
   private final List<LoopThread> threads;
   private final Thread policyMonitor;
+  private final LoadMonitor load;
 
   /** Starts {@code count} threads. */
   public LoopThreads(int count, Pacer pacer) {
     threads =
         IntStream.range(0, count).mapToObj(index -> new LoopThread(index, count, pacer)).toList();
     threads.forEach(Thread::start);
+    load = new LoadMonitor(threads);
     policyMonitor = IdlePolicyMonitor.start(pacer);
+  }
+
+  public LoadMonitor getLoad() {
+    return load;
   }
 
   public int size() {

@@ -12,18 +12,13 @@ import org.slf4j.LoggerFactory;
 final class Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
-  /** Shorter than any batch. It is answered with an empty batch. */
-  private static final byte[] PROBE = new byte[1];
-
   private final int nodeId;
   private final PeerTransport.Listener listener;
   private final PeerLink[] links;
   private volatile HostPort address;
   private volatile boolean isClosed;
-  private volatile boolean hasReceived;
-  private SilenceDetector silenceDetector = new SilenceDetector();
+
   private int connectedLinkCount;
-  private boolean isReportedConnected;
 
   Peer(
       int nodeId,
@@ -45,7 +40,7 @@ final class Peer {
               sockets,
               loops.get(loopIndex).getIoLoop(),
               sockets.createHello(purpose, clusterId, nodeId, loopIndex),
-              (batch, length) -> onFrame(loopIndex, batch, length));
+              (batch, length) -> listener.onBatch(loopIndex, nodeId, batch, length));
     }
     listener.onDisconnected(nodeId);
   }
@@ -79,61 +74,14 @@ final class Peer {
   synchronized void onLinkConnected() {
     if (++connectedLinkCount == links.length) {
       LOG.info("connected to node {} at {}", nodeId, address);
-      reportConnected(true);
+      listener.onConnected(nodeId);
     }
   }
 
   synchronized void onLinkDisconnected() {
     if (connectedLinkCount-- == links.length) {
-      reportConnected(false);
-      silenceDetector = new SilenceDetector();
+      listener.onDisconnected(nodeId);
       LOG.info("disconnected from node {} at {}", nodeId, address);
-    }
-  }
-
-  /**
-   * Runs one tick of the {@link SilenceDetector} on loop 0, and returns whether it needs the next
-   * one on time.
-   */
-  synchronized boolean checkSilence() {
-    if (connectedLinkCount < links.length) {
-      return false;
-    }
-    boolean hadReceived = hasReceived;
-    if (hadReceived) {
-      hasReceived = false;
-    }
-    switch (silenceDetector.onTick(hadReceived)) {
-      case SEND_PROBE -> getLink(0, false).send(PROBE, PROBE.length);
-      case SUSPECT -> {
-        reportConnected(false);
-        LOG.info("node {} has become silent", nodeId);
-      }
-      case CLEAR_SUSPICION -> reportConnected(true);
-      case NONE -> {}
-    }
-    return silenceDetector.isWatching();
-  }
-
-  private void onFrame(int loopIndex, byte[] frame, int length) {
-    if (!hasReceived) {
-      hasReceived = true;
-    }
-    if (length == PROBE.length) {
-      getLink(loopIndex, false).send(PROBE, 0);
-    } else {
-      listener.onBatch(loopIndex, nodeId, frame, length);
-    }
-  }
-
-  private void reportConnected(boolean isConnected) {
-    if (isConnected != isReportedConnected) {
-      isReportedConnected = isConnected;
-      if (isConnected) {
-        listener.onConnected(nodeId);
-      } else {
-        listener.onDisconnected(nodeId);
-      }
     }
   }
 }

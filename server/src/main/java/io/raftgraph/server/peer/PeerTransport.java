@@ -7,7 +7,6 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.LoopThreads;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -28,9 +27,6 @@ public final class PeerTransport {
     void onDisconnected(int nodeId);
   }
 
-  /** The period of {@link #startSilenceChecks}. */
-  public static final long TRAFFIC_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -40,9 +36,6 @@ public final class PeerTransport {
   private final int nodeId;
   private ClusterMap clusterMap;
   private long nextRefusalLogNs = System.nanoTime();
-
-  /** Confined to loop 0. */
-  private boolean isWatching;
 
   /** Copied on write, so that sending takes no lock. */
   private volatile Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
@@ -62,34 +55,6 @@ public final class PeerTransport {
       clusterMap.getNodesList().forEach(this::connectMember);
     }
     sockets.listen(loops, this::acceptConnection);
-  }
-
-  /**
-   * Checks the peers at every tick from now on, for as long as one has dense traffic. Called on
-   * loop 0.
-   */
-  public void startSilenceChecks() {
-    if (!isWatching) {
-      checkSilence();
-    }
-  }
-
-  private void checkSilence() {
-    isWatching = false;
-    // The map's own iterators are cached, and other threads use them.
-    for (Peer peer : listPeers()) {
-      isWatching |= peer.checkSilence();
-    }
-    if (isWatching) {
-      loops
-          .get(0)
-          .getIoLoop()
-          .schedule(this::checkSilence, SilenceDetector.TICK_MS, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private synchronized List<Peer> listPeers() {
-    return List.copyOf(peers.values());
   }
 
   /** Connects to the new nodes of {@code newMap}, and stops dialing the nodes that left. */
@@ -114,7 +79,6 @@ public final class PeerTransport {
   /**
    * Sends the first {@code length} bytes of {@code batch}. Called on loop {@code loopIndex}.
    *
-   * @param length never 1, because a frame of one byte is a probe
    * @return false if the batch was dropped, because the peer is disconnected or does not keep up
    */
   public boolean send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {

@@ -15,7 +15,7 @@ class LeaderTransferTest {
   private static final long DELAY_NS = 500 * Scheduler.MICROSECOND_NS;
 
   @Test
-  void operatorsTransferDoesNotWaitForTheWarmUpOfABusyNode() {
+  void restartedNodeTakesItsShardBackAndAnOperatorMovesIt() {
     Scheduler scheduler = new Scheduler(new SplittableRandom(1));
     Profile profile =
         new Profile(3, 1, 3, 32, 24, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), Map.of());
@@ -29,14 +29,17 @@ class LeaderTransferTest {
                   && preferred.process.hasReplicaMatching(0, Replica::isLeader);
       scheduler.runFor(SECOND_NS);
       cluster.crashNode(preferred, SECOND_NS);
-      assertThat(scheduler.runUntil(leads, 4 * SECOND_NS)).isFalse();
+      assertThat(scheduler.runUntil(leads, 4 * SECOND_NS)).isTrue();
+      Machine other = cluster.getOtherMachines(preferred).getFirst();
 
       MembershipChange.Builder change = MembershipChange.newBuilder();
-      change.getPreferLeaderBuilder().setNode(preferred.nodeId);
-      ScriptedShard.callSuccessfully(
-          cluster, cluster.getOtherMachines(preferred).getFirst(), change.build());
+      change.getPreferLeaderBuilder().setNode(other.nodeId);
+      ScriptedShard.callSuccessfully(cluster, other, change.build());
 
-      assertThat(scheduler.runUntil(leads, SECOND_NS)).isTrue();
+      assertThat(
+              scheduler.runUntil(
+                  () -> other.process.hasReplicaMatching(0, Replica::isLeader), SECOND_NS))
+          .isTrue();
       simulation.healAndCheck();
     }
   }

@@ -14,32 +14,30 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The metadata leader's heartbeat to every node. It announces the metadata version, and the answers
- * show which nodes live. Runs on the control loop.
- */
-public final class NodeMonitor implements ReplicaListener {
+/** The metadata leader's announcement of its version to every node. Runs on the control loop. */
+public final class VersionAnnouncer implements ReplicaListener {
   private static final MessageType PING = new MessageType(31);
-  private static final MessageType PONG = new MessageType(32);
+
   private static final long PING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;
-  private final Map<Integer, Long> lastAnswerNsByNode = new HashMap<>();
+
+  /** When this leader first pinged each node, which is when its probes began. */
+  private final Map<Integer, Long> firstPingNsByNode = new HashMap<>();
+
   private @Nullable Replica leaderReplica;
   private long lastPingNs;
 
-  NodeMonitor(EngineLoop loop, MetadataSync sync) {
+  VersionAnnouncer(EngineLoop loop, MetadataSync sync) {
     this.loop = loop;
     loop.getMessenger()
         .register(
             PING,
-            (leader, _, shard, body) -> {
+            (leader, _, _, body) -> {
               lastPingNs = loop.getNowNs();
               sync.onVersionAnnounced(leader, body.readLong());
-              loop.getMessenger().sendToShard(leader, shard, PONG);
             });
-    loop.getMessenger()
-        .register(PONG, (nodeId, _, _, _) -> lastAnswerNsByNode.replace(nodeId, loop.getNowNs()));
+
     loop.scheduleRepeating(PING_INTERVAL_NS, this::sendPings);
     loop.scheduleRepeating(
         PING_INTERVAL_NS,
@@ -58,7 +56,10 @@ public final class NodeMonitor implements ReplicaListener {
 
   /** Returns how long {@code nodeId} has not answered this leader. */
   public long getSilenceNs(int nodeId) {
-    return loop.getNowNs() - lastAnswerNsByNode.getOrDefault(nodeId, loop.getNowNs());
+    long nowNs = loop.getNowNs();
+    return Math.min(
+        nowNs - firstPingNsByNode.getOrDefault(nodeId, nowNs),
+        loop.getNode().getPeerHealth().getSilenceNs(nodeId, nowNs));
   }
 
   @Override
@@ -66,7 +67,7 @@ public final class NodeMonitor implements ReplicaListener {
     if (replica.isMetadataGroup()) {
       leaderReplica = replica.isLeader() ? replica : null;
       if (leaderReplica == null) {
-        lastAnswerNsByNode.clear();
+        firstPingNsByNode.clear();
       }
       sendPings();
     }
@@ -86,9 +87,9 @@ public final class NodeMonitor implements ReplicaListener {
     }
     List<Integer> nodeIds =
         loop.getTopology().getClusterMap().getNodesList().stream().map(NodeInfo::getId).toList();
-    lastAnswerNsByNode.keySet().retainAll(Set.copyOf(nodeIds));
+    firstPingNsByNode.keySet().retainAll(Set.copyOf(nodeIds));
     for (int nodeId : nodeIds) {
-      lastAnswerNsByNode.putIfAbsent(nodeId, loop.getNowNs());
+      firstPingNsByNode.putIfAbsent(nodeId, loop.getNowNs());
       loop.getMessenger()
           .sendToShard(nodeId, replica.getShard(), PING)
           .writeLong(MetadataSync.getVersion(replica));

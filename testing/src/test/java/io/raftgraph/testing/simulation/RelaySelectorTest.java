@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.LoggerFactory;
 
-class LinkMonitorTest {
+class RelaySelectorTest {
   private final Logger logger =
-      (Logger) LoggerFactory.getLogger("io.raftgraph.engine.runtime.LinkMonitor");
+      (Logger) LoggerFactory.getLogger("io.raftgraph.engine.runtime.RelaySelector");
   private final ListAppender<ILoggingEvent> warnings = new ListAppender<>();
   private final ScriptedShard shard = new ScriptedShard(Map.of());
 

@@ -1,0 +1,254 @@
+package io.raftgraph.engine.runtime;
+
+import io.raftgraph.engine.runtime.PeerHealth.State;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures the round trips to the peers, and derives {@link PeerHealth}. Runs on loop 0.
+ *
+ * <p>A peer is compared with the median peer, so a slow observer or an evenly overloaded cluster
+ * makes no node slow. Each probe and reply tells the receiver its ratio. A node is slow if most of
+ * its peers say so, and announces that, so that all nodes agree.
+ */
+final class PeerProber implements Topology.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerProber.class);
+
+  /** The interval of the probes to a peer that shares a shard and has traffic. */
+  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  private static final long SPARSE_PROBE_INTERVAL_NS = 4 * TICK_NS;
+  private static final long MIN_DOWN_TIMEOUT_NS = 6 * TICK_NS;
+  private static final long DISCONNECT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_REPORT_AGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** From this ratio a peer is slow without its announcement, which may be stuck in a queue. */
+  private static final double UNANNOUNCED_SLOW_RATIO = 2.5;
+
+  private final EngineLoop loop;
+  private final Topology topology;
+  private final PeerHealth health;
+  private final RelaySelector relays;
+  private final SlownessDetector detector = new SlownessDetector();
+  private final long idleIntervalNs;
+  private List<PeerRecord> peers = List.of();
+
+  /** The round trip to the median peer. */
+  private long referenceNs;
+
+  PeerProber(EngineLoop loop, PeerHealth health, RelaySelector relays, long idleIntervalNs) {
+    this.loop = loop;
+    this.topology = loop.getTopology();
+    this.health = health;
+    this.relays = relays;
+    this.idleIntervalNs = idleIntervalNs;
+  }
+
+  void start() {
+    onMapChanged();
+    topology.addListener(this);
+    for (EngineLoop target : loop.getNode().getLoops()) {
+      target
+          .getMessenger()
+          .register(
+              MessageType.PROBE,
+              (peerId, _, _, body) ->
+                  target
+                      .getMessenger()
+                      .sendToLoop(peerId, 0, MessageType.PROBE_REPLY)
+                      .writeVarint(body.readVarint()));
+    }
+    registerHandler(MessageType.PROBE_REPLY, (peer, body) -> onReply(peer, body.readVarint()));
+    registerHandler(MessageType.HEALTH_REPORT, this::onReport);
+    scheduleTick();
+  }
+
+  @Override
+  public void onMapChanged() {
+    peers =
+        topology.getClusterMap().getNodesList().stream()
+            .map(NodeInfo::getId)
+            .filter(nodeId -> nodeId != loop.getNodeId())
+            .map(
+                nodeId ->
+                    Objects.requireNonNullElse(health.findRecord(nodeId), new PeerRecord(nodeId)))
+            .toList();
+    BitSet shardPeers = topology.listShardPeers(loop.getNodeId());
+    peers.forEach(peer -> peer.sharesShard = shardPeers.get(peer.nodeId));
+    health.setRecords(peers);
+  }
+
+  @Override
+  public void onPeerConnected(int nodeId) {
+    PeerRecord peer = health.findRecord(nodeId);
+    if (peer != null) {
+      peer.isMarkedDisconnected = false;
+      peer.resetTimeout();
+      peer.resetMeasurements(referenceNs);
+      updateState(peer);
+    }
+  }
+
+  @Override
+  public void onPeerDisconnected(int nodeId) {
+    PeerRecord peer = health.findRecord(nodeId);
+    if (peer != null) {
+      peer.disconnectTimeNs = loop.getNowNs();
+      updateState(peer);
+    }
+  }
+
+  private void registerHandler(MessageType type, BiConsumer<PeerRecord, WireReader> handler) {
+    loop.getMessenger()
+        .register(
+            type,
+            (peerId, _, _, body) -> {
+              PeerRecord peer = health.findRecord(peerId);
+              if (peer != null) {
+                peer.contactTimeNs = loop.getNowNs();
+                handler.accept(peer, body);
+                updateState(peer);
+              }
+            });
+  }
+
+  /** An idle node would defer a repeating timer. */
+  private void scheduleTick() {
+    loop.scheduleAligned(loop.isNodeIdle() ? idleIntervalNs : TICK_NS, this::tick);
+  }
+
+  private void tick() {
+    List<PeerRecord> reporters =
+        peers.stream()
+            .filter(
+                peer ->
+                    peer.state != State.DOWN
+                        && loop.getNowNs() - Math.min(peer.probeTimeNs, peer.reportTimeNs)
+                            < MAX_REPORT_AGE_NS)
+            .toList();
+    if (!reporters.isEmpty()) {
+      referenceNs = (long) computeLowerMedian(reporters, peer -> peer.latencyNs);
+    }
+    boolean hasOwnStateChanged = updateOwnState(reporters);
+    for (PeerRecord peer : peers) {
+      peer.onTick(loop.getNowNs(), TICK_NS, referenceNs);
+      updateState(peer);
+      checkSilence(peer);
+      if (hasOwnStateChanged || isProbeDue(peer)) {
+        sendProbe(peer);
+      }
+    }
+    scheduleTick();
+  }
+
+  /** Returns whether the state has changed. */
+  private boolean updateOwnState(List<PeerRecord> reporters) {
+    // Saturated peers could not take this node's load.
+    double ratio =
+        reporters.isEmpty()
+            ? 1
+            : computeLowerMedian(reporters, peer -> peer.isSaturated ? 1 : peer.reportedRatio);
+    boolean isSlow = detector.addReport(loop.getNowNs(), ratio);
+    if (isSlow == (health.getState(loop.getNodeId()) == State.SLOW)) {
+      return false;
+    }
+    health.setSlow(isSlow);
+    if (isSlow) {
+      loop.getMeterRegistry().counter("raftgraph.node.slow.periods").increment();
+    }
+    LOG.info(
+        isSlow
+            ? "Peers measure this node as slow; its leaderships and reads move to them"
+            : "This node is no longer slow");
+    return true;
+  }
+
+  private void updateState(PeerRecord peer) {
+    if (!topology.isConnected(peer.nodeId) || isUnresponsive(peer)) {
+      peer.state = State.DOWN;
+    } else {
+      peer.state =
+          peer.announcesSlow || peer.computeRatio(referenceNs) >= UNANNOUNCED_SLOW_RATIO
+              ? State.SLOW
+              : State.HEALTHY;
+    }
+  }
+
+  private boolean isUnresponsive(PeerRecord peer) {
+    return peer.getUnansweredNs() >= Math.max(MIN_DOWN_TIMEOUT_NS, 4 * referenceNs);
+  }
+
+  private void checkSilence(PeerRecord peer) {
+    if (peer.sharesShard
+        && health.getSilenceNs(peer.nodeId, loop.getNowNs()) > idleIntervalNs * 3 / 2) {
+      // The replicas must be ticking when their timeouts expire.
+      loop.markActive();
+    }
+    if (peer.getUnansweredNs() >= DISCONNECT_TIMEOUT_NS
+        && isUnresponsive(peer)
+        && topology.isConnected(peer.nodeId)) {
+      peer.isMarkedDisconnected = true;
+      LOG.info("Node {} has become silent", peer.nodeId);
+      loop.getNode().broadcast(target -> target.getTopology().markDisconnected(peer.nodeId));
+    }
+  }
+
+  private boolean isProbeDue(PeerRecord peer) {
+    if (peer.sharesShard && peer.hasTraffic && peer.state != State.DOWN) {
+      return true;
+    }
+    return (peer.sharesShard
+            || peer.hasTraffic
+            || peer.state != State.HEALTHY
+            || peer.getUnansweredNs() > 0)
+        && loop.getNowNs() - peer.probeTimeNs
+            > Math.min(SPARSE_PROBE_INTERVAL_NS, idleIntervalNs) - TICK_NS / 2;
+  }
+
+  /** Probes the peer's loops in turn, because one of them may be slow by itself. */
+  private void sendProbe(PeerRecord peer) {
+    peer.onProbeSent(loop.getNowNs());
+    loop.getMessenger()
+        .sendToLoop(
+            peer.nodeId,
+            Math.floorMod(peer.probeCount, loop.getNode().getLoops().size()),
+            MessageType.PROBE)
+        .writeVarint(loop.getNowNs());
+    loop.getMessenger()
+        .sendToLoop(peer.nodeId, 0, MessageType.HEALTH_REPORT)
+        .writeVarint(Math.round(100 * peer.computeRatio(referenceNs)))
+        .writeBoolean(health.getState(loop.getNodeId()) == State.SLOW)
+        .writeBoolean(health.isSaturated(loop.getNodeId()));
+    relays.probeOtherPath(peer, isUnresponsive(peer));
+  }
+
+  private void onReport(PeerRecord peer, WireReader body) {
+    peer.reportedRatio = body.readVarint32() / 100.0;
+    peer.announcesSlow = body.readBoolean();
+    peer.isSaturated = body.readBoolean();
+    peer.reportTimeNs = loop.getNowNs();
+  }
+
+  private void onReply(PeerRecord peer, long sentNs) {
+    peer.onReply(sentNs, loop.getNowNs(), referenceNs);
+    // A dead peer's last replies can arrive after its disconnect notice.
+    if (!topology.isConnected(peer.nodeId)
+        && sentNs > peer.disconnectTimeNs
+        && (peer.isMarkedDisconnected || relays.hasRelay(peer))) {
+      loop.getNode().broadcast(target -> target.getTopology().markConnected(peer.nodeId));
+    }
+  }
+
+  private static double computeLowerMedian(
+      List<PeerRecord> records, ToDoubleFunction<PeerRecord> getValue) {
+    return records.stream().mapToDouble(getValue).sorted().toArray()[(records.size() - 1) / 2];
+  }
+}

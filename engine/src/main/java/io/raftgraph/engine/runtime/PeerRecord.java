@@ -1,0 +1,113 @@
+package io.raftgraph.engine.runtime;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/** The measurements of one peer. Loop 0 owns it; other loops use only the volatile fields. */
+final class PeerRecord {
+  /** A time that is older than any timeout. */
+  static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** Added to both sides of a ratio of round trips, so that small differences count for little. */
+  private static final long RATIO_OFFSET_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Caps each sample, so that one short pause does not make a peer slow. */
+  private static final int MAX_SAMPLE_RATIO = 4;
+
+  private static final long SMOOTHING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
+  private static final double MAX_SAMPLE_WEIGHT = 0.1;
+
+  final int nodeId;
+
+  volatile PeerHealth.State state = PeerHealth.State.HEALTHY;
+  volatile long latencyNs;
+  volatile long contactTimeNs = NEVER;
+  volatile boolean isSaturated;
+
+  /** Whether this node has sent the peer a message since the last probe. */
+  volatile boolean hasTraffic;
+
+  boolean sharesShard;
+  boolean announcesSlow;
+
+  /** This node's {@link #computeRatio ratio} as the peer measures it. */
+  double reportedRatio = 1;
+
+  long reportTimeNs = NEVER;
+  long probeTimeNs = NEVER;
+  long pathProbeTimeNs = NEVER;
+  long relayWarningTimeNs = Long.MAX_VALUE;
+  long disconnectTimeNs = NEVER;
+  int probeCount;
+
+  /** Whether silence, rather than the transport, has marked the peer disconnected. */
+  boolean isMarkedDisconnected;
+
+  /** The send times of the probes that have given no sample yet. */
+  private final ArrayDeque<Long> pendingProbes = new ArrayDeque<>();
+
+  private long sampleTimeNs = NEVER;
+  private boolean isAwaitingReply;
+  private long unansweredNs;
+
+  PeerRecord(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  /** Returns how many times slower the peer is than one with the round trip {@code referenceNs}. */
+  double computeRatio(long referenceNs) {
+    return (double) (latencyNs + RATIO_OFFSET_NS) / (referenceNs + RATIO_OFFSET_NS);
+  }
+
+  /** Returns for how long no probe has been answered, without this node's own pauses. */
+  long getUnansweredNs() {
+    return unansweredNs;
+  }
+
+  void onProbeSent(long nowNs) {
+    hasTraffic = false;
+    isAwaitingReply = true;
+    probeTimeNs = nowNs;
+    probeCount++;
+    pendingProbes.add(nowNs);
+  }
+
+  void onReply(long sentNs, long nowNs, long referenceNs) {
+    resetTimeout();
+    if (pendingProbes.remove(sentNs)) {
+      addSample(sentNs, Math.min(nowNs - sentNs, computeMaxSampleNs(referenceNs)));
+    }
+  }
+
+  void resetTimeout() {
+    isAwaitingReply = false;
+    unansweredNs = 0;
+  }
+
+  /** Forgets the measurements, which say nothing about the process that connects next. */
+  void resetMeasurements(long referenceNs) {
+    pendingProbes.clear();
+    latencyNs = referenceNs;
+    announcesSlow = false;
+  }
+
+  void onTick(long nowNs, long tickNs, long referenceNs) {
+    unansweredNs += isAwaitingReply ? tickNs : 0;
+    long maxSampleNs = computeMaxSampleNs(referenceNs);
+    while (!pendingProbes.isEmpty() && nowNs - pendingProbes.element() >= maxSampleNs) {
+      addSample(pendingProbes.remove(), maxSampleNs);
+    }
+  }
+
+  private void addSample(long sentNs, long roundTripNs) {
+    double weight =
+        Math.min((double) Math.abs(sentNs - sampleTimeNs) / SMOOTHING_TIME_NS, MAX_SAMPLE_WEIGHT);
+    long previousNs = latencyNs;
+    latencyNs = previousNs + (long) (weight * (roundTripNs - previousNs));
+    sampleTimeNs = sentNs;
+  }
+
+  private static long computeMaxSampleNs(long referenceNs) {
+    return MAX_SAMPLE_RATIO * (referenceNs + RATIO_OFFSET_NS) - RATIO_OFFSET_NS;
+  }
+}

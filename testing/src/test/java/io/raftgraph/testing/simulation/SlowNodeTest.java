@@ -1,0 +1,136 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.engine.shard.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlowNodeTest {
+  private static final long DELAY_NS = 500 * Scheduler.MICROSECOND_NS;
+  private static final int NODE_COUNT = 7;
+
+  private final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+  private final Simulation simulation =
+      new Simulation(
+          scheduler,
+          new Profile(
+              NODE_COUNT,
+              NODE_COUNT,
+              3,
+              16,
+              24,
+              DELAY_NS,
+              DELAY_NS,
+              SECOND_NS,
+              List.of(),
+              Map.of()),
+          new Coverage());
+  private final SimulatedCluster cluster = simulation.cluster;
+  private boolean isPausing = true;
+
+  @BeforeEach
+  void warmUp() {
+    scheduler.runFor(2 * SECOND_NS);
+    assertThat(cluster.getMachines()).allMatch(this::leadsAShard);
+  }
+
+  @AfterEach
+  void healAndCheck() {
+    isPausing = false;
+    try (simulation) {
+      simulation.healAndCheck();
+    }
+  }
+
+  @Test
+  void leadershipLeavesTwoSlowNodesOnceAndReturnsWhenTheyRecover() {
+    List<Machine> slowMachines = List.of(cluster.getMachine(1), cluster.getMachine(5));
+    slowMachines.forEach(this::pauseRepeatedly);
+
+    assertThat(
+            scheduler.runUntil(
+                () -> slowMachines.stream().noneMatch(this::leadsAShard), 2 * SECOND_NS))
+        .isTrue();
+    scheduler.runFor(SECOND_NS);
+    double electionCount = countElections();
+    scheduler.runFor(8 * SECOND_NS);
+    assertThat(countElections()).isEqualTo(electionCount);
+
+    isPausing = false;
+    assertThat(
+            scheduler.runUntil(
+                () -> slowMachines.stream().allMatch(this::leadsAShard), 4 * SECOND_NS))
+        .isTrue();
+  }
+
+  @Test
+  void nothingMovesWhenAllNodesAreEquallySlow() {
+    double electionCount = countElections();
+    cluster.getMachines().forEach(this::pauseRepeatedly);
+    scheduler.runFor(5 * SECOND_NS);
+
+    assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void oneShortPauseMovesNothing() {
+    double electionCount = countElections();
+    cluster.getMachine(1).process.pause(100 * MILLISECOND_NS);
+    scheduler.runFor(2 * SECOND_NS);
+
+    assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void silentlyCutLeaderIsReplacedWellBeforeTheElectionTimeout(
+      boolean cutsInput, boolean cutsOutput) {
+    Machine leader = cluster.getMachine(cluster.findNewestTopology().orElseThrow().getLeader(0));
+    List<Machine> others = cluster.getOtherMachines(leader);
+    List<Runnable> linkRepairs = new ArrayList<>();
+    for (Machine other : others) {
+      if (cutsInput) {
+        linkRepairs.add(cluster.network.cutLink(other.nodeId, leader.nodeId));
+      }
+      if (cutsOutput) {
+        linkRepairs.add(cluster.network.cutLink(leader.nodeId, other.nodeId));
+      }
+    }
+
+    boolean isReplaced =
+        scheduler.runUntil(
+            () ->
+                others.stream()
+                    .anyMatch(other -> other.process.hasReplicaMatching(0, Replica::isLeader)),
+            300 * MILLISECOND_NS);
+    linkRepairs.forEach(Runnable::run);
+    assertThat(isReplaced).isTrue();
+  }
+
+  private void pauseRepeatedly(Machine machine) {
+    if (isPausing) {
+      machine.process.pause(60 * MILLISECOND_NS);
+      scheduler.schedule(100 * MILLISECOND_NS, () -> pauseRepeatedly(machine));
+    }
+  }
+
+  private boolean leadsAShard(Machine machine) {
+    return IntStream.range(0, NODE_COUNT)
+        .anyMatch(shard -> machine.process.hasReplicaMatching(shard, Replica::isLeader));
+  }
+
+  private double countElections() {
+    return Convergence.sumCounters(cluster, "raftgraph.elections");
+  }
+}
