@@ -28,7 +28,14 @@ import java.util.function.Consumer;
 public final class Sockets {
   private static final int CONNECT_TIMEOUT_MS = 1000;
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MS = 5000;
-  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+
+  /**
+   * Linux ignores the probe count when a user timeout is set, and counts that timeout from the last
+   * received packet. So probes must start early enough for several to fit within it.
+   */
+  private static final int KEEPALIVE_IDLE_SECONDS = 2;
+
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 1;
 
   private Sockets() {}
 
@@ -90,7 +97,7 @@ public final class Sockets {
           .config()
           .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS);
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-      channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_IDLE_SECONDS);
+      channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
   }
 
