@@ -2,6 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a leader's evaluated changes into log entries, and tracks who waits for them. */
 final class Proposer {
   private final Replica replica;
+  private final RaftHost host;
   private final boolean compressesBulkEntries;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
@@ -18,7 +20,8 @@ final class Proposer {
 
   private long evaluatorTerm;
 
-  Proposer(Replica replica) {
+  Proposer(Replica replica, RaftHost host) {
+    this.host = host;
     this.replica = replica;
     this.compressesBulkEntries =
         replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
@@ -60,7 +63,8 @@ final class Proposer {
   }
 
   void awaitWritable(Waiter waiter) {
-    if (!replica.getRaft().isLeader()) {
+    // Full disks may have stored the votes for this leader, but not its first entry.
+    if (!replica.getRaft().isLeader() || (evaluator == null && host.lacksSpaceForElection())) {
       waiter.onAborted();
     } else if (isWritable() && writableWaiters.isEmpty()) {
       waiter.onReady();

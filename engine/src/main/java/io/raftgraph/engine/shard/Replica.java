@@ -50,7 +50,7 @@ public final class Replica {
     this.applied = applied;
     this.leaderViews = loop.getNode().getServices().get(LeaderViews.class);
     this.host = new ReplicaRaftHost(this, replicas);
-    this.proposer = new Proposer(this);
+    this.proposer = new Proposer(this, host);
     this.checkpointer = new Checkpointer(this);
     this.fileTasks = new FileTasks(loop);
     this.raft =
