@@ -38,6 +38,7 @@ public final class Node {
     this.failures = new NodeFailures(config.nodeId(), platform);
     addProblemSource(failures::listProblems);
     this.peerHealth = new PeerHealth(config.nodeId(), platform);
+    addProblemSource(peerHealth::listProblems);
 
     this.loopIndexByShard = assignLoops(config, new Topology(clusterMap));
     for (int index = 0; index < config.loopCount(); index++) {

@@ -1,6 +1,9 @@
 package io.raftgraph.engine.runtime;
 
+import io.raftgraph.protocol.v1.Problem;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +23,19 @@ public final class PeerHealth {
   /** The {@link Platform#getUtilization utilization} from which a node takes no further load. */
   private static final double SATURATED_UTILIZATION = 0.85;
 
+  /** Shorter slow periods are common on shared machines, and need no operator. */
+  private static final long REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final int ownNodeId;
   private final Platform platform;
 
   /** By node id. Copied on write. */
   private volatile @Nullable PeerRecord[] records = {};
 
-  private volatile boolean isSlow;
+  /** When this node became slow, or {@link PeerRecord#NEVER} while it is healthy. */
+  private volatile long slowSinceNs = PeerRecord.NEVER;
+
+  private volatile double peakRatio;
 
   PeerHealth(int ownNodeId, Platform platform) {
     this.ownNodeId = ownNodeId;
@@ -36,7 +45,7 @@ public final class PeerHealth {
   /** Returns the state of a peer, or that of this node as most of its peers measure it. */
   public State getState(int nodeId) {
     if (nodeId == ownNodeId) {
-      return isSlow ? State.SLOW : State.HEALTHY;
+      return slowSinceNs == PeerRecord.NEVER ? State.HEALTHY : State.SLOW;
     }
     PeerRecord record = findRecord(nodeId);
     return record == null ? State.HEALTHY : record.state;
@@ -82,8 +91,38 @@ public final class PeerHealth {
     }
   }
 
-  void setSlow(boolean isNowSlow) {
-    isSlow = isNowSlow;
+  /**
+   * Sets the state of this node, whose peers report {@code ratio}. Returns whether it has changed.
+   */
+  boolean updateOwnState(boolean isSlow, double ratio) {
+    boolean hasChanged = isSlow != (getState(ownNodeId) == State.SLOW);
+    peakRatio = isSlow ? Math.max(peakRatio, ratio) : 0;
+    if (hasChanged) {
+      slowSinceNs = isSlow ? platform.getMonotonicTimeNs() : PeerRecord.NEVER;
+    }
+    return hasChanged;
+  }
+
+  List<Problem> listProblems() {
+    long sinceNs = slowSinceNs;
+    long durationNs = platform.getMonotonicTimeNs() - sinceNs;
+    if (sinceNs == PeerRecord.NEVER || durationNs < REPORT_DELAY_NS) {
+      return List.of();
+    }
+    return List.of(
+        Problem.newBuilder()
+            .setSeverity(Problem.Severity.WARNING)
+            .setDescription(
+                String.format(
+                    Locale.ROOT,
+                    "Node %d has been slow for %d s: its round trips reached at least %.1f times those of the median node. Its event loops use %.0f%% of their CPUs.",
+                    ownNodeId,
+                    TimeUnit.NANOSECONDS.toSeconds(durationNs),
+                    peakRatio,
+                    100 * platform.getUtilization()))
+            .setRemedy(
+                "Other replicas serve its shards where they can. Check the machine for competing load and network delay.")
+            .build());
   }
 
   void setRecords(List<PeerRecord> peers) {

@@ -157,10 +157,9 @@ final class PeerProber implements Topology.Listener {
             ? 1
             : computeLowerMedian(reporters, peer -> peer.isSaturated ? 1 : peer.reportedRatio);
     boolean isSlow = detector.addReport(loop.getNowNs(), ratio);
-    if (isSlow == (health.getState(loop.getNodeId()) == State.SLOW)) {
+    if (!health.updateOwnState(isSlow, ratio)) {
       return false;
     }
-    health.setSlow(isSlow);
     if (isSlow) {
       loop.getMeterRegistry().counter("raftgraph.node.slow.periods").increment();
     }

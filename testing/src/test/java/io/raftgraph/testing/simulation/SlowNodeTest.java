@@ -5,6 +5,7 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +65,14 @@ class SlowNodeTest {
         .isTrue();
     scheduler.runFor(SECOND_NS);
     double electionCount = countElections();
-    scheduler.runFor(8 * SECOND_NS);
+    scheduler.runFor(10 * SECOND_NS);
     assertThat(countElections()).isEqualTo(electionCount);
+    assertThat(cluster.getMachines())
+        .flatMap(machine -> machine.process.getEngine().getNode().listProblems())
+        .map(Problem::getDescription)
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("Node 1 has been slow"),
+            second -> assertThat(second).startsWith("Node 5 has been slow"));
 
     isPausing = false;
     assertThat(
