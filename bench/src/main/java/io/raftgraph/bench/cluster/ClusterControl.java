@@ -28,6 +28,9 @@ public interface ClusterControl extends Closeable {
   /** Like {@link #restartNodes}, but does not wait for an answer. */
   void launchNodes(List<Integer> nodeIds);
 
+  /** Applies {@code fault} to a running node until the result is closed. */
+  Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException;
+
   /** Changes settings of a node from its next start on. */
   void updateSettings(int nodeId, Map<String, String> changes);
 

@@ -7,10 +7,16 @@ import java.util.List;
  *
  * @param cpuLists one {@code taskset} list per node, or empty to leave the nodes unpinned
  * @param isSecured whether the nodes use TLS and tokens, and run without privileges
+ * @param allowsNetworkFaults whether the nodes support {@link SlowFault#DELAY} and {@link
+ *     SlowFault#BANDWIDTH}
  */
 public record ClusterShape(
-    int nodeCount, int shardCount, List<String> cpuLists, boolean isSecured) {
+    int nodeCount,
+    int shardCount,
+    List<String> cpuLists,
+    boolean isSecured,
+    boolean allowsNetworkFaults) {
   public ClusterShape(int nodeCount, int shardCount, List<String> cpuLists) {
-    this(nodeCount, shardCount, cpuLists, false);
+    this(nodeCount, shardCount, cpuLists, false, false);
   }
 }

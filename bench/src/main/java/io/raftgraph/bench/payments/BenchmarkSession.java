@@ -50,6 +50,11 @@ public final class BenchmarkSession implements Closeable {
   /** Starts the cluster, unless it is external. {@code progress} receives lines for the user. */
   public BenchmarkSession(SessionOptions options, Consumer<String> progress)
       throws IOException, InterruptedException {
+    this(options, false, progress);
+  }
+
+  BenchmarkSession(SessionOptions options, boolean allowsNetworkFaults, Consumer<String> progress)
+      throws IOException, InterruptedException {
     this.options = options;
     this.progress = progress;
     progress.accept("Seed " + options.seed());
@@ -72,7 +77,8 @@ public final class BenchmarkSession implements Closeable {
                         cluster.nodeCount(),
                         cluster.shardCount(),
                         cpuPlan.getNodeCpuLists(),
-                        options.variant().isProduction()));
+                        options.variant().isProduction(),
+                        allowsNetworkFaults));
         clientBuilders = control::createClientBuilder;
         if (options.variant().isProduction()) {
           applicationToken = createApplicationToken();

@@ -139,6 +139,15 @@ public final class PaymentRun {
    * stopped.
    */
   public boolean waitUntil(Duration time) throws InterruptedException {
+    return pollUntil(time, this::sampleStatus);
+  }
+
+  /** Like {@link #waitUntil(Duration)}, without status requests. */
+  void sleepUntil(Duration time) throws InterruptedException {
+    pollUntil(time, () -> {});
+  }
+
+  private boolean pollUntil(Duration time, Runnable poll) throws InterruptedException {
     if (initialCpuTime == null) {
       Thread.sleep(schedule.getMeasuredTime().negated());
       initialCpuTime = getProcessCpuTime();
@@ -147,7 +156,7 @@ public final class PaymentRun {
     while (!load.getDriver().isStopped() && schedule.getMeasuredTime().compareTo(time) < 0) {
       Thread.sleep(
           Collections.min(List.of(SAMPLE_INTERVAL, time.minus(schedule.getMeasuredTime()))));
-      sampleStatus();
+      poll.run();
       if (stopsOnFailure && !load.listFailedLimits(0).isEmpty()) {
         stopLoad();
       }

@@ -1,5 +1,6 @@
 package io.raftgraph.bench.payments;
 
+import io.raftgraph.bench.cluster.SlowFault;
 import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.load.Schedule;
 import java.io.IOException;
@@ -27,7 +28,6 @@ public final class PaymentsBenchmark {
   /**
    * What one run does.
    *
-   * @param restartsRack requires a launched cluster
    * @param loadsData false if an external cluster holds the data set already
    * @param historyFile for an external cluster: holds the writes of the earlier runs on its data
    * @param startTime the common start of the warm-up of several generators
@@ -35,7 +35,7 @@ public final class PaymentsBenchmark {
   public record Plan(
       Duration warmUp,
       Duration duration,
-      boolean restartsRack,
+      Scenario scenario,
       boolean loadsData,
       @Nullable Path historyFile,
       @Nullable Instant startTime) {}
@@ -53,10 +53,10 @@ public final class PaymentsBenchmark {
 
   public PaymentsReport runAtRate(int rate) throws IOException, InterruptedException {
     Schedule schedule = new Schedule(rate, plan.warmUp(), plan.duration());
-    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+    try (BenchmarkSession session = startSession()) {
       prepareData(session);
       return completeRun(
-          session, new PaymentRun(session, schedule, plan.startTime()), plan.restartsRack());
+          session, new PaymentRun(session, schedule, plan.startTime()), plan.scenario());
     }
   }
 
@@ -67,7 +67,7 @@ public final class PaymentsBenchmark {
   public PaymentsReport findMaxRate(int initialRate) throws IOException, InterruptedException {
     boolean external = options.cluster() instanceof SessionOptions.External;
     int capacity;
-    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+    try (BenchmarkSession session = startSession()) {
       prepareData(session);
       capacity = probeCapacity(session, initialRate);
       if (external) {
@@ -85,7 +85,7 @@ public final class PaymentsBenchmark {
   /** A probe is too short to absorb a failover, so the rack is down throughout instead. */
   private int probeCapacity(BenchmarkSession session, int initialRate)
       throws IOException, InterruptedException {
-    if (plan.restartsRack()) {
+    if (plan.scenario() instanceof Scenario.RackOutage) {
       session.getControl().killNodes(session.listNodesOfFailingRack());
     }
     Duration duration = Collections.min(List.of(plan.duration(), MAX_PROBE_DURATION));
@@ -98,7 +98,7 @@ public final class PaymentsBenchmark {
                     session,
                     new Schedule(
                         rate, searchReports.isEmpty() ? plan.warmUp() : PROBE_WARM_UP, duration),
-                    false));
+                    new Scenario.Steady()));
   }
 
   private void confirmRate(int capacity, RateSearch.Trial trial)
@@ -115,7 +115,7 @@ public final class PaymentsBenchmark {
   }
 
   private boolean runFullTrialOnNewCluster(int rate) throws IOException, InterruptedException {
-    try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+    try (BenchmarkSession session = startSession()) {
       prepareData(session);
       return runFullTrial(session, rate);
     }
@@ -123,15 +123,14 @@ public final class PaymentsBenchmark {
 
   private boolean runFullTrial(BenchmarkSession session, int rate)
       throws IOException, InterruptedException {
-    return runTrial(
-        session, new Schedule(rate, plan.warmUp(), plan.duration()), plan.restartsRack());
+    return runTrial(session, new Schedule(rate, plan.warmUp(), plan.duration()), plan.scenario());
   }
 
-  private boolean runTrial(BenchmarkSession session, Schedule schedule, boolean restartsRack)
+  private boolean runTrial(BenchmarkSession session, Schedule schedule, Scenario scenario)
       throws IOException, InterruptedException {
     PaymentRun run = session.startRun(schedule);
     run.enableStopOnFailure();
-    PaymentsReport report = completeRun(session, run, restartsRack);
+    PaymentsReport report = completeRun(session, run, scenario);
     searchReports.add(report);
     progress.accept(
         "%,d payments/s %s (write p99 %.1f ms, check p99.9 %.1f ms)"
@@ -154,14 +153,27 @@ public final class PaymentsBenchmark {
     }
   }
 
-  private PaymentsReport completeRun(BenchmarkSession session, PaymentRun run, boolean restartsRack)
+  private PaymentsReport completeRun(BenchmarkSession session, PaymentRun run, Scenario scenario)
       throws IOException, InterruptedException {
-    RackRestart restart = restartsRack ? RackRestart.runScenario(session, run) : null;
+    List<SlowPeriod> slowPeriods =
+        scenario instanceof Scenario.SlowNode(List<SlowFault> faults)
+            ? SlowPeriod.runScenario(session, run, faults)
+            : List.of();
+    RackRestart restart =
+        scenario instanceof Scenario.RackOutage ? RackRestart.runScenario(session, run) : null;
     PaymentRun.Result result = run.finish();
     if (plan.historyFile() != null) {
       session.getHistory().saveFile(plan.historyFile());
     }
     return PaymentsReport.create(
-        session, run.getSchedule(), result, restart == null ? null : restart.createReport(result));
+        session,
+        run.getSchedule(),
+        result,
+        restart == null ? null : restart.createReport(result),
+        slowPeriods.stream().map(period -> period.createReport(result)).toList());
+  }
+
+  private BenchmarkSession startSession() throws IOException, InterruptedException {
+    return new BenchmarkSession(options, plan.scenario() instanceof Scenario.SlowNode, progress);
   }
 }

@@ -2,6 +2,7 @@ package io.raftgraph.bench.payments;
 
 import io.raftgraph.bench.check.AnswerChecker;
 import io.raftgraph.bench.cluster.NodeCounters;
+import io.raftgraph.bench.cluster.SlowFault;
 import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.load.PaymentLoad;
 import io.raftgraph.bench.load.Schedule;
@@ -23,6 +24,7 @@ public record PaymentsReport(
     Map<String, Double> nodeCounters,
     List<Trial> trials,
     @Nullable RackFailure rackFailure,
+    List<SlowNode> slowNodes,
     Setup setup,
     Period latency,
     Cost cost,
@@ -69,6 +71,9 @@ public record PaymentsReport(
       double writeOutageMs,
       @Nullable Long catchUpMs) {}
 
+  /** The time in which one node was slow. */
+  public record SlowNode(int node, SlowFault fault, Period latency) {}
+
   /** What ran. {@code coresPerNode} is 0 if the benchmark did not pin the nodes. */
   public record Setup(
       long seed,
@@ -94,7 +99,8 @@ public record PaymentsReport(
       BenchmarkSession session,
       Schedule schedule,
       PaymentRun.Result result,
-      @Nullable RackFailure rackFailure) {
+      @Nullable RackFailure rackFailure,
+      List<SlowNode> slowNodes) {
     Period total = Period.summarize(result, 0, Integer.MAX_VALUE);
     long missCount =
         result.load().getCheckLatencies().getMissCount()
@@ -119,6 +125,7 @@ public record PaymentsReport(
         result.nodeCounters(),
         List.of(),
         rackFailure,
+        slowNodes,
         new Setup(
             session.getOptions().seed(),
             session.getOptions().scale(),
@@ -148,6 +155,7 @@ public record PaymentsReport(
         nodeCounters,
         searchTrials,
         rackFailure,
+        slowNodes,
         setup,
         latency,
         cost,

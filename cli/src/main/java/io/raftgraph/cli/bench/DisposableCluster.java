@@ -1,10 +1,14 @@
 package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
+import io.raftgraph.bench.cluster.SlowFault;
+import io.raftgraph.cli.bench.fault.NodeFaults;
 import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.PortRange;
 import io.raftgraph.client.ClientBuilder;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +51,11 @@ final class DisposableCluster implements ClusterControl {
   @Override
   public void launchNodes(List<Integer> nodeIds) {
     cluster.launchNodes(nodeIds);
+  }
+
+  @Override
+  public Closeable injectFault(int nodeId, SlowFault fault, long seed) throws IOException {
+    return NodeFaults.injectFault(cluster.getNode(nodeId), cluster.getDirectory(), fault, seed);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.raftgraph.cli.bench;
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.ClusterShape;
 import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.cli.bench.fault.NetworkFaultExtension;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.NodeProgram;
@@ -74,8 +75,15 @@ public final class LauncherOptions implements ClusterControl.Launcher {
                 settings.containsKey(ServerSettings.TLS_CERTIFICATE.key())
                     ? credentials
                     : ClientCredentials.NONE)
-            .setProgram(new NodeProgram(serverHome, shape.isSecured(), List.of()))
+            .setProgram(
+                new NodeProgram(
+                    serverHome,
+                    shape.isSecured(),
+                    shape.allowsNetworkFaults() ? NetworkFaultExtension.getClassPath() : List.of()))
             .addJvmOptions(jvmOptions);
+    if (shape.allowsNetworkFaults()) {
+      options.addJvmOptions(NetworkFaultExtension.createJvmOptions(clusterDirectory));
+    }
     if (shape.isSecured()) {
       LoopbackSecurity security = LoopbackSecurity.create(clusterDirectory);
       security.settings().forEach(options::putSetting);

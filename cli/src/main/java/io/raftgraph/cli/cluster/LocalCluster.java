@@ -95,6 +95,10 @@ public final class LocalCluster {
     }
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   public List<LocalNode> getNodes() {
     return file.nodes();
   }

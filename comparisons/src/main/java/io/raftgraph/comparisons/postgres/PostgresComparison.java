@@ -119,7 +119,8 @@ public final class PostgresComparison implements Callable<Integer> {
                   "raftgraph violated its promises: " + result.violations().getExamples());
             }
             printTrial("raftgraph", schedule.getRate(), result.load());
-            return PaymentsReport.create(session, run.getSchedule(), result, null).passed();
+            return PaymentsReport.create(session, run.getSchedule(), result, null, List.of())
+                .passed();
           });
     }
   }

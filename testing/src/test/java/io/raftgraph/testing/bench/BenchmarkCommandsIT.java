@@ -41,6 +41,21 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void productionPaymentsAreCheckedWhileANodeIsSlow() throws IOException {
+    JsonNode report =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench payments --rate 100 --warm-up 1s --duration 2s --variant production --scenario slow-node --faults delay"
+                        + TINY_OPTIONS,
+                    0));
+
+    assertThat(report.get("violation_count").asInt()).isZero();
+    assertThat(report.at("/answers/correct_count").asInt()).isPositive();
+    assertThat(report.at("/slow_nodes/0/fault").asText()).isEqualTo("DELAY");
+  }
+
+  @Test
   void paymentsRefuseAClusterWithUnrecordedWrites(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
       String command =
