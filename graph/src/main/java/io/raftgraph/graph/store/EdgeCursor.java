@@ -151,11 +151,12 @@ public final class EdgeCursor {
   }
 
   public Slice neighborKey() {
-    return decodeKey(record.neighborKeyOffset(), neighborKeyBuffer, neighborKey);
+    return KeyCodec.decodeKey(
+        record.array, record.neighborKeyOffset(), neighborKeyBuffer, neighborKey);
   }
 
   public Slice key() {
-    return decodeKey(record.keyOffset(), keyBuffer, key);
+    return KeyCodec.decodeKey(record.array, record.keyOffset(), keyBuffer, key);
   }
 
   /** Returns the encoded {@code PropertyMap}. */
@@ -179,12 +180,6 @@ public final class EdgeCursor {
   public boolean findProperty(Slice name, PropertyReader result) {
     return PropertyCodec.findProperty(
         record.array, record.propertiesOffset(), record.end, name, view.propertyPrefixes, result);
-  }
-
-  private Slice decodeKey(int offset, WireWriter buffer, Slice result) {
-    buffer.clear().reserve(KeyCodec.getLength(record.array, offset) + ShortRanges.MAX_BYTES);
-    return result.wrap(
-        buffer.array(), 0, KeyCodec.decodeKey(record.array, offset, buffer.array(), 0));
   }
 
   private void openList(

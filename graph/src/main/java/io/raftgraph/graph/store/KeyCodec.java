@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import static io.raftgraph.graph.store.ShortRanges.ARRAY_BASE;
 
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
@@ -10,15 +11,18 @@ import org.agrona.UnsafeApi;
  *
  * <pre>
  * header   content
- * 0-62     that many bytes
- * 63       delimited bytes
+ * 0-30     that many bytes
+ * 31       delimited bytes
+ * 32-47    a prefix of 0 to 15 bytes, and a lower-case UUID in 16 bytes
+ * 48-63    the same with an upper-case UUID
  * 64-127   1 to 64 characters of [0-9a-f], with 4 bits each
  * 128-191  1 to 64 characters of [-0-9A-Z_a-z], with 6 bits each
  * 192-255  1 to 64 ASCII characters, with 7 bits each
  * </pre>
  *
- * A key takes the smallest alphabet that has its characters, so equal keys have equal stored forms.
- * Conversions work on words of eight characters, with the first in the low bits.
+ * A key that ends with a UUID takes that form, and any other the smallest alphabet that has its
+ * characters, so equal keys have equal stored forms. Conversions work on words of eight characters,
+ * with the first in the low bits.
  */
 final class KeyCodec {
   // The high two bits of a header are its alphabet. Alphabet 0 has all bytes.
@@ -28,16 +32,29 @@ final class KeyCodec {
 
   private static final int LENGTH_BITS = 6;
   private static final int MAX_PACKED_LENGTH = 1 << LENGTH_BITS;
-  private static final int DELIMITED_HEADER = MAX_PACKED_LENGTH - 1;
+  private static final int DELIMITED_HEADER = 31;
+  private static final int LOWER_CASE_UUID = 32;
+  private static final int UPPER_CASE_UUID = 48;
+  private static final int MAX_PREFIX_LENGTH = 15;
   private static final long LOW_BITS = 0x0101010101010101L;
 
   /** By header: the size of the stored form. */
   private static final byte[] STORED_SIZES = new byte[1 << Byte.SIZE];
 
+  /** By header: the length of the key. */
+  private static final byte[] KEY_LENGTHS = new byte[1 << Byte.SIZE];
+
   static {
     for (int header = 0; header < STORED_SIZES.length; header++) {
-      int bitCount = getShortLength(header) * getCodeBits(header >>> LENGTH_BITS);
-      STORED_SIZES[header] = (byte) (1 + Math.ceilDiv(bitCount, Byte.SIZE));
+      if (isUuid(header)) {
+        KEY_LENGTHS[header] = (byte) (getPrefixLength(header) + UuidCodec.TEXT_LENGTH);
+        STORED_SIZES[header] = (byte) (1 + getPrefixLength(header) + UuidCodec.STORED_BYTES);
+      } else {
+        int length = header < MAX_PACKED_LENGTH ? header : header % MAX_PACKED_LENGTH + 1;
+        int bitCount = length * getCodeBits(header >>> LENGTH_BITS);
+        KEY_LENGTHS[header] = (byte) length;
+        STORED_SIZES[header] = (byte) (1 + Math.ceilDiv(bitCount, Byte.SIZE));
+      }
     }
   }
 
@@ -48,14 +65,11 @@ final class KeyCodec {
     int length = key.length();
     if (length > 0 && length <= MAX_PACKED_LENGTH) {
       int start = output.reserve(1 + length + Long.BYTES);
-      byte[] target = output.array();
-      for (int alphabet = HEXADECIMAL; alphabet <= ASCII; alphabet++) {
-        if (tryPack(key, alphabet, target, start + 1)) {
-          int header = (alphabet << LENGTH_BITS) + length - 1;
-          target[start] = (byte) header;
-          output.truncate(start + STORED_SIZES[header]);
-          return;
-        }
+      int header = packKey(key, output.array(), start + 1);
+      if (header != DELIMITED_HEADER) {
+        output.array()[start] = (byte) header;
+        output.truncate(start + STORED_SIZES[header]);
+        return;
       }
       output.truncate(start);
     }
@@ -69,12 +83,22 @@ final class KeyCodec {
   static int decodeKey(byte[] array, int offset, byte[] target, int targetOffset) {
     int header = array[offset] & 0xFF;
     int alphabet = header >>> LENGTH_BITS;
-    int length = getShortLength(header);
+    int length = KEY_LENGTHS[header];
     if (length > ShortRanges.MAX_BYTES) {
-      return decodeLongKey(array, offset, target, targetOffset);
+      return isUuid(header)
+          ? decodeUuid(array, offset, target, targetOffset)
+          : decodeLongKey(array, offset, target, targetOffset);
     }
     unpackTwoWords(array, offset + 1, alphabet, target, targetOffset);
     return targetOffset + length;
+  }
+
+  /**
+   * Points {@code result} at a copy in {@code buffer} of the key that is stored at {@code offset}.
+   */
+  static Slice decodeKey(byte[] array, int offset, WireWriter buffer, Slice result) {
+    buffer.clear().reserve(getLength(array, offset) + ShortRanges.MAX_BYTES);
+    return result.wrap(buffer.array(), 0, decodeKey(array, offset, buffer.array(), 0));
   }
 
   /** Returns the offset after the key that is stored at {@code offset}. */
@@ -88,11 +112,17 @@ final class KeyCodec {
   /** Returns the decoded size of the key that is stored at {@code offset}. */
   static int getLength(byte[] array, int offset) {
     int header = array[offset] & 0xFF;
-    return header == DELIMITED_HEADER ? Varints.readInt(array, offset + 1) : getShortLength(header);
+    return header == DELIMITED_HEADER ? Varints.readInt(array, offset + 1) : KEY_LENGTHS[header];
   }
 
   /** Compares two stored keys by their decoded, unsigned bytes. */
   static int compareKeys(byte[] left, int leftOffset, byte[] right, int rightOffset) {
+    int header = left[leftOffset];
+    if (isUuid(header) && header == right[rightOffset]) {
+      int size = STORED_SIZES[header];
+      return Arrays.compareUnsigned(
+          left, leftOffset, leftOffset + size, right, rightOffset, rightOffset + size);
+    }
     int leftLength = getLength(left, leftOffset);
     int rightLength = getLength(right, rightOffset);
     for (int index = 0; index * Long.BYTES < Math.min(leftLength, rightLength); index++) {
@@ -108,12 +138,69 @@ final class KeyCodec {
 
   /** Returns the big-endian word {@code wordIndex} of a decoded key, padded with zeros. */
   static long readSortWord(byte[] array, int offset, int wordIndex) {
+    if (isUuid(array[offset])) {
+      return readUuidSortWord(array, offset, wordIndex);
+    }
     int alphabet = (array[offset] & 0xFF) >>> LENGTH_BITS;
     long word =
         ShortRanges.getPaddedLong(
             array, getContentOffset(array, offset) + wordIndex * getCodeBits(alphabet));
     int remainingCount = getLength(array, offset) - wordIndex * Long.BYTES;
     return Long.reverseBytes(unpackWord(word, alphabet) & getByteMask(remainingCount));
+  }
+
+  /**
+   * Writes the content of the packed form, and returns its header, or {@link #DELIMITED_HEADER}.
+   */
+  private static int packKey(Slice key, byte[] target, int targetOffset) {
+    int prefixLength = key.length() - UuidCodec.TEXT_LENGTH;
+    if (prefixLength >= 0 && prefixLength <= MAX_PREFIX_LENGTH) {
+      for (int header = LOWER_CASE_UUID + prefixLength;
+          isUuid(header);
+          header += UPPER_CASE_UUID - LOWER_CASE_UUID) {
+        if (UuidCodec.tryPack(
+            key.array(),
+            key.offset() + prefixLength,
+            getLetterA(header),
+            target,
+            targetOffset + prefixLength)) {
+          System.arraycopy(key.array(), key.offset(), target, targetOffset, prefixLength);
+          return header;
+        }
+      }
+    }
+    for (int alphabet = HEXADECIMAL; alphabet <= ASCII; alphabet++) {
+      if (tryPack(key, alphabet, target, targetOffset)) {
+        return (alphabet << LENGTH_BITS) + key.length() - 1;
+      }
+    }
+    return DELIMITED_HEADER;
+  }
+
+  private static int decodeUuid(byte[] array, int offset, byte[] target, int targetOffset) {
+    int header = array[offset];
+    int prefixLength = getPrefixLength(header);
+    int textOffset =
+        ShortRanges.copyUnchecked(array, offset + 1, prefixLength, target, targetOffset);
+    UuidCodec.unpack(array, offset + 1 + prefixLength, getLetterA(header), target, textOffset);
+    return textOffset + UuidCodec.TEXT_LENGTH;
+  }
+
+  private static long readUuidSortWord(byte[] array, int offset, int wordIndex) {
+    int header = array[offset];
+    int prefixLength = getPrefixLength(header);
+    long word = 0;
+    for (int index = wordIndex * Long.BYTES; index < (wordIndex + 1) * Long.BYTES; index++) {
+      word <<= Byte.SIZE;
+      if (index < prefixLength) {
+        word |= array[offset + 1 + index] & 0xFF;
+      } else if (index < KEY_LENGTHS[header]) {
+        word |=
+            UuidCodec.getCharacter(
+                array, offset + 1 + prefixLength, getLetterA(header), index - prefixLength);
+      }
+    }
+    return word;
   }
 
   private static int decodeLongKey(byte[] array, int offset, byte[] target, int targetOffset) {
@@ -161,14 +248,14 @@ final class KeyCodec {
    */
   private static long toCodes(long characters, int alphabet) {
     if (alphabet == HEXADECIMAL) {
-      return characters + 9 * markAtLeast(characters, 'a');
+      return UuidCodec.toDigits(characters);
     }
     return alphabet == BASE64 ? toBase64Codes(characters) : characters;
   }
 
   private static long toCharacters(long codes, int alphabet) {
     if (alphabet == HEXADECIMAL) {
-      return codes + '0' * LOW_BITS + ('a' - '9' - 1) * markAtLeast(codes, 10);
+      return UuidCodec.toCharacters(codes, 'a');
     }
     return alphabet == BASE64 ? toBase64Characters(codes) : codes;
   }
@@ -210,8 +297,16 @@ final class KeyCodec {
     return byteCount >= Long.BYTES ? -1 : ~(-1L << (byteCount * Byte.SIZE));
   }
 
-  private static int getShortLength(int header) {
-    return header < MAX_PACKED_LENGTH ? header : (header & (MAX_PACKED_LENGTH - 1)) + 1;
+  private static boolean isUuid(int header) {
+    return header >= LOWER_CASE_UUID && header <= UPPER_CASE_UUID + MAX_PREFIX_LENGTH;
+  }
+
+  private static int getPrefixLength(int uuidHeader) {
+    return uuidHeader & MAX_PREFIX_LENGTH;
+  }
+
+  private static char getLetterA(int uuidHeader) {
+    return uuidHeader < UPPER_CASE_UUID ? 'a' : 'A';
   }
 
   private static int getContentOffset(byte[] array, int offset) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshot extends GraphView {
   /** Opening does not verify the version, so any two versions must differ in at least two bits. */
-  public static final int FORMAT_VERSION = 7;
+  public static final int FORMAT_VERSION = 8;
 
   static final Snapshot EMPTY = new Snapshot(SnapshotContent.EMPTY, SnapshotFooter.createEmpty());
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * time, so bytes are used only after they were copied to the heap and verified there. Thread-safe.
  *
  * <pre>
- * format 7 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
- * format 2 and 4 = the same, with an earlier body; see {@link SnapshotConverter}
+ * format 8 = body, checksum:i32 per unit, size of the body:i64, version:i32, magic:i32
+ * format 2, 4 and 7 = the same, with an earlier body; see {@link SnapshotConverter}
  * format 1 = body of format 2, version:i32, magic:i32
  * </pre>
  *
@@ -35,6 +35,7 @@ final class SnapshotContent {
   private static final int FORMAT_WITHOUT_CHECKSUMS = 1;
   private static final int FORMAT_WITH_FIXED_WIDTH_INDEXES = 2;
   private static final int FORMAT_WITH_DELIMITED_KEYS = 4;
+  private static final int FORMAT_WITHOUT_UUIDS = 7;
   private static final int VERSION_AND_MAGIC_BYTES = 2 * Integer.BYTES;
   private static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -80,7 +81,9 @@ final class SnapshotContent {
     }
     if (version != Snapshot.FORMAT_VERSION) {
       file.verify();
-      if (version != FORMAT_WITH_FIXED_WIDTH_INDEXES && version != FORMAT_WITH_DELIMITED_KEYS) {
+      if (version != FORMAT_WITH_FIXED_WIDTH_INDEXES
+          && version != FORMAT_WITH_DELIMITED_KEYS
+          && version != FORMAT_WITHOUT_UUIDS) {
         throw new MalformedDataException(
             "snapshot format " + version + " is unknown to this release");
       }
@@ -92,6 +95,10 @@ final class SnapshotContent {
     }
     return new SnapshotContent(
         file.path(), version, content.asSlice(0, bodyBytes), content.asSlice(bodyBytes));
+  }
+
+  boolean hasDelimitedKeys() {
+    return formatVersion <= FORMAT_WITH_DELIMITED_KEYS;
   }
 
   boolean hasFixedWidthIndexes() {

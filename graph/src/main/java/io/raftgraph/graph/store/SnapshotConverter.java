@@ -15,8 +15,12 @@ import java.util.TreeMap;
  * Rewrites a snapshot of an earlier format, with the bytes that a checkpoint of the same state
  * would write now. Formats 1, 2 and 4 have delimited keys in their records, instead of those of
  * {@link KeyCodec}. Formats 1 and 2 also have block offsets of 64 bits and index entries of 32.
+ * Format 7 has no form for UUIDs: its key headers below 63 are lengths, and 63 precedes delimited
+ * bytes.
  */
 public final class SnapshotConverter {
+  private static final int FORMAT_7_DELIMITED_HEADER = 63;
+
   private final Snapshot source;
   private final SnapshotOutput output;
   private final VertexTableWriter table = new VertexTableWriter();
@@ -28,6 +32,7 @@ public final class SnapshotConverter {
   private final SnapshotWindow window = new SnapshotWindow();
   private final EdgeRecord convertedRecord = new EdgeRecord();
   private final Slice field = new Slice();
+  private final WireWriter keyBuffer = new WireWriter();
 
   private SnapshotConverter(Snapshot source, OutputStream target) {
     this.source = source;
@@ -113,10 +118,25 @@ public final class SnapshotConverter {
     int bodyOffset = EdgeRecord.beginRecord(record.timestampMs, buffer);
     int keyOffset = record.neighborKeyOffset();
     buffer.writeRaw(array, record.identityOffset, keyOffset - record.identityOffset);
-    KeyCodec.encodeKey(Varints.wrapDelimited(array, keyOffset, field), buffer);
-    KeyCodec.encodeKey(Varints.wrapDelimited(array, field.end(), field), buffer);
-    buffer.writeRaw(array, field.end(), record.end - field.end()).endDelimited(bodyOffset);
+    int versionOffset = convertKey(array, convertKey(array, keyOffset));
+    buffer.writeRaw(array, versionOffset, record.end - versionOffset).endDelimited(bodyOffset);
     convertedRecord.wrap(buffer.array(), start);
+  }
+
+  /** Appends the current form of the key at {@code offset}, and returns the offset after it. */
+  private int convertKey(byte[] array, int offset) {
+    int header = array[offset] & 0xFF;
+    int end;
+    if (source.content.hasDelimitedKeys() || header < FORMAT_7_DELIMITED_HEADER) {
+      end = Varints.wrapDelimited(array, offset, field).end();
+    } else if (header == FORMAT_7_DELIMITED_HEADER) {
+      end = Varints.wrapDelimited(array, offset + 1, field).end();
+    } else {
+      KeyCodec.decodeKey(array, offset, keyBuffer, field);
+      end = KeyCodec.skipKey(array, offset);
+    }
+    KeyCodec.encodeKey(field, output.buffer);
+    return end;
   }
 
   private long getOldIndexBytes() {

@@ -37,7 +37,16 @@ class EdgeRunTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, 1", "a, 16", "a, 64", "Z, 17", "@, 64", "é, 8", "é, 40"})
+  @CsvSource({
+    "a, 1",
+    "a, 16",
+    "a, 64",
+    "Z, 17",
+    "@, 64",
+    "é, 8",
+    "é, 40",
+    "123e4567-e89b-42d3-a456-426614174000, 1"
+  })
   void keysOfEachStoredFormAreWrittenUnchanged(String character, int count) {
     String key = character.repeat(count);
     appendEdge(key, "");

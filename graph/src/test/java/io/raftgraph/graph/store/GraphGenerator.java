@@ -30,7 +30,14 @@ final class GraphGenerator {
 
   /** One for each stored form of a key. */
   private static final List<String> KEY_SUFFIXES =
-      List.of("", "0123456789abcdef", "_Card-x", "@example.com", "é");
+      List.of(
+          "",
+          "0123456789abcdef",
+          "_Card-x",
+          "123e4567-e89b-42d3-a456-426614174000",
+          "@example.com",
+          "é",
+          "123E4567-E89B-42D3-A456-426614174000");
 
   private static final List<VertexId> COLLIDING_VERTICES = findHashCollisions();
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,7 +23,12 @@ class KeyCodecTest {
     "0123456789ABCDEF, 13",
     "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz, 49",
     "anna@example.com, 15",
-    "абвгдежз, 17"
+    "абвгдежз, 17",
+    "123e4567-e89b-42d3-a456-426614174000, 17",
+    "123E4567-E89B-42D3-A456-426614174000, 17",
+    "123E4567-e89b-42d3-a456-426614174000, 28",
+    "urn:uuid:123e4567-e89b-42d3-a456-426614174000, 26",
+    "pi_0aB1cD2eF3gH4iJ5kL6mN7oP, 22"
   })
   void storedSizeFollowsTheAlphabet(String key, int expectedBytes) {
     assertThat(encodeKey(Slice.of(key))).hasSize(expectedBytes);
@@ -67,6 +74,27 @@ class KeyCodecTest {
 
       assertThat(Integer.signum(KeyCodec.compareKeys(encodeKey(left), 0, encodeKey(right), 0)))
           .isEqualTo(Integer.signum(left.compareTo(right)));
+    }
+  }
+
+  @Test
+  void everyByteAtEveryIndexOfAUuidIsDecodedUnchangedAndKeepsItsOrder() {
+    Random random = new Random(1);
+    for (int prefixLength = 0; prefixLength <= 17; prefixLength++) {
+      String text = "p".repeat(prefixLength) + new UUID(random.nextLong(), random.nextLong());
+      for (String original : List.of(text, text.toUpperCase(Locale.ROOT))) {
+        byte[] storedOriginal = encodeKey(Slice.of(original));
+        for (int change = 0; change < 256 * original.length(); change++) {
+          byte[] key = original.getBytes(UTF_8);
+          key[change / 256] = (byte) change;
+          byte[] stored = encodeKey(Slice.of(key));
+
+          assertThat(decodeKey(stored)).isEqualTo(key);
+          assertThat(stored).hasSize(KeyCodec.skipKey(stored, 0));
+          assertThat(Integer.signum(KeyCodec.compareKeys(stored, 0, storedOriginal, 0)))
+              .isEqualTo(Integer.signum(Slice.of(key).compareTo(Slice.of(original))));
+        }
+      }
     }
   }
 

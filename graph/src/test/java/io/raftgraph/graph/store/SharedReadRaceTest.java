@@ -114,17 +114,19 @@ class SharedReadRaceTest {
 
   private void replaceStore() {
     GraphStore previous = store;
+    Snapshot snapshot;
     try (FrozenGraph frozen = previous.freeze()) {
-      Snapshot snapshot = writeSnapshot(frozen);
-      store = new GraphStore(snapshot);
-      snapshot.release();
+      snapshot = writeSnapshot(frozen);
     }
+    // Readers keep trying the closed store until its replacement is published.
     if (random.nextBoolean()) {
       previous.close();
     } else {
       previous.stopSharing();
-      threads.execute(previous::close);
+      CompletableFuture.runAsync(previous::close, threads).join();
     }
+    store = new GraphStore(snapshot);
+    snapshot.release();
     store.startSharing();
   }
 

@@ -24,23 +24,40 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotConverterTest {
   private static final String PATH = "snapshot";
+  private static final List<String> FORMAT_4_KEYS =
+      List.of("", "9f86d081884c7d65", "ch_3NxQ-7", "ana@example.com", "clé", "k".repeat(130));
+
+  /** The keys whose stored form differs between formats 7 and 8. */
+  private static final List<String> FORMAT_7_KEYS =
+      List.of(
+          "123e4567-e89b-42d3-a456-426614174000",
+          "é".repeat(20),
+          "pay:123E4567-E89B-42D3-A456-426614174000",
+          "k".repeat(70),
+          "123e4567-e89b-42d3-a456-4266141740",
+          "é".repeat(15) + "k");
 
   private final SimulatedFileSystem disk = new SimulatedFileSystem();
 
   /** Each resource is the expected content, from the released writer of its format. */
   @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {1, 2, 4})
+  @ValueSource(ints = {1, 2, 4, 7})
   void convertedFileEqualsACheckpointOfTheSameState(int format) throws IOException {
     SmallFiles.write(disk, PATH, readResource(format));
 
     SnapshotConverter.convertFile(disk, PATH);
 
     assertThat(SmallFiles.read(disk, PATH))
-        .isEqualTo(format == 4 ? createVariedContent() : SnapshotTest.createContent(Map.of()));
+        .isEqualTo(
+            switch (format) {
+              case 4 -> createVariedContent(FORMAT_4_KEYS);
+              case 7 -> createVariedContent(FORMAT_7_KEYS);
+              default -> SnapshotTest.createContent(Map.of());
+            });
   }
 
   @ParameterizedTest(name = "format {0}")
-  @ValueSource(ints = {1, 2, 4})
+  @ValueSource(ints = {1, 2, 4, 7})
   void damagedFileIsNotConverted(int format) throws IOException {
     byte[] content = readResource(format);
     SmallFiles.write(disk, PATH, content);
@@ -67,9 +84,7 @@ class SnapshotConverterTest {
   }
 
   /** Returns a snapshot with sections, each form of key, and lists after an indexed one. */
-  private static byte[] createVariedContent() {
-    List<String> keys =
-        List.of("", "9f86d081884c7d65", "ch_3NxQ-7", "ana@example.com", "clé", "k".repeat(130));
+  private static byte[] createVariedContent(List<String> keys) {
     try (GraphStore store = new GraphStore()) {
       store.getMutations().putVertex(encodeAccount("isolated"), 1, encodeProperty("name", "n"));
       for (int index = 0; index < 90; index++) {
