@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times the store's share of the payments benchmark on one thread, with the data of one event loop
- * of the {@code box} profile: 8 replicas of 470,000 edges. The argument is a scratch directory.
+ * of the {@code box} profile: 8 replicas of 470,000 edges. The arguments are a scratch directory, a
+ * {@link KeyFormat} and a {@link RiskCheckReads.Mode}.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 8;
@@ -37,9 +38,8 @@ public final class StoreBenchmark {
       IntStream.range(0, SHARD_COUNT)
           .mapToObj(shard -> new ShardState(shard, SHARD_COUNT))
           .toArray(ShardState[]::new);
-  private final PaymentEntries entries =
-      new PaymentEntries(workload, shards, KeyFormat.HEXADECIMAL, PropertyShape.PAYMENT);
-  private final RiskCheckReads reads = new RiskCheckReads(dataSet, shards);
+  private final PaymentEntries entries;
+  private final RiskCheckReads reads;
 
   /** Stands for the other work of a loop cycle, which replaces half of the second-level cache. */
   private final byte[] evictionBuffer = new byte[512 << 10];
@@ -47,14 +47,20 @@ public final class StoreBenchmark {
   private final LocalFileSystem fileSystem;
   private int nextPayment;
 
-  private StoreBenchmark(Path directory) {
+  private StoreBenchmark(Path directory, KeyFormat keyFormat, RiskCheckReads.Mode mode) {
+    entries = new PaymentEntries(workload, shards, keyFormat, PropertyShape.PAYMENT);
+    entries.loadDataSet();
+    reads = new RiskCheckReads(dataSet, shards, keyFormat, mode);
     fileSystem = new LocalFileSystem(directory);
   }
 
   public static void main(String[] arguments) throws IOException {
-    StoreBenchmark benchmark = new StoreBenchmark(Path.of(arguments[0]));
     MemoryThread.start();
-    benchmark.entries.loadDataSet();
+    StoreBenchmark benchmark =
+        new StoreBenchmark(
+            Path.of(arguments[0]),
+            KeyFormat.valueOf(arguments[1]),
+            RiskCheckReads.Mode.valueOf(arguments[2]));
     benchmark.takeCheckpoints();
     for (int round = 1; round <= 4; round++) {
       benchmark.runPayments();
@@ -63,8 +69,9 @@ public final class StoreBenchmark {
     RiskCheckReads reads = benchmark.reads;
     double checkCount = (double) benchmark.nextPayment / REPLICA_COUNT;
     System.out.printf(
-        "%.1f lists and %.1f edges per check; hash of the output %x%n",
-        (double) reads.listCount / checkCount,
+        "%.1f items, %.1f cache hits and %.1f edges per check; hash of the output %x%n",
+        (double) reads.itemCount / checkCount,
+        (double) reads.cacheHitCount / checkCount,
         (double) reads.edgeCount / checkCount,
         reads.outputHash);
   }
