@@ -31,7 +31,7 @@ final class Delta {
   private static final int LIST_NAME = LIST_TOMBSTONE_COUNT + 4;
 
   /** A node with a shorter name is followed by enough readable memory. */
-  private static final int TYPICAL_NAME_BYTES = 32;
+  private static final int TYPICAL_NAME_BYTES = 48;
 
   final RecordSets records;
   final RecordSets tombstones;
@@ -159,6 +159,16 @@ final class Delta {
     if (slot != NULL) {
       loader.addRange(getNode(slot), getNameOffset(slot) + Integer.BYTES + TYPICAL_NAME_BYTES);
     }
+  }
+
+  /** For prefetching: returns the slot of a row with the hash of {@code row}, or NULL. */
+  long findRowSlotByHash(ListId row) {
+    return table.findFirst(row.tableKey);
+  }
+
+  static void addProperties(long rowNode, CacheLineLoader loader) {
+    loader.addRange(
+        UnsafeApi.getLong(rowNode + ROW_PROPERTIES), OffHeapArena.READABLE_PADDING_BYTES);
   }
 
   void setVertex(ListId row, long version, Slice storedProperties) {

@@ -1,7 +1,7 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,10 +116,11 @@ public final class EdgeCursor {
   }
 
   /**
-   * Starts {@code run} after the current edge. {@link #endRun} must follow before the view changes.
+   * Starts {@code run} after the current edge, for edges newer than {@code excludedMs}. {@link
+   * #endRun} must follow before the view changes.
    */
-  public void beginRun(EdgeRun run) {
-    reader.openRun(run, fromMs == Long.MIN_VALUE ? fromMs : fromMs - 1);
+  public void beginRun(EdgeRun run, long excludedMs) {
+    reader.openRun(run, fromMs > excludedMs ? fromMs - 1 : excludedMs);
   }
 
   /** Moves to the last edge that {@code run} has read. */
@@ -161,18 +162,18 @@ public final class EdgeCursor {
 
   /** Returns the encoded {@code PropertyMap}. */
   public Slice properties() {
-    writeProperties(propertiesBuffer.clear(), PropertyMap.PROPERTIES_FIELD_NUMBER);
+    writeProperties(null, propertiesBuffer.clear());
     return properties.wrap(propertiesBuffer);
   }
 
-  /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
-  public void writeProperties(WireWriter output, int fieldNumber) {
+  /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
+  public void writeProperties(@Nullable Predicate<Slice> nameFilter, WireWriter output) {
     PropertyCodec.expand(
         record.array,
         record.propertiesOffset(),
         record.end,
         view.propertyPrefixes,
-        fieldNumber,
+        nameFilter,
         output);
   }
 

@@ -21,6 +21,7 @@ public final class EdgePrefetcher {
 
   private static final int VERTEX_LOOKUP = -1;
   private static final int EDGE_LOOKUP = -2;
+  private static final int ROW_READ = -3;
   private static final int TOMBSTONE_BYTES = 256;
   private static final Slice ROW_KEY = new Slice();
 
@@ -33,7 +34,7 @@ public final class EdgePrefetcher {
   /** The oldest timestamp of a scan, or the identity hash of an edge lookup. */
   private final long[] arguments = new long[MAX_LIST_COUNT];
 
-  /** The list's node in the newest delta. */
+  /** The list's node in the newest delta, or the newest node of a row. */
   private final long[] firstNodes = new long[MAX_LIST_COUNT];
 
   /**
@@ -70,6 +71,13 @@ public final class EdgePrefetcher {
   public void addVertexLookup(GraphView view, Slice vertex) {
     if (!isFull()) {
       addRead(view, ListId.writeId(vertex, ROW_KEY, ids), VERTEX_LOOKUP, 0);
+    }
+  }
+
+  /** Adds a call of {@link VertexCursor#find}, and a read of the row's properties. */
+  public void addRowRead(GraphView view, Slice vertex) {
+    if (!isFull()) {
+      addRead(view, ListId.writeId(vertex, ROW_KEY, ids), ROW_READ, 0);
     }
   }
 
@@ -123,7 +131,11 @@ public final class EdgePrefetcher {
     loader.loadAddresses();
     long uncachedReads = 0;
     for (int index = 0; index < count; index++) {
-      if (recordCounts[index] != VERTEX_LOOKUP && !addRecords(index)) {
+      if (recordCounts[index] == ROW_READ) {
+        if (firstNodes[index] != NULL) {
+          Delta.addProperties(firstNodes[index], loader);
+        }
+      } else if (recordCounts[index] != VERTEX_LOOKUP && !addRecords(index)) {
         uncachedReads |= 1L << index;
       }
     }
@@ -157,7 +169,7 @@ public final class EdgePrefetcher {
     for (Delta delta : view.deltas) {
       delta.addSlots(list, loader);
     }
-    if (recordCounts[index] == VERTEX_LOOKUP) {
+    if (recordCounts[index] == VERTEX_LOOKUP || recordCounts[index] == ROW_READ) {
       loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
     } else if (view.locationCache != null) {
       view.locationCache.addEntry(list, loader);
@@ -166,6 +178,10 @@ public final class EdgePrefetcher {
 
   private void addNodes(int index) {
     GraphView view = selectRead(index);
+    if (recordCounts[index] == ROW_READ) {
+      firstNodes[index] = addNewestRow(view);
+      return;
+    }
     if (recordCounts[index] == VERTEX_LOOKUP) {
       for (Delta delta : view.deltas) {
         delta.addNode(delta.findFirstSlot(list.vertexHash), loader);
@@ -179,6 +195,19 @@ public final class EdgePrefetcher {
     if (!readCachedLocation(view)) {
       loader.addSnapshotSlot(view.getSnapshot(), list.vertexHash);
     }
+  }
+
+  /** Returns the row's node, or NULL if it added the snapshot's header. */
+  private long addNewestRow(GraphView view) {
+    for (Delta delta : view.deltas) {
+      long slot = delta.findRowSlotByHash(list);
+      if (slot != NULL) {
+        delta.addNode(slot, loader);
+        return delta.getNode(slot);
+      }
+    }
+    loader.addSnapshotHeader(view.getSnapshot(), list.vertexHash);
+    return NULL;
   }
 
   /** Returns false if it added the snapshot's header instead of its records. */

@@ -4,10 +4,11 @@ import static io.raftgraph.graph.store.ShortRanges.ARRAY_BASE;
 
 import com.google.protobuf.CodedInputStream;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edges after the position of an {@link EdgeCursor} that can be read without its merge logic:
@@ -27,6 +28,7 @@ public final class EdgeRun implements PropertySource {
 
   private final WireWriter nameBuffer = new WireWriter(0);
   private final Slice prefix = new Slice();
+  private final Slice neighbor = Slice.of(new byte[2 * MAX_FIELD_BYTES]);
   private byte[] array = new byte[0];
   private SymbolTable prefixes = Snapshot.EMPTY.propertyPrefixes;
   private int batchEnd;
@@ -111,6 +113,11 @@ public final class EdgeRun implements PropertySource {
     return KeyCodec.decodeKey(array, neighborKeyOffset, target, lengthOffset + 1);
   }
 
+  /** Returns the encoded id of the neighbor, which is valid until the next call. */
+  public Slice getNeighbor() {
+    return neighbor.wrap(neighbor.array(), 1, writeNeighbor(neighbor.array(), 0) - 1);
+  }
+
   /** Writes the timestamp as 8 little-endian bytes. */
   public int writeTimestamp(byte[] target, int offset) {
     ShortRanges.setLong(target, offset, timestampMs);
@@ -131,15 +138,10 @@ public final class EdgeRun implements PropertySource {
     return KeyCodec.decodeKey(array, keyOffset, target, offset + 1);
   }
 
-  /** Appends the encoded {@code PropertyMap}. */
-  public void writeProperties(WireWriter output) {
+  /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
+  public void writeProperties(@Nullable Predicate<Slice> nameFilter, WireWriter output) {
     PropertyCodec.expand(
-        array,
-        Varints.skip(array, getVersionOffset()),
-        recordEnd,
-        prefixes,
-        PropertyMap.PROPERTIES_FIELD_NUMBER,
-        output);
+        array, Varints.skip(array, getVersionOffset()), recordEnd, prefixes, nameFilter, output);
   }
 
   /** Returns the argument of {@link #sumIntegers} for the property {@code name}. */

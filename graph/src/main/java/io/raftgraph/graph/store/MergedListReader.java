@@ -200,16 +200,21 @@ final class MergedListReader {
   private void openSnapshot() {
     isSnapshotPending = false;
     snapshotReader.open(view.getSnapshot(), snapshotBatchCount);
-    if (startPosition != null) {
-      snapshotReader.seekBlock(startPosition, view.labels);
+    EdgeRecord position = startPosition;
+    boolean isNewestKnown = location.newestMs != ListLocation.UNKNOWN_TIMESTAMP;
+    // Most windows end after the snapshot's newest edge, and then need no search of the index.
+    if (position == null || !isNewestKnown || location.newestMs <= position.timestampMs) {
+      snapshotReader.hasRecord = snapshotReader.next();
+      if (!isNewestKnown && view.locationCache != null) {
+        location.newestMs = snapshotReader.record.timestampMs;
+        view.locationCache.writeLocation(list, location);
+      }
+      if (position == null || snapshotReader.record.compare(position, view.labels) > 0) {
+        return;
+      }
     }
-    snapshotReader.hasRecord = snapshotReader.advancePast(startPosition, view.labels);
-    if (startPosition == null
-        && location.newestMs == ListLocation.UNKNOWN_TIMESTAMP
-        && view.locationCache != null) {
-      location.newestMs = snapshotReader.record.timestampMs;
-      view.locationCache.writeLocation(list, location);
-    }
+    snapshotReader.seekBlock(position, view.labels);
+    snapshotReader.hasRecord = snapshotReader.advancePast(position, view.labels);
   }
 
   /**

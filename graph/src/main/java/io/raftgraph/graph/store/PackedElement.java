@@ -1,7 +1,6 @@
 package io.raftgraph.graph.store;
 
 import com.google.protobuf.CodedInputStream;
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -241,7 +240,7 @@ public final class PackedElement {
         Varints.skip(array, offset),
         Varints.skipDelimited(array, offset),
         symbols,
-        PropertyMap.PROPERTIES_FIELD_NUMBER,
+        null,
         output);
     return output;
   }

@@ -2,8 +2,11 @@ package io.raftgraph.graph.store;
 
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between an encoded {@code PropertyMap} and its stored form. A stored property is a
@@ -13,6 +16,9 @@ import io.raftgraph.protocol.wire.WireWriter;
  */
 final class PropertyCodec {
   private static final int NAME_TAG = (Property.NAME_FIELD_NUMBER << 3) | 2;
+
+  /** A dictionary entry is the name's tag, its one-byte length, the name and the value's tag. */
+  private static final int NAME_OFFSET = 2;
 
   private PropertyCodec() {}
 
@@ -35,16 +41,21 @@ final class PropertyCodec {
   }
 
   /**
-   * Writes the stored properties from {@code offset} to {@code end} as the repeated field {@code
-   * fieldNumber}.
+   * Appends the stored properties from {@code offset} to {@code end} as a {@code PropertyMap}:
+   * those that {@code nameFilter} accepts, or all if it is null.
    */
   static void expand(
-      byte[] array, int offset, int end, SymbolTable prefixes, int fieldNumber, WireWriter output) {
+      byte[] array,
+      int offset,
+      int end,
+      SymbolTable prefixes,
+      @Nullable Predicate<Slice> nameFilter,
+      WireWriter output) {
     byte[] entries = prefixes.getEntryBytes();
     while (offset < end) {
       int valueOffset = SymbolTable.skipSymbol(array, offset);
       if (SymbolTable.isInline(array, offset)) {
-        prefixes.resolveSymbol(array, offset, new Slice()).writeField(output, fieldNumber);
+        expandInline(prefixes.resolveSymbol(array, offset, new Slice()), nameFilter, output);
         offset = valueOffset;
         continue;
       }
@@ -52,8 +63,16 @@ final class PropertyCodec {
       int entryOffset = prefixes.getEntryOffset(id);
       int entryEnd = prefixes.getEntryOffset(id + 1);
       offset = skipValue(entries[entryEnd - 1], array, valueOffset);
+      int nameOffset = entryOffset + NAME_OFFSET;
+      if (nameFilter != null
+          && !nameFilter.test(new Slice().wrap(entries, nameOffset, entryEnd - 1 - nameOffset))) {
+        continue;
+      }
       int target =
-          Varints.reserveField(output, fieldNumber, entryEnd - entryOffset + offset - valueOffset);
+          Varints.reserveField(
+              output,
+              PropertyMap.PROPERTIES_FIELD_NUMBER,
+              entryEnd - entryOffset + offset - valueOffset);
       target =
           ShortRanges.appendRange(
               entries, entryOffset, entryEnd - entryOffset, output.array(), target);
@@ -71,25 +90,25 @@ final class PropertyCodec {
     while (offset < end) {
       int valueOffset = SymbolTable.skipSymbol(array, offset);
       if (SymbolTable.isInline(array, offset)) {
-        result.moveToMessage(prefixes.resolveSymbol(array, offset, new Slice()));
-        if (result.name().equals(name)) {
+        if (result
+            .moveToMessage(prefixes.resolveSymbol(array, offset, new Slice()))
+            .name()
+            .equals(name)) {
           return true;
         }
         offset = valueOffset;
         continue;
       }
-      // An entry is the name's tag, its one-byte length, the name and the value's tag.
       int id = Varints.readInt(array, offset) >>> 1;
-      int nameOffset = prefixes.getEntryOffset(id) + 2;
+      int nameOffset = prefixes.getEntryOffset(id) + NAME_OFFSET;
       int tagOffset = prefixes.getEntryOffset(id + 1) - 1;
-      offset = skipValue(entries[tagOffset], array, valueOffset);
       if (tagOffset - nameOffset == name.length()
           && ShortRanges.areEqual(
               entries, nameOffset, name.array(), name.offset(), name.length())) {
-        result.name().wrap(entries, nameOffset, name.length());
-        result.moveToValue(entries[tagOffset], array, valueOffset, offset - valueOffset);
+        result.readValue(entries[tagOffset], array, valueOffset);
         return true;
       }
+      offset = skipValue(entries[tagOffset], array, valueOffset);
     }
     return false;
   }
@@ -116,6 +135,14 @@ final class PropertyCodec {
       case WireFormat.WIRETYPE_LENGTH_DELIMITED -> Varints.skipDelimited(array, offset);
       default -> throw new MalformedDataException("tag " + tag + " is not a property value");
     };
+  }
+
+  private static void expandInline(
+      Slice property, @Nullable Predicate<Slice> nameFilter, WireWriter output) {
+    if (nameFilter == null
+        || nameFilter.test(new PropertyReader().moveToMessage(property).name())) {
+      property.writeField(output, PropertyMap.PROPERTIES_FIELD_NUMBER);
+    }
   }
 
   /**

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 
 /** A reusable cursor over an encoded {@code PropertyMap} that has no unknown fields. */
 public final class PropertyReader {
@@ -14,10 +13,7 @@ public final class PropertyReader {
   private final Slice encoded = new Slice();
   private final Slice name = new Slice();
   private final Slice bytesValue = new Slice();
-  private final Slice storedValue = new Slice();
-  private final WireWriter messageBuffer = new WireWriter(0);
-  private boolean hasMessage;
-  private int storedTag;
+
   private int valueFieldNumber;
   private long numericValue;
 
@@ -56,6 +52,10 @@ public final class PropertyReader {
     return Property.KindCase.forNumber(valueFieldNumber);
   }
 
+  public boolean isInteger() {
+    return valueFieldNumber == Property.INTEGER_VALUE_FIELD_NUMBER;
+  }
+
   public long integerValue() {
     return CodedInputStream.decodeZigZag64(numericValue);
   }
@@ -75,17 +75,14 @@ public final class PropertyReader {
 
   /** Returns the current {@code Property} message, without a tag or length. */
   public Slice encoded() {
-    if (!hasMessage) {
-      name.writeField(messageBuffer.clear(), Property.NAME_FIELD_NUMBER);
-      storedValue.writeTo(messageBuffer.writeByte(storedTag));
-      encoded.wrap(messageBuffer);
-    }
+
     return encoded;
   }
 
-  void moveToMessage(Slice message) {
+  /** Moves to an encoded {@code Property}, or to a {@code Value}, which is one without a name. */
+  public PropertyReader moveToMessage(Slice message) {
     byte[] array = encoded.wrap(message).array();
-    hasMessage = true;
+
     name.wrap(array, message.offset(), 0);
     valueFieldNumber = 0;
     for (int offset = message.offset(); offset < message.end(); ) {
@@ -97,19 +94,11 @@ public final class PropertyReader {
       }
       offset = PropertyCodec.skipValue(tag, array, offset);
     }
+    return this;
   }
 
-  /**
-   * Moves to the value of a stored property. The caller sets {@link #name}, which is not adjacent.
-   */
-  void moveToValue(int tag, byte[] array, int offset, int length) {
-    hasMessage = false;
-    storedTag = tag;
-    storedValue.wrap(array, offset, length);
-    readValue(tag, array, offset);
-  }
-
-  private void readValue(int tag, byte[] array, int offset) {
+  /** Sets only the value, so that {@link #name} and {@link #encoded} may be of another property. */
+  void readValue(int tag, byte[] array, int offset) {
     valueFieldNumber = WireFormat.getTagFieldNumber(tag);
     switch (WireFormat.getTagWireType(tag)) {
       case WireFormat.WIRETYPE_VARINT -> numericValue = Varints.readLong(array, offset);

@@ -7,7 +7,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 /** Finds the newest row of a vertex in the layers of a view. Reusable; not thread-safe. */
 final class RowFinder {
   private final VertexHeader header = new VertexHeader();
-  private final SnapshotWindow window = new SnapshotWindow();
+
   private final WireWriter buffer = new WireWriter(0);
 
   /** The delta node that holds the row, or NULL if {@link #header} does. */
@@ -43,6 +43,6 @@ final class RowFinder {
     if (rowNode != NULL) {
       return result.wrap(Delta.readProperties(rowNode, buffer));
     }
-    return header.readProperties(view.getSnapshot(), window, result);
+    return header.readProperties(view.getSnapshot(), result);
   }
 }

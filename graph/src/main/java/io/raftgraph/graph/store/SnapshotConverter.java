@@ -29,7 +29,7 @@ public final class SnapshotConverter {
   private final VertexHeader header = new VertexHeader();
   private final ListLocation list = new ListLocation();
   private final SnapshotRecordReader reader = new SnapshotRecordReader(list);
-  private final SnapshotWindow window = new SnapshotWindow();
+
   private final EdgeRecord convertedRecord = new EdgeRecord();
   private final Slice field = new Slice();
   private final WireWriter keyBuffer = new WireWriter();
@@ -88,7 +88,7 @@ public final class SnapshotConverter {
       list.listOffset += list.recordBytes + getOldIndexBytes();
     }
     headerWriter.endVertex(
-        header.id, hash, header.version, header.readProperties(source, window, field));
+        header.id.copy(), hash, header.version, header.readProperties(source, field));
   }
 
   /** Returns the new size of the records. */

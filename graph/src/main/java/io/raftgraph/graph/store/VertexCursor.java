@@ -1,11 +1,11 @@
 package io.raftgraph.graph.store;
 
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * scan can resume on any replica. Accessors always show the current state of the view. Returned
  * slices are valid until the cursor moves. Not thread-safe.
  */
-public final class VertexCursor {
+public final class VertexCursor implements PropertySource {
   private final VertexScanner scanner = new VertexScanner();
   private final VertexHeader header = new VertexHeader();
   private final RowFinder row = new RowFinder();
@@ -28,6 +28,7 @@ public final class VertexCursor {
   private long modificationCount;
   private int hash = VertexScanner.BEFORE_FIRST;
   private long version;
+  private boolean hasStoredProperties;
 
   /** Moves to {@code vertex}, and returns whether its row exists. It may have edges even if not. */
   public boolean find(GraphView source, Slice vertex) {
@@ -87,15 +88,26 @@ public final class VertexCursor {
 
   /** Returns the encoded {@code PropertyMap}, which is empty if the row does not exist. */
   public Slice properties() {
-    writeProperties(propertiesBuffer.clear(), PropertyMap.PROPERTIES_FIELD_NUMBER);
+    writeProperties(null, propertiesBuffer.clear());
     return properties.wrap(propertiesBuffer);
   }
 
-  /** Writes the properties as the repeated {@code Property} field {@code fieldNumber}. */
-  public void writeProperties(WireWriter output, int fieldNumber) {
+  /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
+  public void writeProperties(@Nullable Predicate<Slice> nameFilter, WireWriter output) {
     Slice stored = readStoredProperties();
     PropertyCodec.expand(
-        stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, fieldNumber, output);
+        stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, nameFilter, output);
+  }
+
+  @Override
+  public boolean findProperty(Slice name, PropertyReader reader) {
+    Slice stored = readStoredProperties();
+    return PropertyCodec.findProperty(
+        stored.array(), stored.offset(), stored.end(), name, view.propertyPrefixes, reader);
+  }
+
+  public int getStoredPropertyBytes() {
+    return readStoredProperties().length();
   }
 
   /** Returns the non-empty edge lists, sorted by direction and then by the label's bytes. */
@@ -131,9 +143,14 @@ public final class VertexCursor {
   }
 
   Slice readStoredProperties() {
-    return exists()
-        ? row.readProperties(view, storedProperties)
-        : storedProperties.wrap(storedBuffer.clear());
+    if (!exists()) {
+      return storedProperties.wrap(storedBuffer.clear());
+    }
+    if (!hasStoredProperties) {
+      row.readProperties(view, storedProperties);
+      hasStoredProperties = true;
+    }
+    return storedProperties;
   }
 
   private void moveTo(GraphView source, Slice vertex, int vertexHash) {
@@ -148,6 +165,7 @@ public final class VertexCursor {
     checkPositioned();
     view.applyQueueFor(hash, false);
     modificationCount = view.modificationCount;
+    hasStoredProperties = false;
     version = row.findVersion(view, id, hash);
   }
 

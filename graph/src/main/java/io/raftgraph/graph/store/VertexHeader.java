@@ -15,7 +15,8 @@ import io.raftgraph.protocol.wire.WireReader;
  * Version 0 marks an id that has edges and no row.
  */
 final class VertexHeader {
-  static final int FIRST_READ_BYTES = 56;
+  /** Covers the id, the list entries and a few properties of most vertices. */
+  static final int FIRST_READ_BYTES = 96;
 
   final Slice id = new Slice();
   long version;
@@ -68,11 +69,11 @@ final class VertexHeader {
     return this;
   }
 
-  /** Points {@code result} at a copy in {@code target} of the stored properties. */
-  Slice readProperties(Snapshot snapshot, SnapshotWindow target, Slice result) {
+  /** Points {@code result} at a copy of the stored properties, which may replace the header. */
+  Slice readProperties(Snapshot snapshot, Slice result) {
     int length = (int) (endOffset - propertiesOffset);
-    int index = target.loadRange(snapshot.content, propertiesOffset, length);
-    return result.wrap(target.array(), index, length);
+    int index = window.loadRange(snapshot.content, propertiesOffset, length);
+    return result.wrap(window.array(), index, length);
   }
 
   void rewindLists() {

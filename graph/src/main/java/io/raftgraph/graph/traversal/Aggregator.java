@@ -111,19 +111,18 @@ public final class Aggregator {
     }
   }
 
-  /** Adds up to {@code maxCount} edges of {@code run} to group 0, and returns their number. */
-  int addRun(EdgeRun run, int maxCount) {
-    boolean hasOnlyOneSum = groupSlots == 1 + SUM_SLOTS && sumNames.size() == 1;
-    int count = 0;
-    if (hasOnlyOneSum) {
-      count = run.sumIntegers(run.findIntegerSymbol(sumNames.get(0)), maxCount);
-      int slot = getFirstSlot(0);
-      state[slot] += count;
-      ExactSums.addInteger(state, slot + 1, run.getSum());
+  /**
+   * If the only aggregate is one sum, adds up to {@code maxCount} leading edges of {@code run} with
+   * an integer to group 0. Returns their number.
+   */
+  int addIntegerRun(EdgeRun run, int maxCount) {
+    if (sumNames.size() != 1 || getExtremeCount() > 0) {
+      return 0;
     }
-    for (; count < maxCount && run.next(); count++) {
-      addEdge(0, run);
-    }
+    int count = run.sumIntegers(run.findIntegerSymbol(sumNames.get(0)), maxCount);
+    int slot = getFirstSlot(0);
+    state[slot] += count;
+    ExactSums.addInteger(state, slot + 1, run.getSum());
     return count;
   }
 

@@ -71,6 +71,12 @@ final class EdgeMerge {
     return degree;
   }
 
+  /** Returns the newest timestamp of the lists other than the current edge's, or the minimum. */
+  long getNextTimestampMs() {
+    ListCursor next = waitingCursors.peek();
+    return next == null ? Long.MIN_VALUE : next.timestampMs();
+  }
+
   /** Returns the next edge, which is valid until the next call, or null at the end. */
   @Nullable EdgeRow next() {
     if (current != null && current.next()) {

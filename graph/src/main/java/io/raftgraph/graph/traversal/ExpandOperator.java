@@ -1,11 +1,9 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.EdgeRun;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
-import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +16,14 @@ final class ExpandOperator implements LocalOperator {
   /** Bounds the output by which a run can exceed the limit of a read. */
   private static final int MAX_RUN_EDGES = 64;
 
-  private final EdgeRun run = new EdgeRun();
   private final ExpandParameters parameters = new ExpandParameters();
   private final EdgeMerge merge = new EdgeMerge();
   private final VertexCursor vertexCursor = new VertexCursor();
-  private final Slice neighborLabel = new Slice();
+
   private final DistinctNeighbors distinctNeighbors = new DistinctNeighbors();
-  private Slice vertex = new Slice();
-  private boolean supportsRuns;
+  private final Slice vertex = new Slice();
+  private final RunSelector runs = new RunSelector(parameters, vertex, distinctNeighbors);
+
   private long fromMs;
   private long toMs;
 
@@ -51,12 +49,11 @@ final class ExpandOperator implements LocalOperator {
   @Override
   public void configure(WireReader input) {
     parameters.read(input);
-    supportsRuns = RunSelector.supports(parameters);
   }
 
   @Override
   public void beginRecord(GraphStore store, Slice item, long argument, WireWriter output) {
-    vertex = item;
+    vertex.wrap(item);
     fromMs = parameters.getFromMs(argument);
     toMs = parameters.getToMs(argument);
     countsWindow = false;
@@ -73,7 +70,9 @@ final class ExpandOperator implements LocalOperator {
       output.array()[statusOffset] = EdgeListReader.MISSING;
     }
     boolean matchesAll =
-        supportsRuns
+        parameters.edgeFilter.isEmpty()
+            && !parameters.testsNeighbors(
+                parameters.followsIn ? EdgeDirection.IN : EdgeDirection.OUT)
             && fromMs == Long.MIN_VALUE
             && toMs == Long.MAX_VALUE
             && parameters.after == null;
@@ -95,8 +94,9 @@ final class ExpandOperator implements LocalOperator {
 
   @Override
   public int examineEdge(WireWriter output) {
-    if (isolation == null && matchCount == Math.min(knownMatchCount, parameters.limit)) {
-      if (knownMatchCount > matchCount) {
+    if ((isolation == null && matchCount == Math.min(knownMatchCount, parameters.limit))
+        || (matchCount > parameters.limit && !countsWindow)) {
+      if (Math.max(knownMatchCount, matchCount) > parameters.limit) {
         output.array()[statusOffset] = EdgeListReader.LIMITED;
       }
       return finishRecord(output);
@@ -125,19 +125,15 @@ final class ExpandOperator implements LocalOperator {
 
   @Override
   public int examineRun(long maxCount, WireWriter output) {
-    long count = Math.min(Math.min(maxCount, MAX_RUN_EDGES), parameters.limit - matchCount);
-    if (!supportsRuns
-        || countsWindow
-        || count <= 0
-        || isolation != null
-        || !(lastRow instanceof ListCursor list)) {
+    int count = (int) Math.min(maxCount, MAX_RUN_EDGES);
+    int limit = (int) Math.min(count, parameters.limit - matchCount);
+    count = knownMatchCount < 0 ? count : limit;
+    if (countsWindow || count <= 0 || isolation != null || !(lastRow instanceof ListCursor list)) {
       return 0;
     }
-    list.getCursor().beginRun(run);
-    int selectedCount = RunSelector.selectEdges(run, (int) count, parameters, output);
-    list.getCursor().endRun(run);
-    matchCount += selectedCount;
-    return selectedCount;
+    matchCount += runs.selectEdges(list, merge.getNextTimestampMs(), count, limit, output);
+    // As in examineEdge, the match that ends the record is not counted.
+    return runs.examinedCount - (matchCount > parameters.limit ? 1 : 0);
   }
 
   ExpandParameters getParameters() {
@@ -198,25 +194,15 @@ final class ExpandOperator implements LocalOperator {
 
   private void selectList(EdgeDirection direction, Slice label) {
     if (direction == EdgeDirection.OUT ? parameters.followsOut : parameters.followsIn) {
-      merge.addList(direction, label, parameters.limit);
+      merge.addList(direction, label, parameters.expectedEdgeCount);
     }
   }
 
   private boolean matches(EdgeRow row) {
-    // With both directions, a self-loop is represented by its out half.
-    if (parameters.followsOut
-        && row.direction() == EdgeDirection.IN
-        && row.neighbor().equals(vertex)) {
-      return false;
-    }
-    if ((countsWindow && !isWithinBounds(row))
-        || (parameters.hasNeighbors && !parameters.neighbors.contains(row.neighbor()))) {
-      return false;
-    }
-    return (parameters.neighborLabels.isEmpty()
-            || parameters.neighborLabels.contains(
-                VertexIds.getLabel(row.neighbor(), neighborLabel)))
-        && (parameters.edgeFilter == null || parameters.edgeFilter.matches(row));
+    return (!countsWindow || isWithinBounds(row))
+        && (!parameters.testsNeighbors(row.direction())
+            || parameters.matchesNeighbor(vertex, row.direction(), row.neighbor()))
+        && parameters.edgeFilter.matches(row);
   }
 
   private boolean isWithinBounds(EdgeRow row) {

@@ -2,6 +2,7 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireReader;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of {@link ExpandOperator}. They are encoded once per step, and decoded in place by
- * each shard, without allocation unless they contain a filter.
+ * each shard, without allocation.
  */
 public final class ExpandParameters {
   private static final int FOLLOWS_OUT = 1;
@@ -31,12 +32,14 @@ public final class ExpandParameters {
   private static final int HAS_NEIGHBORS = 1 << 11;
   private static final int LISTS_NEIGHBORS = 1 << 12;
   private static final int AGGREGATES_PER_NEIGHBOR = 1 << 13;
+  private static final int HAS_EDGE_FILTER = 1 << 14;
 
   /** If {@link #hasNeighbors}: the only neighbors that match. */
   final SliceList neighbors = new SliceList();
 
   final SliceList labels = new SliceList();
   final SliceList neighborLabels = new SliceList();
+  final PropertyFilter edgeFilter = new PropertyFilter();
   final Projection projection = new Projection();
   final Aggregator aggregator = new Aggregator();
 
@@ -57,10 +60,14 @@ public final class ExpandParameters {
   long toMs;
   long limit;
   long maxDegree;
+
+  /** The number of edges that a list is likely to be read for. Only performance depends on it. */
+  long expectedEdgeCount;
+
   int edgeCost;
   @Nullable EdgePosition after;
-  @Nullable PropertyFilter edgeFilter;
 
+  private final Slice neighborLabel = new Slice();
   private long selectionHash;
 
   ExpandParameters() {}
@@ -95,6 +102,7 @@ public final class ExpandParameters {
             | (TimeOrders.isFalling(step.getTimeOrder()) ? FALLS_IN_TIME : 0)
             | (checksExistence ? CHECKS_EXISTENCE : 0)
             | (step.hasNeighbors() ? HAS_NEIGHBORS : 0)
+            | (step.hasEdgeFilter() ? HAS_EDGE_FILTER : 0)
             | (step.hasFromMs() ? HAS_FROM : 0)
             | (step.hasToMs() ? HAS_TO : 0)
             | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
@@ -126,7 +134,7 @@ public final class ExpandParameters {
           step.getNeighbors().getIdsList().stream().map(id -> Slice.of(id.toByteArray())), output);
     }
     SliceList.write(step.getVertexLabelsList(), output);
-    PropertyFilter.write(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
+    FilterCompiler.writeProgram(step.hasEdgeFilter() ? step.getEdgeFilter() : null, output);
 
     if (result instanceof ExpandOutput.Edges edges) {
       Projection.write(edges.propertyNames(), output);
@@ -173,6 +181,23 @@ public final class ExpandParameters {
     return degree > maxDegree && (fromMs != Long.MIN_VALUE || toMs != Long.MAX_VALUE);
   }
 
+  /** Returns whether {@link #matchesNeighbor} can be false in a list with {@code direction}. */
+  boolean testsNeighbors(EdgeDirection direction) {
+    return hasNeighbors || !neighborLabels.isEmpty() || excludesSelfLoops(direction);
+  }
+
+  boolean matchesNeighbor(Slice vertex, EdgeDirection direction, Slice neighbor) {
+    return !(excludesSelfLoops(direction) && neighbor.equals(vertex))
+        && (!hasNeighbors || neighbors.contains(neighbor))
+        && (neighborLabels.isEmpty()
+            || neighborLabels.contains(VertexIds.getLabel(neighbor, neighborLabel)));
+  }
+
+  /** With both directions, a self-loop is represented by its out half. */
+  private boolean excludesSelfLoops(EdgeDirection direction) {
+    return followsOut && direction == EdgeDirection.IN;
+  }
+
   EdgeDirection getFirstDirection() {
     return followsOut ? EdgeDirection.OUT : EdgeDirection.IN;
   }
@@ -195,6 +220,7 @@ public final class ExpandParameters {
     labels.read(input);
     selectionHash = readsListHead ? ListHeads.hashSelection(getFirstDirection(), labels.get(0)) : 0;
     limit = input.readVarint();
+    expectedEdgeCount = (flags & HAS_EDGE_FILTER) != 0 ? Math.max(limit, 2 * limit) : limit;
     fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
     return flags;
   }
@@ -214,8 +240,8 @@ public final class ExpandParameters {
       neighbors.read(input);
     }
     neighborLabels.read(input);
-    edgeFilter = PropertyFilter.read(input);
-    edgeCost = 1 + (edgeFilter == null ? 0 : edgeFilter.getCost());
+    edgeFilter.readProgram(input);
+    edgeCost = 1 + edgeFilter.getCost();
     if (returnsEdges) {
       projection.read(input);
     } else if (aggregatesEdges) {

@@ -2,8 +2,6 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
-import io.raftgraph.graph.store.PropertyReader;
-import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexCursor;
@@ -22,14 +20,12 @@ import org.jspecify.annotations.Nullable;
  * exist has no properties. Otherwise it is the version (0 if the vertex does not exist), the
  * delimited {@code PropertyMap}, and the {@code degrees} fields of a {@link GetResponse}.
  */
-public final class GetVertexOperator implements LocalOperator, PropertySource {
-  private static final Slice NO_PROPERTIES = new Slice();
+public final class GetVertexOperator implements LocalOperator {
 
   private final VertexCursor cursor = new VertexCursor();
   private final Projection projection = new Projection();
-  private @Nullable PropertyFilter filter;
+  private final PropertyFilter filter = new PropertyFilter();
   private boolean includesDegrees;
-  private Slice properties = NO_PROPERTIES;
 
   GetVertexOperator() {}
 
@@ -40,7 +36,7 @@ public final class GetVertexOperator implements LocalOperator, PropertySource {
       boolean includesDegrees,
       WireWriter output) {
     output.writeByte(GET_VERTEX).writeBoolean(includesDegrees);
-    PropertyFilter.write(filter, output);
+    FilterCompiler.writeProgram(filter, output);
     Projection.write(propertyNames, output);
   }
 
@@ -73,28 +69,22 @@ public final class GetVertexOperator implements LocalOperator, PropertySource {
   @Override
   public void configure(WireReader parameters) {
     includesDegrees = parameters.readBoolean();
-    filter = PropertyFilter.read(parameters);
+    filter.readProgram(parameters);
     projection.read(parameters);
   }
 
   @Override
   public void beginRecord(GraphStore store, Slice vertex, long argument, WireWriter output) {
-    boolean exists = cursor.find(store, vertex);
-    properties = exists ? cursor.properties() : NO_PROPERTIES;
-    if (filter != null && !filter.matches(this)) {
+    cursor.find(store, vertex);
+    if (!filter.matches(cursor)) {
       return;
     }
-    int start = output.writeVarint(exists ? cursor.version() : 0).beginDelimited();
-    projection.writeSelected(properties, output);
+    int start = output.writeVarint(cursor.version()).beginDelimited();
+    cursor.writeProperties(projection.getNameFilter(), output);
     output.endDelimited(start);
     if (includesDegrees) {
       writeDegrees(output);
     }
-  }
-
-  @Override
-  public boolean findProperty(Slice name, PropertyReader reader) {
-    return reader.wrap(properties).find(name);
   }
 
   private void writeDegrees(WireWriter output) {

@@ -5,7 +5,6 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +92,8 @@ final class ListCursor implements EdgeRow, Comparable<ListCursor> {
 
   @Override
   public void writeProperties(Projection projection, WireWriter output) {
-    if (projection.selectsAll()) {
-      cursor.writeProperties(output, PropertyMap.PROPERTIES_FIELD_NUMBER);
-    } else if (!projection.selectsNone()) {
-      projection.writeSelected(cursor.properties(), output);
+    if (!projection.selectsNone()) {
+      cursor.writeProperties(projection.getNameFilter(), output);
     }
   }
 

@@ -116,7 +116,7 @@ public final class ListHeadReader {
       ShortRanges.setLong(positions, count * POSITION_BYTES, cursor.timestampMs());
       endEdge(count++);
       if (count < maxCount) {
-        cursor.beginRun(run);
+        cursor.beginRun(run, Long.MIN_VALUE);
         while (count < maxCount && run.next()) {
           int offset = head.reserve(2 * EdgeRun.MAX_FIELD_BYTES);
           head.truncate(run.writeNeighbor(head.array(), offset));

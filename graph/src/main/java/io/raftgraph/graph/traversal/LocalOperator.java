@@ -30,8 +30,8 @@ interface LocalOperator {
   }
 
   /**
-   * May examine up to {@code maxCount} further edges of cost 1 right after {@link #examineEdge}.
-   * Returns their number.
+   * May examine up to {@code maxCount} further edges right after {@link #examineEdge}, at its cost
+   * each. Returns their number.
    */
   default int examineRun(long maxCount, WireWriter output) {
     return 0;

@@ -146,9 +146,9 @@ public final class LocalRead {
           endItem(recordOffset, examinedCount, target);
           return ITEM_COST + cost;
         }
-        int runCount = operator.examineRun(maxCost - cost, target);
+        int runCount = operator.examineRun((maxCost - cost) / edgeCost, target);
         examinedCount += runCount;
-        cost += edgeCost + runCount;
+        cost += edgeCost * (1 + runCount);
       }
       return -1;
     } finally {
@@ -182,8 +182,9 @@ public final class LocalRead {
       cost += edgeCost;
       exceededEdgeLimit = edgeCost > 0 && ++edgeCount > maxEdgeCount;
       int runCount =
-          operator.examineRun(Math.min(maxCost - cost, maxEdgeCount - edgeCount), output);
-      cost += runCount;
+          operator.examineRun(
+              Math.min((maxCost - cost) / Math.max(1, edgeCost), maxEdgeCount - edgeCount), output);
+      cost += edgeCost * runCount;
       edgeCount += runCount;
       if (exceededEdgeLimit || output.size() > maxOutputBytes) {
         output.truncate(completedBytes);

@@ -7,12 +7,14 @@ import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the properties that a result contains. */
 public final class Projection {
   private final SliceList names = new SliceList();
   private final PropertyReader reader = new PropertyReader();
+  private final Predicate<Slice> nameFilter = names::contains;
   private boolean selectsAll;
 
   /** Appends the entries of the encoded {@code propertyMap} as field {@code fieldNumber} (1-15). */
@@ -52,8 +54,9 @@ public final class Projection {
     }
   }
 
-  boolean selectsAll() {
-    return selectsAll;
+  /** Returns null if all names are selected. */
+  @Nullable Predicate<Slice> getNameFilter() {
+    return selectsAll ? null : nameFilter;
   }
 
   boolean selectsNone() {

@@ -1,144 +1,152 @@
 package io.raftgraph.graph.traversal;
 
+import static io.raftgraph.graph.traversal.FilterCompiler.ABSENT;
+import static io.raftgraph.graph.traversal.FilterCompiler.INCOMPARABLE;
+import static io.raftgraph.graph.traversal.FilterCompiler.LESS;
+
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PropertyMap;
-import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** A validated {@link Filter}, compiled for evaluation without allocation. */
+/**
+ * Evaluates a program of {@link FilterCompiler}. Reusable: neither reading a program nor running it
+ * allocates. Not thread-safe.
+ */
 public final class PropertyFilter {
-  private static final int INCOMPARABLE = Integer.MIN_VALUE;
-  private static final int CONDITIONS_PER_COST_UNIT = 4;
+  private static final int NODES_PER_COST_UNIT = 4;
 
-  private final PropertyReader reader = new PropertyReader();
-  private final Predicate<PropertySource> predicate;
-  private int conditionCount;
+  /** More nodes are not kept for the next program. */
+  private static final int MAX_RETAINED_NODES = 64;
 
-  public PropertyFilter(Filter filter) {
-    predicate = compile(filter);
+  private static final class Node {
+    final Slice name = new Slice();
+    final PropertyReader operand = new PropertyReader();
+
+    /** {@link FilterCompiler#ALL}, {@link FilterCompiler#ANY}, or the accepted outcomes. */
+    int code;
+
+    /** The index after this node's last descendant. */
+    int endIndex;
   }
 
-  static void write(@Nullable Filter filter, WireWriter output) {
-    output.writeBoolean(filter != null);
-    if (filter != null) {
-      output.writeMessage(filter);
+  private final PropertyReader value = new PropertyReader();
+  private final Slice encodedOperand = new Slice();
+
+  /** In prefix order. */
+  private Node[] nodes = new Node[0];
+
+  private int nodeCount;
+
+  /** Whether the property that was looked up last exists, and is in {@link #value}. */
+  private boolean hasValue;
+
+  /** Compiles the validated {@code filter}. */
+  public PropertyFilter(Filter filter) {
+    WireWriter program = new WireWriter();
+    FilterCompiler.writeProgram(filter, program);
+    readProgram(new WireReader(program.array(), 0, program.size()));
+  }
+
+  PropertyFilter() {}
+
+  /** Replaces the program. The bytes of {@code input} must stay unchanged while it is used. */
+  void readProgram(WireReader input) {
+    nodeCount = 0;
+    if (nodes.length > MAX_RETAINED_NODES) {
+      nodes = Arrays.copyOf(nodes, MAX_RETAINED_NODES);
+    }
+    if (input.readBoolean()) {
+      readNode(input);
     }
   }
 
-  static @Nullable PropertyFilter read(WireReader input) {
-    return input.readBoolean() ? new PropertyFilter(input.readMessage(Filter.parser())) : null;
+  /** Returns whether there is no condition. */
+  boolean isEmpty() {
+    return nodeCount == 0;
   }
 
   public boolean matches(PropertySource properties) {
-    return predicate.test(properties);
+    if (nodeCount == 1 && nodes[0].code < FilterCompiler.ALL) {
+      return testComparison(nodes[0], properties);
+    }
+    return nodeCount == 0 || testNode(0, properties);
   }
 
   /** Returns the estimated cost of one evaluation, in units of reading one edge. */
   public int getCost() {
-    return conditionCount / CONDITIONS_PER_COST_UNIT;
+    return nodeCount / NODES_PER_COST_UNIT;
   }
 
-  private Predicate<PropertySource> compile(Filter filter) {
-    conditionCount++;
-    List<Predicate<PropertySource>> conditions = new ArrayList<>();
-    Slice name = Slice.of(filter.getProperty());
-    if (filter.hasExists()) {
-      conditions.add(source -> source.findProperty(name, reader) == filter.getExists());
+  private void readNode(WireReader input) {
+    if (nodeCount == nodes.length) {
+      Node[] oldNodes = nodes;
+      nodes = new Node[Math.max(1, 2 * nodeCount)];
+      Arrays.setAll(nodes, index -> index < oldNodes.length ? oldNodes[index] : new Node());
     }
-    List<Predicate<PropertyReader>> comparisons = compileComparisons(filter);
-    if (!comparisons.isEmpty()) {
-      conditions.add(
-          source -> source.findProperty(name, reader) && !anyReturns(comparisons, reader, false));
+    Node node = nodes[nodeCount++];
+    node.code = input.readByte();
+    if (node.code < FilterCompiler.ALL) {
+      node.name.readDelimited(input);
+      node.operand.moveToMessage(encodedOperand.readDelimited(input));
+    } else {
+      for (int childCount = input.readVarint32(); childCount > 0; childCount--) {
+        readNode(input);
+      }
     }
-    filter.getAndList().forEach(operand -> conditions.add(compile(operand)));
-    if (filter.hasOr()) {
-      List<Predicate<PropertySource>> alternatives =
-          filter.getOr().getFiltersList().stream().map(this::compile).toList();
-      conditions.add(source -> anyReturns(alternatives, source, true));
-    }
-    if (filter.hasNot()) {
-      conditions.add(compile(filter.getNot()).negate());
-    }
-    return source -> !anyReturns(conditions, source, false);
+    node.endIndex = nodeCount;
   }
 
-  private List<Predicate<PropertyReader>> compileComparisons(Filter filter) {
-    List<Predicate<PropertyReader>> comparisons = new ArrayList<>();
-    if (filter.hasEq()) {
-      comparisons.add(compileEquality(filter.getEq()));
+  private boolean testNode(int index, PropertySource properties) {
+    Node node = nodes[index];
+    if (node.code < FilterCompiler.ALL) {
+      return testComparison(node, properties);
     }
-    if (filter.hasNe()) {
-      comparisons.add(compileEquality(filter.getNe()).negate());
+    boolean decidingResult = node.code == FilterCompiler.ANY;
+    for (int child = index + 1; child < node.endIndex; child = nodes[child].endIndex) {
+      if (testNode(child, properties) == decidingResult) {
+        return decidingResult;
+      }
     }
-    if (filter.hasLt()) {
-      comparisons.add(compileComparison(filter.getLt(), order -> order < 0));
-    }
-    if (filter.hasLte()) {
-      comparisons.add(compileComparison(filter.getLte(), order -> order <= 0));
-    }
-    if (filter.hasGt()) {
-      comparisons.add(compileComparison(filter.getGt(), order -> order > 0));
-    }
-    if (filter.hasGte()) {
-      comparisons.add(compileComparison(filter.getGte(), order -> order >= 0));
-    }
-    if (filter.hasIn()) {
-      List<Predicate<PropertyReader>> equalities =
-          filter.getIn().getValuesList().stream().map(this::compileEquality).toList();
-      comparisons.add(value -> anyReturns(equalities, value, true));
-    }
-    return comparisons;
+    return !decidingResult;
   }
 
-  private Predicate<PropertyReader> compileEquality(Value operand) {
-    return compileComparison(operand, order -> order == 0);
+  private boolean testComparison(Node node, PropertySource properties) {
+    if (!node.name.isEmpty()) {
+      hasValue = properties.findProperty(node.name, value);
+    }
+    return (node.code & (hasValue ? compareValues(value, node.operand) : ABSENT)) != 0;
   }
 
-  private Predicate<PropertyReader> compileComparison(Value operand, IntPredicate acceptsOrder) {
-    conditionCount++;
-    // An encoded Value is a Property without a name.
-    WireWriter map = new WireWriter(operand.getSerializedSize() + Long.BYTES);
-    map.writeDelimitedTag(PropertyMap.PROPERTIES_FIELD_NUMBER).writeMessage(operand);
-    PropertyReader operandReader = new PropertyReader().wrap(new Slice().wrap(map));
-    operandReader.next();
-    return value -> {
-      int order = compare(value, operandReader);
-      return order != INCOMPARABLE && acceptsOrder.test(order);
-    };
+  private static int compareValues(PropertyReader left, PropertyReader right) {
+    return left.isInteger() && right.isInteger()
+        ? toOutcome(Long.compare(left.integerValue(), right.integerValue()))
+        : compareOtherKinds(left, right);
   }
 
-  private static int compare(PropertyReader left, PropertyReader right) {
+  private static int compareOtherKinds(PropertyReader left, PropertyReader right) {
     if (Numbers.isNumber(left.kind()) && Numbers.isNumber(right.kind())) {
-      return Numbers.compare(
-          Numbers.isDouble(left),
-          Numbers.getBits(left),
-          Numbers.isDouble(right),
-          Numbers.getBits(right));
+      return toOutcome(
+          Numbers.compare(
+              Numbers.isDouble(left),
+              Numbers.getBits(left),
+              Numbers.isDouble(right),
+              Numbers.getBits(right)));
     }
     if (left.kind() != right.kind()) {
       return INCOMPARABLE;
     }
-    return left.kind() == Property.KindCase.BOOLEAN_VALUE
-        ? Boolean.compare(left.booleanValue(), right.booleanValue())
-        : left.bytesValue().compareTo(right.bytesValue());
+    return toOutcome(
+        left.kind() == Property.KindCase.BOOLEAN_VALUE
+            ? Boolean.compare(left.booleanValue(), right.booleanValue())
+            : left.bytesValue().compareTo(right.bytesValue()));
   }
 
-  private static <T> boolean anyReturns(List<Predicate<T>> predicates, T argument, boolean result) {
-    for (int index = 0; index < predicates.size(); index++) {
-      if (predicates.get(index).test(argument) == result) {
-        return true;
-      }
-    }
-    return false;
+  private static int toOutcome(int order) {
+    return LESS << (Integer.signum(order) + 1);
   }
 }

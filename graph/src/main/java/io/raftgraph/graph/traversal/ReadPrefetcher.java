@@ -83,7 +83,7 @@ public final class ReadPrefetcher {
   /** Adds the row or the lists of {@code vertex} that the last {@link #selectLists} named. */
   public void addListsOfVertex(GraphStore store, Slice vertex, long argument) {
     if (readsVertices) {
-      lists.addVertexLookup(store, vertex);
+      lists.addRowRead(store, vertex);
     } else {
       addLists(store, vertex, selection.getFromMs(argument));
     }
@@ -93,11 +93,21 @@ public final class ReadPrefetcher {
     for (int index = 0; index < selection.labels.size(); index++) {
       if (selection.followsOut) {
         lists.addList(
-            store, vertex, EdgeDirection.OUT, selection.labels.get(index), fromMs, selection.limit);
+            store,
+            vertex,
+            EdgeDirection.OUT,
+            selection.labels.get(index),
+            fromMs,
+            selection.expectedEdgeCount);
       }
       if (selection.followsIn) {
         lists.addList(
-            store, vertex, EdgeDirection.IN, selection.labels.get(index), fromMs, selection.limit);
+            store,
+            vertex,
+            EdgeDirection.IN,
+            selection.labels.get(index),
+            fromMs,
+            selection.expectedEdgeCount);
       }
     }
   }

@@ -1,8 +1,6 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.GraphStore;
-import io.raftgraph.graph.store.PropertyReader;
-import io.raftgraph.graph.store.PropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
@@ -10,13 +8,12 @@ import io.raftgraph.protocol.v1.ScanVerticesResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one bounded part of a shard's vertices. The item is the id after which the part begins, or
  * empty; its argument is the maximum number of vertices to return.
  */
-public final class ScanVerticesOperator implements LocalOperator, PropertySource {
+public final class ScanVerticesOperator implements LocalOperator {
   /**
    * The decoded record.
    *
@@ -25,15 +22,14 @@ public final class ScanVerticesOperator implements LocalOperator, PropertySource
    */
   public record Part(Slice vertexFields, int vertexCount, Slice lastId) {}
 
-  /** A part ends once it has read properties of this size. */
+  /** A part ends once it has read or returned this many bytes. */
   private static final int MAX_PART_BYTES = 128 << 10;
 
   private final VertexCursor cursor = new VertexCursor();
   private final Projection projection = new Projection();
   private final Slice label = new Slice();
-  private @Nullable PropertyFilter filter;
+  private final PropertyFilter filter = new PropertyFilter();
   private int maxRowCount;
-  private Slice properties = new Slice();
 
   ScanVerticesOperator() {}
 
@@ -41,7 +37,7 @@ public final class ScanVerticesOperator implements LocalOperator, PropertySource
   public static void writeParameters(
       ScanVerticesRequest request, int maxRowCount, WireWriter output) {
     output.writeByte(SCAN_VERTICES).writeString(request.getLabel());
-    PropertyFilter.write(request.hasFilter() ? request.getFilter() : null, output);
+    FilterCompiler.writeProgram(request.hasFilter() ? request.getFilter() : null, output);
     Projection.write(Projection.selectNamedOrAll(request.getPropertiesList()), output);
     output.writeVarint(maxRowCount);
   }
@@ -55,10 +51,9 @@ public final class ScanVerticesOperator implements LocalOperator, PropertySource
   @Override
   public void configure(WireReader parameters) {
     label.readDelimited(parameters);
-    filter = PropertyFilter.read(parameters);
+    filter.readProgram(parameters);
     projection.read(parameters);
-    maxRowCount =
-        Math.ceilDiv(parameters.readVarint32(), 1 + (filter == null ? 0 : filter.getCost()));
+    maxRowCount = Math.ceilDiv(parameters.readVarint32(), 1 + filter.getCost());
   }
 
   @Override
@@ -69,16 +64,15 @@ public final class ScanVerticesOperator implements LocalOperator, PropertySource
     int propertyBytes = 0;
     for (int rowCount = 1; cursor.next(); rowCount++) {
       if (cursor.exists() && cursor.label().equals(label)) {
-        properties = cursor.properties();
-        propertyBytes += properties.length();
-        if (filter == null || filter.matches(this)) {
+        propertyBytes += cursor.getStoredPropertyBytes();
+        if (filter.matches(cursor)) {
           writeVertex(output);
           vertexCount++;
         }
       }
       if (rowCount == maxRowCount
           || vertexCount == maxVertexCount
-          || propertyBytes > MAX_PART_BYTES) {
+          || Math.max(propertyBytes, output.size() - start) > MAX_PART_BYTES) {
         output.endDelimited(start);
         cursor.id().writeDelimited(output.writeVarint(vertexCount));
         return;
@@ -88,16 +82,11 @@ public final class ScanVerticesOperator implements LocalOperator, PropertySource
     output.writeVarint(vertexCount).writeVarint(0);
   }
 
-  @Override
-  public boolean findProperty(Slice name, PropertyReader reader) {
-    return reader.wrap(properties).find(name);
-  }
-
   private void writeVertex(WireWriter output) {
     int start = output.beginDelimitedField(ScanVerticesResponse.VERTICES_FIELD_NUMBER);
     cursor.id().writeTo(output);
     int propertiesStart = output.beginDelimitedField(Vertex.PROPERTIES_FIELD_NUMBER);
-    projection.writeSelected(properties, output);
+    cursor.writeProperties(projection.getNameFilter(), output);
     output.endDelimited(propertiesStart);
     output.writeVarintField(Vertex.VERSION_FIELD_NUMBER, cursor.version());
     output.endDelimited(start);

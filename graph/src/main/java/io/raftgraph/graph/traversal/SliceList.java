@@ -55,6 +55,8 @@ final class SliceList {
   }
 
   boolean contains(Slice text) {
-    return Collections.binarySearch(slices.subList(0, size), text) >= 0;
+    return size == 1
+        ? slices.getFirst().equals(text)
+        : Collections.binarySearch(slices.subList(0, size), text) >= 0;
   }
 }

@@ -88,7 +88,7 @@ class EdgeRunTest {
 
   private void beginRun() {
     edges.open(store, SOURCE, OUT, LABEL).next();
-    edges.beginRun(run);
+    edges.beginRun(run, Long.MIN_VALUE);
   }
 
   private void appendEdge(String neighborKey, String key, Property... properties) {

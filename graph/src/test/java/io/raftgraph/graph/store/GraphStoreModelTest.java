@@ -223,7 +223,8 @@ class GraphStoreModelTest {
       PropertyReader reader = new PropertyReader();
       for (Property property : expected.properties().getPropertiesList()) {
         assertThat(edges.findProperty(Slice.of(property.getName()), reader)).isTrue();
-        assertThat(reader.encoded()).isEqualTo(encodeMessage(property));
+        assertThat(readValue(reader))
+            .isEqualTo(readValue(new PropertyReader().moveToMessage(encodeMessage(property))));
       }
       assertThat(edges.findProperty(Slice.of("absent"), reader)).isFalse();
     }
@@ -237,6 +238,15 @@ class GraphStoreModelTest {
                 vertices.properties().parseMessage(PropertyMap.parser()))
             : null;
     assertThat(actual).isEqualTo(model.vertices.get(vertex));
+  }
+
+  private static Object readValue(PropertyReader reader) {
+    return switch (reader.kind()) {
+      case INTEGER_VALUE -> reader.integerValue();
+      case DOUBLE_VALUE -> reader.doubleValue();
+      case BOOLEAN_VALUE -> reader.booleanValue();
+      default -> List.of(reader.kind(), reader.bytesValue());
+    };
   }
 
   private void checkWindow() {

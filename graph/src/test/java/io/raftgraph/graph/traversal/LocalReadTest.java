@@ -102,22 +102,19 @@ final class LocalReadTest {
         List.of(
             new ExpandOutput.Neighbors(),
             new ExpandOutput.Edges(null),
+            new ExpandOutput.Edges(List.of("age", "other")),
             new ExpandOutput.Timestamps(),
+            new ExpandOutput.PartialAggregates(sum, true),
             new ExpandOutput.PartialAggregates(sum),
             new ExpandOutput.PartialAggregates(sum.toBuilder().addMax("amount").build()));
-    for (int round = 0; round < 300; round++) {
+    for (int round = 0; round < 700; round++) {
       IntStream.range(0, 5).forEach(_ -> putIrregularEdge(random));
       changeRandomEdge(random);
       if (round % 70 == 30) {
         StoreFixtures.takeCheckpoint(store);
       }
-      Step step =
-          Step.newBuilder()
-              .addLabels("paid")
-              .setDirection(random.nextBoolean() ? Direction.IN : Direction.OUT)
-              .setFromMs(random.nextLong(version))
-              .build();
-      long limit = random.nextInt(1, 200);
+      Step step = createRandomStep(random);
+      long limit = random.nextInt(1, random.nextBoolean() ? 10 : 200);
       onlyNeighbor = round % 10 == 2 ? createVertex(3) : new Slice();
       List<Object> results = new ArrayList<>();
       // A slice of cost 1 leaves no room for a run.
@@ -128,6 +125,24 @@ final class LocalReadTest {
       }
       assertThat(results.getLast()).isEqualTo(results.getFirst());
     }
+  }
+
+  private Step createRandomStep(Random random) {
+    Step.Builder step = Step.newBuilder().setDirectionValue(random.nextInt(3));
+    step.addAllLabels(List.of("paid", "used").subList(0, random.nextInt(3)));
+    if (random.nextBoolean()) {
+      step.setFromMs(random.nextLong(version));
+    }
+    if (random.nextInt(3) == 0) {
+      step.setToMs(step.getFromMs() + random.nextLong(version));
+    }
+    if (random.nextInt(3) == 0) {
+      step.getEdgeFilterBuilder().setProperty("amount").getGtBuilder().setIntegerValue(0);
+    }
+    if (random.nextInt(6) == 0) {
+      step.addVertexLabels(random.nextBoolean() ? "account" : "L");
+    }
+    return step.build();
   }
 
   @ParameterizedTest(name = "cache of {0} bytes")
