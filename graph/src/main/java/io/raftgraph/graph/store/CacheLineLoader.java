@@ -10,10 +10,8 @@ import org.agrona.UnsafeApi;
 public final class CacheLineLoader {
   private static final int CACHE_LINE_BYTES = 64;
 
-  /** Pairs of start and end address. */
-  private final long[] ranges = new long[256];
-
-  private int rangesLength;
+  private final long[] lines = new long[1024];
+  private int lineCount;
   private boolean hasMappedRanges;
 
   /** Keeps the compiler from removing the loads. */
@@ -22,12 +20,14 @@ public final class CacheLineLoader {
 
   /** Does nothing if {@code start} is NULL. */
   void addRange(long start, int length) {
-    if (rangesLength == ranges.length) {
-      loadRanges();
+    if (start == OffHeapArena.NULL || length <= 0) {
+      return;
     }
-    if (start != OffHeapArena.NULL && length > 0) {
-      ranges[rangesLength++] = start;
-      ranges[rangesLength++] = start + length;
+    for (long line = start & -CACHE_LINE_BYTES; line < start + length; line += CACHE_LINE_BYTES) {
+      if (lineCount == lines.length) {
+        loadRanges();
+      }
+      lines[lineCount++] = line;
     }
   }
 
@@ -61,27 +61,18 @@ public final class CacheLineLoader {
       }
     } catch (InternalError _) {
       // The read that uses the range reports the damage.
-      rangesLength = 0;
+      lineCount = 0;
     }
   }
 
   private void readCacheLines() {
-    long[] bounds = ranges;
-    int length = rangesLength;
+    long[] addresses = lines;
+    int count = lineCount;
     int sum = 0;
-    // The ends of all ranges come first, so that the page table walks overlap too.
-    for (int index = 0; index < length; index += 2) {
-      sum += UnsafeApi.getByte(bounds[index]) + UnsafeApi.getByte(bounds[index + 1] - 1);
-    }
-    for (int index = 0; index < length; index += 2) {
-      long end = bounds[index + 1];
-      for (long address = bounds[index] + CACHE_LINE_BYTES;
-          address < end;
-          address += CACHE_LINE_BYTES) {
-        sum += UnsafeApi.getByte(address);
-      }
+    for (int index = 0; index < count; index++) {
+      sum += UnsafeApi.getByte(addresses[index]);
     }
     loadedSum = sum;
-    rangesLength = 0;
+    lineCount = 0;
   }
 }
