@@ -8,7 +8,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable cursor over a record of {@link ExpandOperator}.
@@ -39,13 +38,18 @@ public final class EdgeListReader implements PropertySource {
   private int detailsOffset;
   private int edgeEnd;
 
-  /** Appends {@code row}, with details unless {@code projection} is null. */
-  static void writeEdge(EdgeRow row, @Nullable Projection projection, WireWriter output) {
+  /** Appends {@code row} with no details other than, optionally, its timestamp. */
+  static void writeNeighbor(EdgeRow row, boolean hasTimestamp, WireWriter output) {
     row.neighbor().writeDelimited(output);
-    if (projection == null) {
+    if (hasTimestamp) {
+      output.writeByte(Long.BYTES).writeLong(row.timestampMs());
+    } else {
       output.writeByte(0);
-      return;
     }
+  }
+
+  static void writeEdge(EdgeRow row, Projection projection, WireWriter output) {
+    row.neighbor().writeDelimited(output);
     int start = output.beginDelimited();
     output
         .writeLong(row.timestampMs())

@@ -218,7 +218,11 @@ final class ExpandOperator implements LocalOperator {
       parameters.aggregator.addEdge(parameters.aggregatesPerNeighbor ? neighborIndex : 0, row);
     } else if (parameters.onlyNeighbor.isEmpty()
         || parameters.onlyNeighbor.equals(row.neighbor())) {
-      EdgeListReader.writeEdge(row, parameters.returnsEdges ? parameters.projection : null, output);
+      if (parameters.returnsEdges) {
+        EdgeListReader.writeEdge(row, parameters.projection, output);
+      } else {
+        EdgeListReader.writeNeighbor(row, parameters.returnsTimestamps, output);
+      }
     }
   }
 

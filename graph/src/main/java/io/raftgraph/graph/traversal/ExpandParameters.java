@@ -7,7 +7,6 @@ import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +32,7 @@ public final class ExpandParameters {
   private static final int LISTS_NEIGHBORS = 1 << 12;
   private static final int AGGREGATES_PER_NEIGHBOR = 1 << 13;
   private static final int HAS_EDGE_FILTER = 1 << 14;
+  private static final int RETURNS_TIMESTAMPS = 1 << 15;
 
   /** If {@link #hasNeighbors}: the only neighbors that match. */
   final SliceList neighbors = new SliceList();
@@ -50,6 +50,7 @@ public final class ExpandParameters {
   boolean followsIn;
   boolean readsListHead;
   boolean returnsEdges;
+  boolean returnsTimestamps;
   boolean aggregatesEdges;
   boolean listsNeighbors;
   boolean aggregatesPerNeighbor;
@@ -95,9 +96,8 @@ public final class ExpandParameters {
     int flags =
         (step.getDirection() != Direction.IN ? FOLLOWS_OUT : 0)
             | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
-            | (result instanceof ExpandOutput.Edges || result instanceof ExpandOutput.Timestamps
-                ? RETURNS_EDGES
-                : 0)
+            | (result instanceof ExpandOutput.Edges ? RETURNS_EDGES : 0)
+            | (result instanceof ExpandOutput.Timestamps ? RETURNS_TIMESTAMPS : 0)
             | (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
             | (TimeOrders.isFalling(step.getTimeOrder()) ? FALLS_IN_TIME : 0)
             | (checksExistence ? CHECKS_EXISTENCE : 0)
@@ -138,8 +138,7 @@ public final class ExpandParameters {
 
     if (result instanceof ExpandOutput.Edges edges) {
       Projection.write(edges.propertyNames(), output);
-    } else if (result instanceof ExpandOutput.Timestamps) {
-      Projection.write(List.of(), output);
+
     } else if (result instanceof ExpandOutput.PartialAggregates aggregates) {
       Aggregator.writeParameters(aggregates.request(), output);
     }
@@ -228,6 +227,7 @@ public final class ExpandParameters {
   void read(WireReader input) {
     int flags = readListSelection(input);
     returnsEdges = (flags & RETURNS_EDGES) != 0;
+    returnsTimestamps = (flags & RETURNS_TIMESTAMPS) != 0;
     aggregatesEdges = (flags & AGGREGATES_EDGES) != 0;
     toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
     maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;

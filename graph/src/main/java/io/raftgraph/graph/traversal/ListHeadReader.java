@@ -170,7 +170,7 @@ public final class ListHeadReader {
     }
     if (count == 0) {
       output.truncate(start);
-    } else if (parameters.returnsEdges || !parameters.onlyNeighbor.isEmpty()) {
+    } else if (parameters.returnsTimestamps || !parameters.onlyNeighbor.isEmpty()) {
       rewriteEdges(start, positionsOffset, count, output);
     } else {
       int endOffset =
@@ -196,7 +196,7 @@ public final class ListHeadReader {
    * requested.
    */
   private void rewriteEdges(int start, int positionsOffset, int count, WireWriter output) {
-    int detailsBytes = parameters.returnsEdges ? Long.BYTES : 0;
+    int detailsBytes = parameters.returnsTimestamps ? Long.BYTES : 0;
     boolean selectsAll = parameters.onlyNeighbor.isEmpty();
     int targetOffset = head.clear().reserve(output.size() - start);
     byte[] source = output.array();

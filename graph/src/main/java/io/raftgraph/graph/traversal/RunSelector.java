@@ -86,23 +86,24 @@ final class RunSelector {
     return count;
   }
 
-  /** Writes what {@link EdgeListReader#writeEdge} does without a projection. */
+  /** Writes what {@link EdgeListReader#writeNeighbor} does. */
   private int writeNeighbors(int limit, WireWriter output) {
+    int detailsBytes = parameters.returnsTimestamps ? Long.BYTES : 0;
     int offset = output.reserve((limit + 1) * EdgeRun.MAX_FIELD_BYTES);
     byte[] target = output.array();
     int count = 0;
     for (; count < limit && findMatch(); count++) {
       int end = run.writeNeighbor(target, offset);
       if (isReturned(target, offset, end)) {
-        target[end] = 0;
-        offset = end + 1;
+        target[end] = (byte) detailsBytes;
+        offset = detailsBytes == 0 ? end + 1 : run.writeTimestamp(target, end + 1);
       }
     }
     output.truncate(offset);
     return count;
   }
 
-  /** Writes what {@link EdgeListReader#writeEdge} does with a projection. */
+  /** Writes what {@link EdgeListReader#writeEdge} does. */
   private int writeEdges(Slice label, int limit, WireWriter output) {
     int count = 0;
     for (; count < limit && findMatch(); count++) {
