@@ -118,3 +118,27 @@ These attempts were removed again:
 | Overlapping the delta's and the snapshot's misses in a single edge lookup | Within the noise |
 | Constant alphabets in `encodeKey` and `decodeKey` | None |
 | Doubling delta buffers, instead of steps of 1.5 | 3% of an import's applies, for more memory |
+
+## UUIDs
+
+A UUID took 28 B as base64 text, and an edge has up to four keys. Format 8 stores it in 17 B, in either case and after a prefix of up to 15 bytes.
+The 32 headers that this needs were lengths of unpacked keys, so a non-ASCII key of 31 to 62 bytes now takes one byte more.
+
+Bytes per edge by the method above, with the workload's properties. The counts are deterministic.
+
+| `KeyFormat` | Keys | Format 7 | Format 8 |
+|---|---|--:|--:|
+| `HEXADECIMAL` | 16 hexadecimal digits | 94.8-107.5 | 94.8-107.5 |
+| `UUID_TEXT` | UUIDs | 174.6-198.9 | 129.2-144.8 |
+| `PREFIXED_UUID` | `pay_` and a UUID | 187.3-213.4 | 146.0-164.5 |
+| `PRODUCTION` | UUIDs for vertices; `pi_` and 24 letters or digits for edges | 162.2-186.0 | 139.5-159.2 |
+
+The target of 140 B holds after a checkpoint, but not at the latest time of the next one.
+
+The payment key stays at 22 B. Its 24 random characters hold 17.9 B of entropy, so no codec can save more than 3 B beside the header. Not built:
+
+| Option | Saving per key, by arithmetic | Why not |
+|---|--:|---|
+| Base 62 instead of 6 bits per character | 0 B | 143 and 144 bits are both 18 bytes |
+| A dictionary of prefixes such as `pi_` | 2 B | A prefix can be personal data, which would outlive its erasure. Replicas that convert snapshots of different indexes would also number the prefixes differently |
+| Dropping a UUID's version and variant bits | 0 B | 122 bits still take 16 bytes |
