@@ -16,8 +16,9 @@ final class CheckpointTriggerTest {
   private static final int LOG_BYTES = 256 << 10;
   private static final int EDGE_COUNT = 800;
 
+  /** The entry of four edges is packed, but is no bulk entry. */
   @ParameterizedTest(name = "{0} edges per request")
-  @CsvSource({"2, false", "200, true"})
+  @CsvSource({"4, false", "200, true"})
   void onlyTheEndOfBulkWritesStartsAnEarlyCheckpoint(int edgesPerRequest, boolean isBulk) {
     try (BlockingCluster cluster =
         new BlockingCluster(1, Map.of("checkpoint.log.size", LOG_BYTES / 1024 + "KiB"))) {
