@@ -37,10 +37,10 @@ final class FetchService implements ReplicaListener {
     maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
   }
 
-  static void install(EngineLoop loop, SharedStreamState sharedState) {
+  static void install(EngineLoop loop, Replicas replicas, SharedStreamState sharedState) {
     FetchService service = new FetchService(loop, sharedState);
     loop.getServices().add(FetchService.class, service);
-    Replicas replicas = loop.getServices().get(Replicas.class);
+
     replicas.addListener(service);
     replicas.registerCallHandler(StreamCalls.FETCH, service::handleFetch);
     loop.scheduleRepeating(TICK_INTERVAL_NS, service::runTick);

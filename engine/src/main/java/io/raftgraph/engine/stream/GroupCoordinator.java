@@ -54,7 +54,7 @@ final class GroupCoordinator {
     this.sessionTimeout = loop.getSettings().get(StreamSettings.SESSION_TIMEOUT);
   }
 
-  static void install(EngineLoop loop) {
+  static void install(EngineLoop loop, Replicas replicas) {
 
     GroupCoordinator coordinator = new GroupCoordinator(loop);
     LeaderCommand.register(loop, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
@@ -79,7 +79,7 @@ final class GroupCoordinator {
             coordinator.deleteGroup(replica, request.readString(), request.readVarint()));
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
-        coordinator::expireSessions);
+        () -> coordinator.expireSessions(replicas.get(loop.getTopology().getMetadataShard())));
   }
 
   /** Replies nothing if the caller must repeat the request with the tokens of a new group. */
@@ -156,13 +156,19 @@ final class GroupCoordinator {
     }
   }
 
+  static List<String> listGroupNames(Replica replica) {
+    return replica.getState().listSystemValues(KEY_PREFIX).keySet().stream()
+        .map(key -> key.substring(KEY_PREFIX.length()))
+        .toList();
+  }
+
   private void listGroups(Replica replica, WireWriter reply) {
     ListGroupsResponse.Builder response = ListGroupsResponse.newBuilder();
     getSessions(replica)
         .forEach(
             (group, members) ->
                 response.addGroupsBuilder().setGroup(group).setMemberCount(members.size()));
-    reply.writeMessage(response.build());
+    reply.writeRaw(response.build().toByteArray());
   }
 
   /** Starts a generation without owners, whose number then fences every former owner. */
@@ -196,9 +202,7 @@ final class GroupCoordinator {
     replica.getEvaluator().setSystemValue(START_TOKENS_KEY_PREFIX + group, null);
   }
 
-  private void expireSessions() {
-    Replica replica =
-        loop.getServices().get(Replicas.class).get(loop.getTopology().getMetadataShard());
+  private void expireSessions(@Nullable Replica replica) {
     if (replica != null && replica.isLeader()) {
       replica.awaitWritable(Waiter.of(() -> removeSilentMembers(replica), () -> {}));
     }

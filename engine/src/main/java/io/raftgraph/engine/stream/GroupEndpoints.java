@@ -16,7 +16,6 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
-import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -46,7 +45,9 @@ final class GroupEndpoints {
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
     endpoints.register(AcknowledgeRequest.class, groups::acknowledge);
-    endpoints.register(ListGroupsRequest.class, (_, context) -> groups.listGroups(context));
+    endpoints.register(
+        ListGroupsRequest.class,
+        (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
     endpoints.register(DescribeGroupRequest.class, groups::describeGroup);
     endpoints.register(ResetGroupRequest.class, groups::resetGroup);
     endpoints.register(DeleteGroupRequest.class, groups::deleteGroup);
@@ -115,16 +116,6 @@ final class GroupEndpoints {
     new GroupPositionCalls(
             loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
         .acknowledge(token, () -> context.respond(EMPTY_RESPONSE, 0, 0));
-  }
-
-  private void listGroups(RequestContext context) {
-    StreamCalls.callLeader(
-        loop,
-        loop.getTopology().getMetadataShard(),
-        StreamCalls.LIST_GROUPS,
-        _ -> {},
-        reply -> context.respond(reply.readMessage(ListGroupsResponse.parser())),
-        context::fail);
   }
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {

@@ -4,8 +4,9 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
-import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +47,7 @@ final class GroupMonitor {
     this.processingTimeout = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT);
   }
 
-  static void install(EngineLoop loop, ClusterClock clock) {
+  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock) {
     GroupMonitor monitor = new GroupMonitor(loop, clock);
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
     monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
@@ -56,7 +58,7 @@ final class GroupMonitor {
             monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
             MIN_SAMPLE_INTERVAL_NS,
             MAX_SAMPLE_INTERVAL_NS),
-        monitor::sampleGroups);
+        () -> monitor.sampleGroups(replicas.get(loop.getTopology().getMetadataShard())));
   }
 
   private void addGauge(String name, ToDoubleFunction<GroupProgress> value) {
@@ -83,28 +85,15 @@ final class GroupMonitor {
         .toList();
   }
 
-  private void sampleGroups() {
+  private void sampleGroups(@Nullable Replica replica) {
     if (isSampling) {
       return;
     }
-    int metadataShard = loop.getTopology().getMetadataShard();
     isSampling = true;
-    if (loop.getTopology().getLeader(metadataShard) == loop.getNodeId()) {
-      StreamCalls.callLeader(
-          loop,
-          metadataShard,
-          StreamCalls.LIST_GROUPS,
-          _ -> {},
-          reply -> sampleListedGroups(reply.readMessage(ListGroupsResponse.parser())),
-          _ -> sampleListedGroups(ListGroupsResponse.getDefaultInstance()));
-    } else {
-      sampleListedGroups(ListGroupsResponse.getDefaultInstance());
-    }
-  }
-
-  private void sampleListedGroups(ListGroupsResponse listing) {
     List<String> groups =
-        listing.getGroupsList().stream().map(ListGroupsResponse.Group::getGroup).toList();
+        replica != null && replica.isLeader()
+            ? GroupCoordinator.listGroupNames(replica)
+            : List.of();
     progressByGroup.keySet().retainAll(Set.copyOf(groups));
     sampleNextGroup(groups.iterator());
   }

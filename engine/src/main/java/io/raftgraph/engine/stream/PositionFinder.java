@@ -25,8 +25,8 @@ final class PositionFinder {
 
   private PositionFinder() {}
 
-  static void install(EngineLoop loop, ClusterClock clock) {
-    Replicas replicas = loop.getServices().get(Replicas.class);
+  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock) {
+
     replicas.registerCallHandler(
         StreamCalls.FIND_LATEST,
         (replica, caller, _) ->

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Services;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -65,15 +66,16 @@ public final class StreamService {
     StreamService service = new StreamService(loop, sharedState);
     loop.getServices().add(StreamService.class, service);
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
-    FetchService.install(loop, sharedState);
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    FetchService.install(loop, replicas, sharedState);
 
-    PositionFinder.install(loop, clock);
+    PositionFinder.install(loop, replicas, clock);
     LostSnapshotCheck.install(loop);
     SnapshotPins.install(loop, clock);
     GroupPositions.install(loop);
     if (loop.equals(loop.getNode().getControlLoop())) {
-      GroupCoordinator.install(loop);
-      GroupMonitor.install(loop, clock);
+      GroupCoordinator.install(loop, replicas);
+      GroupMonitor.install(loop, replicas, clock);
     }
     GroupEndpoints.install(loop, clock);
   }
