@@ -11,7 +11,6 @@ import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.retention.RetentionSettings;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;
@@ -38,7 +37,6 @@ import java.util.stream.Stream;
 public final class Engine implements AutoCloseable {
   public static final List<Setting<?>> SETTINGS =
       Stream.of(
-              List.<Setting<?>>of(Messenger.BATCH_INTERVAL),
               ShardSettings.SETTINGS,
               Queries.SETTINGS,
               Writes.SETTINGS,

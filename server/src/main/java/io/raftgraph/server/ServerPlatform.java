@@ -2,7 +2,8 @@ package io.raftgraph.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -30,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ final class ServerPlatform implements Platform {
   private final FileSystem dataFiles;
   private final FileSystem witnessFiles;
   private final MeterRegistry registry;
-  private final Counter droppedBatches;
+
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
   private volatile @Nullable PeerTransport transport;
@@ -64,7 +66,7 @@ final class ServerPlatform implements Platform {
     this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());
     this.registry = registry;
     this.walThread = new WalThread(registry, loops.get(0).getPacer());
-    this.droppedBatches = registry.counter("raftgraph.peer.dropped.batches");
+
     for (Pool pool : Pool.values()) {
       ThreadFactory factory =
           Thread.ofPlatform()
@@ -99,6 +101,13 @@ final class ServerPlatform implements Platform {
           }
         });
     transport = peers;
+    FunctionCounter.builder(
+            "raftgraph.peer.dropped.batches", sockets.getDroppedFrames(), LongAdder::sum)
+        .register(registry);
+    FunctionCounter.builder("raftgraph.peer.batches", sockets.getSentFrames(), LongAdder::sum)
+        .register(registry);
+    Gauge.builder("raftgraph.loop.threads", loops.getLoad(), LoadMonitor::getThreadCount)
+        .register(registry);
     engine
         .getNode()
         .getLoops()
@@ -160,9 +169,7 @@ final class ServerPlatform implements Platform {
 
   @Override
   public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
-    if (!requireNonNull(transport).send(loopIndex, nodeId, isBulk, batch, length)) {
-      droppedBatches.increment();
-    }
+    requireNonNull(transport).send(loopIndex, nodeId, isBulk, batch, length);
   }
 
   @Override

@@ -75,7 +75,9 @@ final class WalThread {
         // With direct I/O, a slow device delays the write as much as the sync.
         fsyncTimer.record(System.nanoTime() - startNs, TimeUnit.NANOSECONDS);
         fsyncCounter.increment();
-        pacer.pause(startNs, CYCLES_PER_SYNC);
+        if (pacer.isBusy(System.nanoTime())) {
+          pacer.sleep(startNs, CYCLES_PER_SYNC);
+        }
       } else {
         LockSupport.park();
       }

@@ -24,9 +24,6 @@ final class MessageBatch {
 
   final boolean isBulk;
 
-  /** Unless it is full, the batch is not sent before this time. */
-  long nextWriteNs;
-
   private WireWriter writer = new WireWriter();
   private int openMessageOffset = -1;
 

@@ -3,12 +3,9 @@ package io.raftgraph.engine.runtime;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +18,6 @@ import org.jspecify.annotations.Nullable;
  * before the loop's next {@code send}.
  */
 public final class Messenger {
-  /** Empty selects {@link SharedBatches#computeAutomaticIntervalNs}. See journal/fleet.md. */
-  public static final Setting<Optional<Duration>> BATCH_INTERVAL =
-      new Setting<>(
-          "peer.batch.interval",
-          "auto",
-          "If positive, all event loops share one batch per peer, and a message waits for up to this long. auto is 0 for up to 8 nodes, and otherwise 100us per peer, at most 3ms.",
-          text ->
-              text.equals("auto") ? Optional.empty() : Optional.of(Setting.parseDuration(text)));
-
-  /** No request waits for a returning node, and the others still carry its load. */
-  private static final long RETURNING_NODE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
   /** Bounds the messages that wait for a stalled loop. Further ones are lost, as on a network. */
   static final long MAX_QUEUED_BYTES = 128 << 20;
@@ -44,7 +30,7 @@ public final class Messenger {
 
   private final EngineLoop loop;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final SharedBatches sharedBatches;
+
   private final Node node;
   private final int nodeId;
   private final int loopIndex;
@@ -55,7 +41,7 @@ public final class Messenger {
   private final MessageBatch localBatch;
   private final WireReader body = new WireReader();
   private final Counter messageCounter;
-  private final Counter batchCounter;
+
   private final Counter byteCounter;
   private final Counter dropCounter;
   private int uncountedMessages;
@@ -64,15 +50,15 @@ public final class Messenger {
   Messenger(EngineLoop loop) {
     this.loop = loop;
     this.node = loop.getNode();
-    this.sharedBatches = new SharedBatches(loop);
+
     this.nodeId = node.getConfig().nodeId();
     this.loopIndex = loop.getIndex();
     this.localBatch = new MessageBatch(nodeId, loopIndex, false);
     var registry = node.getPlatform().getMeterRegistry();
     this.messageCounter = registry.counter("raftgraph.peer.messages");
-    this.batchCounter = registry.counter("raftgraph.peer.batches");
+
     this.byteCounter = registry.counter("raftgraph.peer.bytes");
-    this.dropCounter = registry.counter("raftgraph.peer.dropped.batches");
+    this.dropCounter = registry.counter("raftgraph.loop.dropped.batches");
   }
 
   public void register(MessageType type, MessageHandler handler) {
@@ -200,18 +186,8 @@ public final class Messenger {
 
   void flush() {
     flushToLoops();
-    for (int count = pendingNodeBatches.size(); count > 0; count--) {
-      MessageBatch batch = pendingNodeBatches.remove();
-      if (loop.getNowNs() < batch.nextWriteNs) {
-        pendingNodeBatches.add(batch);
-        continue;
-      }
-      transmit(batch);
-      if (!batch.isBulk
-          && loop.getTopology().isReturning(batch.nodeId)
-          && node.getPlatform().isBusy()) {
-        batch.nextWriteNs = loop.getNowNs() + RETURNING_NODE_INTERVAL_NS;
-      }
+    while (!pendingNodeBatches.isEmpty()) {
+      transmit(pendingNodeBatches.remove());
     }
     if (uncountedMessages > 0) {
       messageCounter.increment(uncountedMessages);
@@ -222,14 +198,11 @@ public final class Messenger {
   private void transmit(MessageBatch batch) {
     if (batch.loopIndex >= 0) {
       node.getLoops().get(batch.loopIndex).getMessenger().enqueue(batch.nodeId, batch.takeBytes());
-    } else if (batch.isBulk || !sharedBatches.isEnabled()) {
-      WireWriter bytes = batch.finish();
-      writeToPeer(batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
-      batch.clear();
     } else {
-      // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
-      EngineLoop writer = node.getLoops().get((nodeId + batch.nodeId) % node.getLoops().size());
-      writer.getMessenger().sharedBatches.addBatch(batch);
+      WireWriter bytes = batch.finish();
+      byteCounter.increment(bytes.size());
+      node.getRoutes().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
+      batch.clear();
     }
   }
 
@@ -246,11 +219,5 @@ public final class Messenger {
           queuedBytes.addAndGet(-heapBytes);
           dispatch(senderNode, batch, 0, batch.length);
         });
-  }
-
-  void writeToPeer(int peerId, boolean isBulk, byte[] batch, int length) {
-    batchCounter.increment();
-    byteCounter.increment(length);
-    node.getRoutes().send(loopIndex, peerId, isBulk, batch, length);
   }
 }

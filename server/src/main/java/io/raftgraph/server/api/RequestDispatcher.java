@@ -108,7 +108,7 @@ public final class RequestDispatcher {
   public void beginRequests() {
     nowNs = System.nanoTime();
     isEngineClockCurrent = false;
-    pacer.reportConcurrency(nowNs, admission.getPendingCount());
+    pacer.reportConcurrency(nowNs, thread.getIndex(), admission.getPendingCount());
   }
 
   /** Starts a {@code call} that arrived alone. */

@@ -5,20 +5,33 @@ import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The smoothed CPU utilization of a node's loop threads. One thread samples, and any reads. */
+/**
+ * Measures the load of a node's loop threads, and decides how many of them run. One thread samples,
+ * and any reads.
+ */
 public final class LoadMonitor {
-  public static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  public static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private static final long SMOOTHING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final List<? extends Thread> threads;
+  private final List<LoopRunner> threads;
+  private final Pacer pacer;
+  private final Runnable onThreadCountChanged;
+  private final ThreadCountPolicy policy;
+  private final long[] workTimesNs;
   private long sampleTimeNs = System.nanoTime();
   private long sampleCpuTimeNs;
   private volatile double utilization;
+  private volatile int threadCount;
 
-  LoadMonitor(List<? extends Thread> threads) {
+  LoadMonitor(List<LoopRunner> threads, Pacer pacer, Runnable onThreadCountChanged) {
     this.threads = threads;
+    this.pacer = pacer;
+    this.onThreadCountChanged = onThreadCountChanged;
+    this.policy = new ThreadCountPolicy(threads.size());
+    this.workTimesNs = new long[threads.size()];
+    this.threadCount = threads.size();
   }
 
   /** Returns a share from 0 to 1 of as many CPUs as there are loops. */
@@ -26,16 +39,36 @@ public final class LoadMonitor {
     return utilization;
   }
 
+  /** Returns the number of threads that run loops. */
+  public int getThreadCount() {
+    return threadCount;
+  }
+
   public void takeSample() {
-    long elapsedNs = System.nanoTime() - sampleTimeNs;
-    long cpuTimeNs =
-        threads.stream().mapToLong(thread -> THREADS.getThreadCpuTime(thread.threadId())).sum();
-    double sample =
-        (double) (cpuTimeNs - sampleCpuTimeNs) / threads.size() / Math.max(1, elapsedNs);
+    long elapsedNs = Math.max(1, System.nanoTime() - sampleTimeNs);
+    sampleTimeNs += elapsedNs;
+    long cpuTimeNs = 0;
+    double[] workShares = new double[threads.size()];
+    for (int index = 0; index < workShares.length; index++) {
+      LoopRunner thread = threads.get(index);
+      cpuTimeNs += THREADS.getThreadCpuTime(thread.threadId());
+      long workTimeNs = thread.getWorkTimeNs();
+      workShares[index] = (double) (workTimeNs - workTimesNs[index]) / elapsedNs;
+      workTimesNs[index] = workTimeNs;
+    }
+    double sample = (double) (cpuTimeNs - sampleCpuTimeNs) / threads.size() / elapsedNs;
     double previous = utilization;
     utilization =
         previous + (sample - previous) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
-    sampleTimeNs += elapsedNs;
     sampleCpuTimeNs = cpuTimeNs;
+    setThreadCount(policy.addSample(elapsedNs, pacer.isBusy(sampleTimeNs), workShares));
+  }
+
+  /** Moves the loops to {@code count} threads, until the next sample. */
+  public void setThreadCount(int count) {
+    if (count != threadCount) {
+      threadCount = count;
+      onThreadCountChanged.run();
+    }
   }
 }

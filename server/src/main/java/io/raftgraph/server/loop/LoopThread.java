@@ -1,56 +1,82 @@
 package io.raftgraph.server.loop;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread of one event loop. Each iteration polls the sockets, runs one cycle of the engine and
- * writes its output. It blocks in the poll while nothing is due.
+ * One event loop: its sockets and its engine loop. One {@link LoopRunner} at a time runs it, which
+ * the methods below call "this thread".
  */
-public final class LoopThread extends FastThreadLocalThread {
-  private static final long TIME_SLICE_US = 700;
+public final class LoopThread {
+  /** Data that waits to be written to a peer. */
+  public interface Output {
+    /** Returns false if the data is to be offered again in the next cycle. */
+    boolean tryWrite(long nowNs, boolean isBusy);
+  }
+
   private static final long NON_BLOCKING = -1;
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final int index;
-  private final int loopCount;
+
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
   private final ArrayDeque<Runnable> afterCycleTasks = new ArrayDeque<>();
   private final AtomicLong spareNs = new AtomicLong();
   private final ArrayDeque<Runnable> afterNextCycleTasks = new ArrayDeque<>();
+  private final Queue<Output> addedOutputs = new ConcurrentLinkedQueue<>();
+  private final ArrayDeque<Output> outputs = new ArrayDeque<>();
+  private final AtomicReference<@Nullable Thread> owner;
+  private long delayNs;
   private boolean isBusy;
   private long cycleCount;
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
-  LoopThread(int index, int loopCount, Pacer pacer) {
-    super("loop-" + index);
+  LoopThread(int index, Pacer pacer) {
     this.pacer = pacer;
     this.index = index;
-    this.loopCount = loopCount;
+
     this.ioLoop =
-        new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
+        new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
           // Netty calls this after it has published that it may block, so no wake-up is lost.
           @Override
           protected boolean canBlock() {
             return !wakeRequested;
           }
         };
-    setDaemon(true);
+    this.owner = findOwnerReference(ioLoop);
   }
 
-  /** Returns the calling thread, which must be a loop thread. */
+  /** Returns the loop that the calling thread is running. */
   public static LoopThread getCurrent() {
-    return (LoopThread) Thread.currentThread();
+    return ((LoopRunner) Thread.currentThread()).getCurrentLoop();
+  }
+
+  /** Returns the loop whose peer connections all loops of the calling thread share. */
+  public static LoopThread getSendingLoop() {
+    return ((LoopRunner) Thread.currentThread()).getFirstLoop();
+  }
+
+  /** Offers {@code output} in each cycle until it is written. Thread-safe. */
+  public void addOutput(Output output) {
+    addedOutputs.add(output);
+    if (!ioLoop.inEventLoop()) {
+      wake();
+    }
   }
 
   /** Returns the sum of {@link Pacer#getSpareNs} over all cycles. Thread-safe. */
@@ -129,37 +155,73 @@ public final class LoopThread extends FastThreadLocalThread {
     ioLoop.execute(() -> engineLoop = loop);
   }
 
-  @Override
-  public void run() {
-    ThreadScheduling.bindToOneOf(index, loopCount);
-    ThreadScheduling.setTimeSlice(TIME_SLICE_US);
-    long delayNs = 0;
-    long startNs = System.nanoTime();
-    while (!ioLoop.isTerminated()) {
-      long endNs = System.nanoTime();
-      int intervalCount = delayNs == 0 ? 0 : 1;
-      spareNs.setRelease(spareNs.getPlain() + pacer.getSpareNs(startNs, endNs, intervalCount));
-      startNs = pacer.pause(startNs, intervalCount);
-      delayNs -= startNs - endNs;
-      isBusy = pacer.isBusy(startNs);
-      ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
-      delayNs = runCycle(startNs);
-    }
+  boolean tryAcquire() {
+    return owner.compareAndSet(null, Thread.currentThread());
   }
 
-  private long runCycle(long startNs) {
+  void release() {
+    owner.set(null);
+  }
+
+  void addSpareNs(long durationNs) {
+    spareNs.setRelease(spareNs.getPlain() + durationNs);
+  }
+
+  void pollSockets(boolean isPaced, long maxBlockingNs) {
+    isBusy = isPaced;
+    ioLoop.run(maxBlockingNs <= 1 || isPaced ? NON_BLOCKING : maxBlockingNs);
+  }
+
+  /** Handles writes, replication and the other loops' messages. */
+  void beginCycle() {
     if (wakeRequested) {
       wakeRequested = false;
     }
-    EngineLoop engine = engineLoop;
-    if (engine != null) {
-      engine.beginCycle();
+    if (engineLoop != null) {
+      engineLoop.beginCycle();
     }
-    flushClients();
-    long delayNs = engine == null ? UNATTACHED_POLL_NS : engine.endCycle();
+    delayNs = Long.MAX_VALUE;
+  }
+
+  /** Repeats {@link #beginCycle} if there is new input or output. */
+  void repeatBeginIfNeeded() {
+    long readDelayNs = delayNs;
+    if (ioLoop.runNonBlockingTasks(0) > 0
+        || wakeRequested
+        || readDelayNs <= 1
+        || !afterCycleTasks.isEmpty()) {
+      beginCycle();
+      flushClients();
+      delayNs = readDelayNs;
+    }
+  }
+
+  void writeToPeers() {
+    while (!addedOutputs.isEmpty()) {
+      outputs.add(addedOutputs.remove());
+    }
+    long nowNs = outputs.isEmpty() ? 0 : System.nanoTime();
+    for (int count = outputs.size(); count > 0; count--) {
+      Output output = outputs.remove();
+      if (!output.tryWrite(nowNs, isBusy)) {
+        outputs.add(output);
+      }
+    }
+  }
+
+  void runReads() {
+    delayNs = engineLoop == null ? UNATTACHED_POLL_NS : engineLoop.endCycle();
+  }
+
+  /**
+   * Uses the spare time of the round that began at {@code startNs}, and returns the time until the
+   * next is due.
+   */
+  long endCycle(long startNs) {
+    EngineLoop engine = engineLoop;
     while (engine != null
         && delayNs > 0
-        && pacer.getSpareNs(startNs, System.nanoTime(), 1) >= 0
+        && (!isBusy || pacer.getSpareNs(startNs, System.nanoTime(), 1) >= 0)
         && engine.getSpareTimeTasks().runNextTask()) {
       delayNs = 1;
     }
@@ -171,10 +233,24 @@ public final class LoopThread extends FastThreadLocalThread {
     }
     cycleCount++;
 
-    return afterCycleTasks.isEmpty() ? delayNs : Math.min(delayNs, 1);
+    return afterCycleTasks.isEmpty() && outputs.isEmpty() && addedOutputs.isEmpty()
+        ? delayNs
+        : Math.min(delayNs, 1);
   }
 
-  private void flushClients() {
+  /** Netty sets the owner only once, although nothing else ties its loop to a thread. */
+  @SuppressWarnings("unchecked")
+  private static AtomicReference<@Nullable Thread> findOwnerReference(ManualIoEventLoop loop) {
+    try {
+      Field field = ManualIoEventLoop.class.getDeclaredField("owningThread");
+      field.setAccessible(true);
+      return (AtomicReference<@Nullable Thread>) requireNonNull(field.get(loop));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Netty has no field owningThread", e);
+    }
+  }
+
+  void flushClients() {
     while (!afterCycleTasks.isEmpty()) {
       afterCycleTasks.remove().run();
     }

@@ -8,22 +8,26 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** The event loop threads of a node. */
+/** The event loops of a node, and the threads that run them. */
 public final class LoopThreads implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-  private final List<LoopThread> threads;
+  private final List<LoopThread> loops;
+  private final List<LoopRunner> threads;
+  private volatile boolean isClosed;
   private final Thread policyMonitor;
   private final LoadMonitor load;
 
   /** Starts {@code count} threads. */
   public LoopThreads(int count, Pacer pacer) {
+    loops = IntStream.range(0, count).mapToObj(index -> new LoopThread(index, pacer)).toList();
     threads =
-        IntStream.range(0, count).mapToObj(index -> new LoopThread(index, count, pacer)).toList();
+        IntStream.range(0, count).mapToObj(index -> new LoopRunner(index, this, pacer)).toList();
+    load = new LoadMonitor(threads, pacer, this::wakeThreads);
     threads.forEach(Thread::start);
-    load = new LoadMonitor(threads);
     policyMonitor = IdlePolicyMonitor.start(pacer);
   }
 
@@ -32,16 +36,16 @@ public final class LoopThreads implements AutoCloseable {
   }
 
   public int size() {
-    return threads.size();
+    return loops.size();
   }
 
   public LoopThread get(int index) {
-    return threads.get(index);
+    return loops.get(index);
   }
 
   /** Returns a Netty group that assigns connections to these threads in its own round robin. */
   public EventLoopGroup createGroup() {
-    Iterator<LoopThread> remaining = threads.iterator();
+    Iterator<LoopThread> remaining = loops.iterator();
     return new MultiThreadIoEventLoopGroup(threads.size(), Sockets.createIoHandlerFactory()) {
       @Override
       protected IoEventLoop newChild(
@@ -55,14 +59,24 @@ public final class LoopThreads implements AutoCloseable {
   @Override
   public void close() {
     policyMonitor.interrupt();
-    for (LoopThread thread : threads) {
-      thread.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    for (LoopThread loop : loops) {
+      loop.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
-    for (LoopThread thread : threads) {
-      thread
-          .getIoLoop()
+    for (LoopThread loop : loops) {
+      loop.getIoLoop()
           .terminationFuture()
           .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
+    isClosed = true;
+    wakeThreads();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void wakeThreads() {
+    loops.forEach(LoopThread::wake);
+    threads.forEach(LockSupport::unpark);
   }
 }

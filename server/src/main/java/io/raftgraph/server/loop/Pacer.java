@@ -3,6 +3,7 @@ package io.raftgraph.server.loop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Spaces the iterations of a node's threads while it serves many concurrent requests. Thread-safe.
@@ -12,24 +13,42 @@ import java.util.concurrent.locks.LockSupport;
  * journal/batching.md.
  */
 public final class Pacer {
-  /** The unanswered requests of one loop from which the node counts as busy. */
+  /** The unanswered requests from which the node counts as busy. */
   private static final int MIN_CONCURRENCY = 24;
 
-  private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final long cycleIntervalNs;
+
+  /** The counts that the loops have reported since {@code periodStartNs}. */
+  private final Int2IntHashMap requestCountsByLoop = new Int2IntHashMap(-1);
+
+  private long periodStartNs = System.nanoTime();
+  private int requestCountSum;
   private volatile long busyUntilNs = System.nanoTime();
 
   public Pacer(Duration cycleInterval) {
     this.cycleIntervalNs = cycleInterval.toNanos();
   }
 
-  public void reportConcurrency(long nowNs, int requestCount) {
-    if (requestCount >= MIN_CONCURRENCY
+  public void reportConcurrency(long nowNs, int loopIndex, int requestCount) {
+    if (requestCount > 1
         && cycleIntervalNs > 0
-        && busyUntilNs - nowNs < BUSY_PERIOD_NS / 2) {
+        && busyUntilNs - nowNs < BUSY_PERIOD_NS / 2
+        && sumRequestCounts(nowNs, loopIndex, requestCount) >= MIN_CONCURRENCY) {
       busyUntilNs = nowNs + BUSY_PERIOD_NS;
     }
+  }
+
+  private synchronized int sumRequestCounts(long nowNs, int loopIndex, int requestCount) {
+    if (nowNs - periodStartNs > REPORT_PERIOD_NS) {
+      periodStartNs = nowNs;
+      requestCountsByLoop.clear();
+      requestCountSum = 0;
+    }
+    requestCountSum += requestCount - Math.max(0, requestCountsByLoop.put(loopIndex, requestCount));
+    return requestCountSum;
   }
 
   public boolean isBusy(long nowNs) {
@@ -41,22 +60,14 @@ public final class Pacer {
    * negative if it was longer.
    */
   long getSpareNs(long startNs, long endNs, int cycleCount) {
-    return isBusy(endNs)
-        ? Math.max(cycleCount * cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs)
-        : 0;
+    return Math.max(cycleCount * cycleIntervalNs - (endNs - startNs), -4 * cycleIntervalNs);
   }
 
-  /**
-   * If the node is busy, sleeps until {@code cycleCount} intervals after {@code startNs}. Returns
-   * the time.
-   */
-  public long pause(long startNs, int cycleCount) {
+  /** Sleeps until {@code cycleCount} intervals after {@code startNs}. */
+  public void sleep(long startNs, int cycleCount) {
     long endNs = startNs + cycleCount * cycleIntervalNs;
-    long nowNs = System.nanoTime();
-    while (isBusy(nowNs) && endNs - nowNs > 0) {
+    for (long nowNs = System.nanoTime(); endNs - nowNs > 0; nowNs = System.nanoTime()) {
       LockSupport.parkNanos(endNs - nowNs);
-      nowNs = System.nanoTime();
     }
-    return nowNs;
   }
 }

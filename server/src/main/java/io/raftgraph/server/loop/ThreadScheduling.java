@@ -36,7 +36,7 @@ public final class ThreadScheduling {
    */
   static void bindToOneOf(int index, int cpuCount) {
     BitSet allowedCpus = getCpus(CALLING_THREAD);
-    if (allowedCpus.cardinality() == cpuCount) {
+    if (allowedCpus.cardinality() == cpuCount && index < cpuCount) {
       BitSet cpu = new BitSet();
       cpu.set(allowedCpus.stream().toArray()[index]);
       callWithMask("sched_setaffinity", CALLING_THREAD, cpu);

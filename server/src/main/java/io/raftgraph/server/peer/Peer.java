@@ -17,6 +17,7 @@ final class Peer {
   private final PeerLink[] links;
   private volatile HostPort address;
   private volatile boolean isClosed;
+  private volatile long receiveTimeNs = System.nanoTime();
 
   private int connectedLinkCount;
 
@@ -38,15 +39,23 @@ final class Peer {
           new PeerLink(
               this,
               sockets,
-              loops.get(loopIndex).getIoLoop(),
+              loops.get(loopIndex),
               sockets.createHello(purpose, clusterId, nodeId, loopIndex),
-              (batch, length) -> listener.onBatch(loopIndex, nodeId, batch, length));
+              (batch, length) -> {
+                receiveTimeNs = System.nanoTime();
+                listener.onBatch(loopIndex, nodeId, batch, length);
+              });
     }
     listener.onDisconnected(nodeId);
   }
 
   PeerLink getLink(int loopIndex, boolean isBulk) {
     return links[2 * loopIndex + (isBulk ? 1 : 0)];
+  }
+
+  /** Returns when a frame last arrived on any link. */
+  long getReceiveTimeNs() {
+    return receiveTimeNs;
   }
 
   HostPort getAddress() {

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.server.loop.LoopThread;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -23,6 +24,7 @@ final class PeerLink {
   private final EventLoop loop;
   private final PeerHello hello;
   private final FrameCodec.Receiver receiver;
+  private final PeerSender sender;
 
   /** The open connections. The first is the one to send on. */
   private final ArrayDeque<Channel> channels = new ArrayDeque<>(2);
@@ -34,24 +36,43 @@ final class PeerLink {
   PeerLink(
       Peer peer,
       PeerSockets sockets,
-      EventLoop loop,
+      LoopThread owner,
       PeerHello hello,
       FrameCodec.Receiver receiver) {
     this.peer = peer;
     this.sockets = sockets;
-    this.loop = loop;
+    this.loop = owner.getIoLoop();
     this.hello = hello;
     this.receiver = receiver;
+    this.sender =
+        new PeerSender(
+            this::writeFrame,
+            owner::addOutput,
+            peer::getReceiveTimeNs,
+            sockets::getPeerCount,
+            sockets.getSendBufferBytes());
   }
 
-  /** Sends a batch, or returns false if there is no connection or its send buffer is full. */
-  boolean send(byte[] batch, int length) {
+  /**
+   * Sends a batch, or drops it if there is no connection or a buffer is full. Thread-safe for a
+   * live link.
+   */
+  void send(byte[] batch, int length) {
+    if (hello.purpose() == PeerHello.Purpose.BULK) {
+      writeFrame(batch, length);
+    } else if (!sender.addBatch(batch, length)) {
+      sockets.getDroppedFrames().increment();
+    }
+  }
+
+  private void writeFrame(byte[] payload, int length) {
     Channel channel = channels.peekFirst();
     if (channel == null || !channel.isWritable()) {
-      return false;
+      sockets.getDroppedFrames().increment();
+      return;
     }
-    FrameCodec.writeFrame(channel, batch, length);
-    return true;
+    sockets.getSentFrames().increment();
+    FrameCodec.writeFrame(channel, payload, length);
   }
 
   /** Dials after a short delay, unless the peer has connected by then. Thread-safe. */

@@ -20,6 +20,7 @@ import io.raftgraph.server.security.TlsContexts;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class PeerSockets {
   private static final int MAX_READ_BYTES = 512 << 10;
 
   private final ServerConfig config;
+  private volatile int peerCount;
+  private final LongAdder sentFrames = new LongAdder();
+  private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
   private final WriteBufferWaterMark sendBufferLimit;
 
@@ -58,6 +62,27 @@ public final class PeerSockets {
           onMap.accept(reply.readMessage(ClusterMap.parser()));
         },
         () -> {});
+  }
+
+  /** Returns the number of frames with messages that this node has written. */
+  public LongAdder getSentFrames() {
+    return sentFrames;
+  }
+
+  public LongAdder getDroppedFrames() {
+    return droppedFrames;
+  }
+
+  int getPeerCount() {
+    return peerCount;
+  }
+
+  void setPeerCount(int count) {
+    peerCount = count;
+  }
+
+  int getSendBufferBytes() {
+    return sendBufferLimit.high();
   }
 
   ServerConfig getConfig() {

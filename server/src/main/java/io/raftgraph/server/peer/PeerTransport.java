@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.loop.LoopThreads;
 import java.util.HashSet;
 import java.util.Set;
@@ -29,6 +30,8 @@ public final class PeerTransport {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long REFUSAL_LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAX_PEERS_WITH_OWN_LINKS = 7;
 
   private final LoopThreads loops;
   private final PeerSockets sockets;
@@ -77,13 +80,22 @@ public final class PeerTransport {
   }
 
   /**
-   * Sends the first {@code length} bytes of {@code batch}. Called on loop {@code loopIndex}.
-   *
-   * @return false if the batch was dropped, because the peer is disconnected or does not keep up
+   * Sends the first {@code length} bytes of {@code batch}. Called on loop {@code loopIndex}. The
+   * batch is dropped if the peer is disconnected or does not keep up.
    */
-  public boolean send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {
+  public void send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {
     Peer peer = peers.get(targetNode);
-    return peer != null && peer.getLink(loopIndex, isBulk).send(batch, length);
+    if (peer != null) {
+      peer.getLink(isBulk ? loopIndex : selectLiveLoop(targetNode), isBulk).send(batch, length);
+    }
+  }
+
+  /** With few peers each thread has its own connections, which saves two hand-offs per message. */
+  private int selectLiveLoop(int targetNode) {
+    // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
+    return peers.size() > MAX_PEERS_WITH_OWN_LINKS
+        ? (nodeId + targetNode) % loops.size()
+        : LoopThread.getSendingLoop().getIndex();
   }
 
   private void connectMember(NodeInfo node) {
@@ -104,6 +116,7 @@ public final class PeerTransport {
       Int2ObjectHashMap<Peer> copy = new Int2ObjectHashMap<>(peers);
       copy.put(peerId, peer);
       peers = copy;
+      sockets.setPeerCount(copy.size());
     }
     peer.connect(address);
     return peer;

@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,12 +72,20 @@ class PeerTransportTest {
     }
 
     boolean send(int loopIndex, int target, boolean isBulk, byte[] batch) {
-      return loops
+      long dropCount = sockets.getDroppedFrames().sum();
+      CompletableFuture<Boolean> isWritten = new CompletableFuture<>();
+      loops
           .get(loopIndex)
           .getIoLoop()
-          .submit(() -> transport.send(loopIndex, target, isBulk, batch, batch.length))
-          .syncUninterruptibly()
-          .getNow();
+          .execute(
+              () -> {
+                transport.send(loopIndex, target, isBulk, batch, batch.length);
+                loops
+                    .get(loopIndex)
+                    .runAfterNextCycle(
+                        () -> isWritten.complete(sockets.getDroppedFrames().sum() == dropCount));
+              });
+      return isWritten.join();
     }
 
     void awaitEvents(String... expected) {
@@ -140,6 +149,39 @@ class PeerTransportTest {
     assertThat(first.batches)
         .extracting(batch -> (int) batch[0])
         .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
+  void everyBatchArrivesOnceWhileLoopsMoveBetweenThreads() {
+    int batchCount = 30_000;
+    for (int value = 0; value < batchCount; value++) {
+      int loopIndex = value % 3;
+      byte[] batch = ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
+      if (value % 100 == 0) {
+        second.loops.getLoad().setThreadCount(value % 200 == 0 ? 1 : 3);
+        first.loops.getLoad().setThreadCount(value % 300 == 0 ? 1 : 2);
+        assertThat(second.send(loopIndex, 1, false, batch)).isTrue();
+      } else {
+        second
+            .loops
+            .get(loopIndex)
+            .getIoLoop()
+            .execute(() -> second.transport.send(loopIndex, 1, false, batch, batch.length));
+      }
+    }
+
+    await()
+        .until(
+            () ->
+                first.batches.stream().mapToInt(batch -> batch.length).sum()
+                    >= batchCount * Integer.BYTES);
+    assertThat(
+            first.batches.stream()
+                .map(batch -> ByteBuffer.wrap(batch).asIntBuffer())
+                .flatMapToInt(values -> IntStream.range(0, values.limit()).map(values::get))
+                .sorted()
+                .toArray())
+        .isEqualTo(IntStream.range(0, batchCount).toArray());
   }
 
   @Test
