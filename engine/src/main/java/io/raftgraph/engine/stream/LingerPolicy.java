@@ -12,6 +12,9 @@ final class LingerPolicy {
   /** The interval is between {@code stream.linger} divided and multiplied by this. */
   private static final double MAX_FACTOR = 10;
 
+  /** On a busy node, the packets of streams delay those of requests. */
+  private static final double MIN_BUSY_FACTOR = 3;
+
   /** Keeps heartbeats at most a second apart. */
   private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -44,7 +47,7 @@ final class LingerPolicy {
     double utilizationFactor =
         Math.pow(MAX_FACTOR, (utilization - NOMINAL_UTILIZATION) / UTILIZATION_STEP);
     double countRatio = subscriptionCount / NOMINAL_SUBSCRIPTION_COUNT;
-    return Math.clamp(
-        Math.max(countRatio * countRatio, utilizationFactor), 1 / MAX_FACTOR, MAX_FACTOR);
+    double minFactor = loop.getNode().getPlatform().isBusy() ? MIN_BUSY_FACTOR : 1 / MAX_FACTOR;
+    return Math.clamp(Math.max(countRatio * countRatio, utilizationFactor), minFactor, MAX_FACTOR);
   }
 }
