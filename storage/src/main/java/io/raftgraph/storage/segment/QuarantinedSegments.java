@@ -24,8 +24,9 @@ final class QuarantinedSegments {
     if (path == null) {
       return null;
     }
-    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
-      Segment segment = verifyThrough(directory, path, file, end.index());
+    try (StorageFile source = fileSystem.open(path, FileSystem.OpenMode.READ);
+        StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
+      Segment segment = verifyThrough(directory, path, source, end.index());
       LogPosition reached = segment.getEnd();
       if (reached.index() != end.index()
           || reached.term() != end.term()
