@@ -18,15 +18,17 @@ final class CatchUpTimeline {
     FIRST_OPEN,
     ALL_OPEN,
     CURRENT,
-    BACKLOG_APPLIED
+    FULL_SERVICE
   }
 
   private final List<Integer> nodeIds;
+  private final long normalLeadershipCount;
   private final Map<Stage, Duration> times = new EnumMap<>(Stage.class);
   private StatusResponse status = StatusResponse.getDefaultInstance();
 
-  CatchUpTimeline(List<Integer> nodeIds) {
+  CatchUpTimeline(List<Integer> nodeIds, StatusResponse statusBeforeFailure) {
     this.nodeIds = nodeIds;
+    this.normalLeadershipCount = countLeaderships(statusBeforeFailure);
   }
 
   /**
@@ -60,9 +62,17 @@ final class CatchUpTimeline {
     return switch (stage) {
       case FIRST_OPEN -> replicas.anyMatch(replica -> replica.getAppliedIndex() > 0);
       case ALL_OPEN -> replicas.allMatch(replica -> replica.getAppliedIndex() > 0);
-      case CURRENT -> ClusterStatuses.isFullyReplicated(status);
-      case BACKLOG_APPLIED ->
-          sumCounter("raftgraph.backlogs.started") == sumCounter("raftgraph.backlogs.finished");
+      case CURRENT ->
+          ClusterStatuses.isFullyReplicated(status)
+              && sumCounter("raftgraph.backlogs.started")
+                  == sumCounter("raftgraph.backlogs.finished");
+      case FULL_SERVICE -> countLeaderships(status) >= normalLeadershipCount;
     };
+  }
+
+  private long countLeaderships(StatusResponse sample) {
+    return sample.getShardsList().stream()
+        .filter(shard -> nodeIds.contains(shard.getLeader()))
+        .count();
   }
 }

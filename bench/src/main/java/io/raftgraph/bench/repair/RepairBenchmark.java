@@ -1,37 +1,23 @@
 package io.raftgraph.bench.repair;
 
-import io.raftgraph.bench.cluster.ClusterControl;
-import io.raftgraph.bench.cluster.ClusterStatuses;
-import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.payments.BenchmarkSession;
-import io.raftgraph.bench.payments.PaymentRun;
-import io.raftgraph.bench.payments.PaymentsReport;
-import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
-import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.v1.ReplicaDigest;
-import io.raftgraph.protocol.v1.StatusResponse;
-import io.raftgraph.protocol.v1.VerifyReplicasRequest;
+import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.repair.RepairReport.Trial;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.SortedSet;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Kills nodes, writes while they are down, and times their catch-up under a checked live load. */
+/**
+ * Compares the methods of catching up. Each gets a new cluster with the same data, and their order
+ * alternates between rounds.
+ */
 public final class RepairBenchmark {
-  private static final Duration MAX_RUN_TIME = Duration.ofMinutes(3);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
-  private static final Duration VERIFY_TIMEOUT = Duration.ofMinutes(10);
-
   /**
    * What to measure.
    *
@@ -42,187 +28,73 @@ public final class RepairBenchmark {
   public record Plan(
       SortedSet<RepairScenario> scenarios,
       SortedSet<RepairMethod> methods,
+      int roundCount,
       int rate,
       Duration steadyTime,
       Duration idleTime,
       @Nullable Long missedWrites) {}
 
-  private final BenchmarkSession session;
+  private final SessionOptions options;
   private final Plan plan;
-  private final MissedWrites missedWrites;
-  private final int shardCount;
-  private final long edgesPerShard;
-  private final long missedWritesPerShard;
+  private final Consumer<String> progress;
 
-  public RepairBenchmark(BenchmarkSession session, Plan plan) {
-    this.session = session;
+  public RepairBenchmark(SessionOptions options, Plan plan, Consumer<String> progress) {
+    this.options = options;
     this.plan = plan;
-    missedWrites = new MissedWrites(session);
-    shardCount = session.getAdminClient().getTopology().getShardCount();
-    edgesPerShard = session.getWorkload().getDataSet().getTotalEdgeCount() / shardCount;
-    missedWritesPerShard = Objects.requireNonNullElse(plan.missedWrites(), edgesPerShard / 10);
+    this.progress = progress;
   }
 
   public RepairReport run() throws IOException, InterruptedException {
-    session.loadDataSet();
-
-    List<RepairReport.Trial> trials = new ArrayList<>();
-    Map<RepairMethod, RepairReport.Trial> largestTrials = new EnumMap<>(RepairMethod.class);
-    for (RepairMethod method : plan.methods()) {
-      selectMethod(method);
-      for (RepairScenario scenario : plan.scenarios()) {
-        RepairReport.Trial trial = runTrial(scenario, method);
-        session.reportProgress(
-            "Caught up in %,d ms, %,d ms after the first replica opened; live p99 %.2fx"
-                .formatted(trial.catchUpMs(), trial.repairMs(), trial.liveP99Ratio()));
-        trials.add(trial);
-        largestTrials.put(method, trial);
+    List<RepairTrials.Result> results = new ArrayList<>();
+    for (int round = 0; round < plan.roundCount(); round++) {
+      for (RepairMethod method : round % 2 == 0 ? plan.methods() : plan.methods().reversed()) {
+        try (BenchmarkSession session = new BenchmarkSession(options, progress)) {
+          results.add(new RepairTrials(session, plan).runTrials(method));
+        }
       }
     }
-    RepairReport.Trial peers = largestTrials.get(RepairMethod.PEERS);
-    RepairReport.Trial replay = largestTrials.get(RepairMethod.REPLAY);
-    long divergentShardCount = countDivergentShards();
-    StatusResponse status = session.getAdminClient().getStatus();
-    List<Integer> restartedIds =
-        RepairScenario.NODE.selectNodes(session.listNodesOfFailingRack(), status);
+    return createReport(results);
+  }
+
+  private RepairReport createReport(List<RepairTrials.Result> results) {
+    List<Trial> trials = results.stream().flatMap(result -> result.trials().stream()).toList();
+    RepairTrials.Result first = results.getFirst();
     return new RepairReport(
-        peers == null || replay == null
-            ? null
-            : (double) replay.repairMs() / Math.max(1, peers.repairMs()),
-        peers == null || replay == null
-            ? null
-            : (double) replay.catchUpMs() / Math.max(1, peers.catchUpMs()),
-        peers == null ? null : peers.leaderByteShare(),
-        peers == null ? null : peers.liveP99Ratio(),
-        trials.stream().mapToLong(RepairReport.Trial::violationCount).sum() + divergentShardCount,
-        measureRestartMs(restartedIds),
-        RepairScenario.listReplicas(status, restartedIds).stream()
-            .mapToLong(replica -> replica.getAppliedIndex() - replica.getSnapshotIndex())
-            .sum(),
-        session.getOptions().seed(),
-        edgesPerShard,
-        missedWritesPerShard,
+        computeMean(trials, RepairMethod.PEERS, Trial::fullServiceMs),
+        computeSpeedup(trials, Trial::fullServiceMs),
+        computeSpeedup(trials, Trial::repairMs),
+        computeSpeedup(trials, Trial::catchUpMs),
+        computeMean(trials, RepairMethod.PEERS, Trial::leaderByteShare),
+        computeMean(trials, RepairMethod.PEERS, Trial::liveP99Ratio),
+        trials.stream().mapToLong(Trial::violationCount).sum()
+            + results.stream().mapToLong(RepairTrials.Result::divergentShardCount).sum(),
+        first.finalRestartMs(),
+        first.finalRestartEntries(),
+        options.seed(),
+        first.edgesPerShard(),
+        first.missedWritesPerShard(),
         plan.rate(),
         trials);
   }
 
-  private long measureRestartMs(List<Integer> nodeIds) throws IOException, InterruptedException {
-    session.getControl().killNodes(nodeIds);
-    long startNs = System.nanoTime();
-    session.getControl().launchNodes(nodeIds);
-    awaitFullReplication();
-    return Duration.ofNanos(System.nanoTime() - startNs).toMillis();
+  private @Nullable Double computeSpeedup(List<Trial> trials, ToDoubleFunction<Trial> timeMs) {
+    Double peersMs = computeMean(trials, RepairMethod.PEERS, timeMs);
+    Double replayMs = computeMean(trials, RepairMethod.REPLAY, timeMs);
+    return peersMs == null || replayMs == null ? null : replayMs / Math.max(1, peersMs);
   }
 
-  private void awaitFullReplication() throws IOException, InterruptedException {
-    awaitStatus(
-        () -> Optional.of(session.getAdminClient().getStatus()),
-        ClusterStatuses::isFullyReplicated);
-  }
-
-  private void selectMethod(RepairMethod method) throws IOException, InterruptedException {
-    ClusterControl control = session.getControl();
-    List<Integer> nodeIds =
-        session.getAdminClient().getTopology().getNodes().stream().map(NodeInfo::getId).toList();
-    nodeIds.forEach(nodeId -> control.updateSettings(nodeId, method.settings));
-    // Leaders decide on replay. The other settings matter only to the nodes that each trial
-    // restarts.
-    if (method == RepairMethod.REPLAY) {
-      control.killNodes(nodeIds);
-      control.restartNodes(nodeIds);
-      awaitFullReplication();
-    }
-  }
-
-  private RepairReport.Trial runTrial(RepairScenario scenario, RepairMethod method)
-      throws IOException, InterruptedException {
-    // Lets the checkpoints of the load or the previous trial run, so that all trials start alike.
-    Thread.sleep(plan.idleTime());
-    StatusResponse initialStatus = session.getAdminClient().getStatus();
-    List<Integer> nodeIds = scenario.selectNodes(session.listNodesOfFailingRack(), initialStatus);
-    session.reportProgress(
-        "%s, %s: nodes %s miss %,d writes per shard"
-            .formatted(method, scenario, nodeIds, missedWritesPerShard));
-    session.getControl().killNodes(nodeIds);
-    missedWrites.write(missedWritesPerShard * shardCount);
-
-    Schedule schedule = new Schedule(plan.rate(), plan.steadyTime().dividedBy(5), MAX_RUN_TIME);
-    PaymentRun run = session.startRun(schedule);
-    run.waitUntil(plan.steadyTime());
-    session.getControl().launchNodes(nodeIds);
-    CatchUpTimeline timeline = new CatchUpTimeline(nodeIds);
-    awaitStatus(
-        run::sampleStatus,
-        status -> timeline.addStatus(status, schedule.getMeasuredTime().minus(plan.steadyTime())));
-    int endSecond = (int) schedule.getMeasuredTime().toSeconds() + 1;
-    run.waitUntil(Duration.ofSeconds(endSecond));
-    run.stopLoad();
-    PaymentRun.Result result = run.finish();
-
-    int restartSecond = (int) plan.steadyTime().toSeconds();
-    PaymentsReport.Period before =
-        PaymentsReport.Period.summarize(result, restartSecond * 2 / 3, restartSecond);
-    PaymentsReport.Period during =
-        PaymentsReport.Period.summarize(result, restartSecond, endSecond);
-
-    double sentBytes = result.nodeCounters().getOrDefault("raftgraph.repair.sent.bytes", 0.0);
-    double leaderBytes =
-        result.nodeCounters().getOrDefault("raftgraph.repair.leader.sent.bytes", 0.0);
-    long catchUpMs = timeline.getTimeMs(CatchUpTimeline.Stage.CURRENT);
-
-    return new RepairReport.Trial(
-        scenario,
-        method,
-        RepairScenario.listReplicas(initialStatus, nodeIds).size(),
-        timeline.getTimeMs(CatchUpTimeline.Stage.ALL_OPEN),
-        catchUpMs - timeline.getTimeMs(CatchUpTimeline.Stage.FIRST_OPEN),
-        catchUpMs,
-        timeline.getTimeMs(CatchUpTimeline.Stage.BACKLOG_APPLIED) - catchUpMs,
-        (long) sentBytes,
-        (long) timeline.sumCounter("raftgraph.repair.snapshots"),
-        sentBytes == 0 ? 1 : leaderBytes / sentBytes,
-        Math.max(
-            during.write().p99Ms() / before.write().p99Ms(),
-            during.check().p99Ms() / before.check().p99Ms()),
-        before,
-        during,
-        result.violations().getCount(),
-        result.violations().getExamples());
-  }
-
-  private static StatusResponse awaitStatus(
-      Supplier<Optional<StatusResponse>> sampler, Predicate<StatusResponse> condition)
-      throws IOException, InterruptedException {
-    long deadlineNs = System.nanoTime() + MAX_RUN_TIME.toNanos();
-    while (System.nanoTime() < deadlineNs) {
-      Optional<StatusResponse> status = sampler.get().filter(condition);
-      if (status.isPresent()) {
-        return status.get();
-      }
-      Thread.sleep(POLL_INTERVAL);
-    }
-    throw new IOException(
-        "the replicas did not catch up within " + MAX_RUN_TIME.toSeconds() + " s");
-  }
-
-  private long countDivergentShards() {
-    session.reportProgress("Comparing the digests of all replicas");
-    return IntStream.range(0, shardCount)
-        .parallel()
-        .mapToObj(
-            shard ->
-                session
-                    .getAdminClient()
-                    .call(
-                        MaintenanceServiceGrpc.getVerifyReplicasMethod(),
-                        VerifyReplicasRequest.newBuilder().setShard(shard).build(),
-                        VERIFY_TIMEOUT))
-        .map(
-            response ->
-                response.getReplicasList().stream()
-                    .map(ReplicaDigest::getDigest)
-                    .collect(Collectors.toSet()))
-        .filter(digests -> digests.size() != 1 || digests.contains(""))
-        .count();
+  /**
+   * Returns the mean over the rounds in the largest scenario, or null if {@code method} did not
+   * run.
+   */
+  private @Nullable Double computeMean(
+      List<Trial> trials, RepairMethod method, ToDoubleFunction<Trial> figure) {
+    OptionalDouble mean =
+        trials.stream()
+            .filter(
+                trial -> trial.method() == method && trial.scenario() == plan.scenarios().last())
+            .mapToDouble(figure)
+            .average();
+    return mean.isPresent() ? mean.getAsDouble() : null;
   }
 }

@@ -8,7 +8,7 @@ public enum RepairMethod {
   PEERS(Map.of("repair.sources", "all")),
   /** The replica pulls files from the leader only. */
   LEADER(Map.of("repair.sources", "leader")),
-  /** The leader resends entries through Raft. Last, because no other method undoes its setting. */
+  /** The leader resends entries through Raft. */
   REPLAY(Map.of("raft.replay.entries", "999999999"));
 
   @SuppressWarnings("ImmutableEnumChecker") // Map.of is immutable.

@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bench;
 
-import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.repair.RepairBenchmark;
 import io.raftgraph.bench.repair.RepairMethod;
@@ -65,6 +64,12 @@ final class RepairCommand implements Callable<Integer> {
           "The pause before each trial, in which checkpoints end. Default: the profile's warm-up.")
   @Nullable Duration idleTime;
 
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "How often each method runs, in alternating order. Default: 2.")
+  int roundCount = 2;
+
   @Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
 
@@ -83,6 +88,7 @@ final class RepairCommand implements Callable<Integer> {
         liveRate >= 1 && liveRate <= MAX_RATE, "--rate must be from 1 to " + MAX_RATE);
     output.requireUsage(
         missedWrites == null || missedWrites >= 0, "--missed-writes must not be negative");
+    output.requireUsage(roundCount >= 1, "--rounds must be at least 1");
     if (profile.scale == null && profile.getProfile() == Profile.BOX) {
       profile.scale = (double) profile.shardCount / ClusterOptions.DEFAULT_SHARD_COUNT;
     }
@@ -90,15 +96,15 @@ final class RepairCommand implements Callable<Integer> {
         new RepairBenchmark.Plan(
             new TreeSet<>(scenarios),
             new TreeSet<>(methods),
+            roundCount,
             liveRate,
             profile.getProfile().warmUp,
             Objects.requireNonNullElse(idleTime, profile.getProfile().warmUp),
             missedWrites);
-    try (var session =
-        new BenchmarkSession(profile.createSessionOptions(output), output::printProgress)) {
-      RepairReport report = new RepairBenchmark(session, plan).run();
-      output.printReport(report);
-      return report.violationCount() == 0 ? 0 : 1;
-    }
+    RepairReport report =
+        new RepairBenchmark(profile.createSessionOptions(output), plan, output::printProgress)
+            .run();
+    output.printReport(report);
+    return report.violationCount() == 0 ? 0 : 1;
   }
 }
