@@ -62,10 +62,7 @@ final class CatchUpTimeline {
     return switch (stage) {
       case FIRST_OPEN -> replicas.anyMatch(replica -> replica.getAppliedIndex() > 0);
       case ALL_OPEN -> replicas.allMatch(replica -> replica.getAppliedIndex() > 0);
-      case CURRENT ->
-          ClusterStatuses.isFullyReplicated(status)
-              && sumCounter("raftgraph.backlogs.started")
-                  == sumCounter("raftgraph.backlogs.finished");
+      case CURRENT -> ClusterStatuses.isFullyReplicated(status);
       case FULL_SERVICE -> countLeaderships(status) >= normalLeadershipCount;
     };
   }

@@ -11,8 +11,8 @@ import java.util.ArrayDeque;
 import java.util.function.Function;
 
 /**
- * Applies copied records to a replica. Background threads decode them, and the loop only adds their
- * mutations to the graph's backlog.
+ * Applies copied records to a replica. Background threads decode them, and the loop inserts their
+ * mutations into the delta.
  */
 final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared> {
   /** A slow or full disk pauses the transfer at this much buffered log. */

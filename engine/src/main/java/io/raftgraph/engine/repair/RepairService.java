@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
@@ -40,13 +39,13 @@ public final class RepairService implements Repairer {
     node.getPlatform()
         .getMeterRegistry()
         .gauge("raftgraph.repair.sending.limit", budgets.sending, ByteBudget::getRate);
-    AtomicLong lastBusyNs = new AtomicLong();
+
     for (EngineLoop loop : node.getLoops()) {
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop);
       LeaderOverride.install(loop);
       loop.getServices().add(Repairer.class, service);
-      loop.getServices().add(BacklogApplier.class, new BacklogApplier(loop, lastBusyNs));
+
       loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
       loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
       new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();

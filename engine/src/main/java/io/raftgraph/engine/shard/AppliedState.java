@@ -209,7 +209,7 @@ public final class AppliedState implements AutoCloseable {
     sharedIndex = index;
   }
 
-  /** Applies the next committed entries. Their mutations join the graph's backlog. */
+  /** Applies the next committed entries. */
   void applyRange(PreparedRange range, Consumer<PreparedRange.Run> onRunApplied) {
     for (PreparedRange.Run run : range.runs()) {
       PreparedEntries prepared = run.prepared();
@@ -222,9 +222,8 @@ public final class AppliedState implements AutoCloseable {
     }
   }
 
-  /** Returns false while the frozen state may still lack mutations of the backlog. */
   boolean hasPendingCheckpoint() {
-    return pendingCheckpoint != null && state.getGraph().getBacklogBytes() == 0;
+    return pendingCheckpoint != null;
   }
 
   /** Returns the latest checkpoint that was not yet taken. The caller closes its frozen state. */
@@ -259,8 +258,7 @@ public final class AppliedState implements AutoCloseable {
   /** Makes the present state the pending checkpoint. */
   void freeze() {
     discardPendingCheckpoint();
-    pendingCheckpoint =
-        new Checkpoint(new SnapshotId(index, term), configuration, state.freezeBehindBacklog());
+    pendingCheckpoint = new Checkpoint(new SnapshotId(index, term), configuration, state.freeze());
   }
 
   private void discardPendingCheckpoint() {

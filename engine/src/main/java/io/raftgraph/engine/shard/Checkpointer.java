@@ -163,7 +163,6 @@ final class Checkpointer {
     long deleteCount = replica.getState().getDeleteCount();
     GraphStore graph = replica.getState().getGraph();
     return deleteCount >= MIN_DELETE_COUNT
-        && !replica.hasBacklog()
         && deleteCount
             > thresholdFactor
                 * (graph.getEdgeCount(EdgeDirection.OUT) + graph.getEdgeCount(EdgeDirection.IN));

@@ -34,7 +34,7 @@ public final class Replica {
   private final FileTasks fileTasks;
   private final WaiterQueue readWaiters = new WaiterQueue();
   private final WaiterQueue appliedWaiters = new WaiterQueue();
-  private final WaiterQueue backlogWaiters = new WaiterQueue();
+
   private final Runnable flushTask = this::flush;
   private final LeaderViews leaderViews;
   private AppliedState applied;
@@ -271,7 +271,7 @@ public final class Replica {
     applyEntry(ReplicaRaftHost.toEntry(entry));
   }
 
-  /** Like {@link #applyCopiedEntry}, but the mutations join the graph's backlog. */
+  /** Like {@link #applyCopiedEntry}, for entries that a background thread has decoded. */
   public void applyCopiedRange(PreparedRange range) {
     if (isClosed) {
       return;
@@ -287,29 +287,11 @@ public final class Replica {
   }
 
   /**
-   * Returns whether the graph has a backlog from a restart or a repair, which makes reads slower.
-   */
-  public boolean hasBacklog() {
-    return getState().getGraph().getBacklogBytes() > 0;
-  }
-
-  /** Waits until the graph has no backlog. Aborts if the state is replaced or closed first. */
-  public void awaitBacklog(Waiter waiter) {
-    if (isClosed) {
-      waiter.onAborted();
-    } else if (hasBacklog()) {
-      backlogWaiters.add(0, Long.MAX_VALUE, waiter);
-    } else {
-      waiter.onReady();
-    }
-  }
-
-  /**
    * Replaces the applied state during a repair. The segments must end at the index of {@code
    * replacement}.
    */
   public void replaceState(AppliedState replacement) {
-    backlogWaiters.abortAll();
+
     AppliedState previous = applied;
     previous.stopSharing();
     applied = replacement;
@@ -378,9 +360,7 @@ public final class Replica {
     if (!isClosed) {
       readWaiters.abortExpired(loop.getNowNs());
       appliedWaiters.abortExpired(loop.getNowNs());
-      if (!hasBacklog()) {
-        backlogWaiters.releaseThrough(0);
-      }
+
       checkpointer.tick();
       markActiveUnlessQuiescent();
     }
@@ -435,7 +415,7 @@ public final class Replica {
     raft.stop();
     onStateChanged();
     appliedWaiters.abortAll();
-    backlogWaiters.abortAll();
+
     replicas.notifyListeners(listener -> listener.onClosed(this));
     applied.stopSharing();
     closeInBackground(applied);
@@ -445,7 +425,7 @@ public final class Replica {
   /** Frees native memory after the loop has stopped. */
   void freeMemory() {
     replicas.notifyListeners(listener -> listener.freeMemory(this));
-    backlogWaiters.abortAll();
+
     checkpointer.discardFailedCheckpoint();
     applied.close();
   }

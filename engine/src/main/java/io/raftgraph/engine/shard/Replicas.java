@@ -103,9 +103,7 @@ public final class Replicas implements Topology.Listener {
     }
     openReplicas.forEach(Replica::tick);
     isLoopCatchingUp =
-        isLoading()
-            || openReplicas.stream()
-                .anyMatch(replica -> replica.getRaft().isRepairing() || replica.hasBacklog());
+        isLoading() || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
     if (isLoopCatchingUp) {
       loop.markActive();
     }

@@ -61,12 +61,6 @@ final class SnapshotFetch implements HistoryScheduler.Read {
       if (!view.getPosition().equals(snapshotPosition)) {
         throw SnapshotCursor.createInvalidError();
       }
-      if (!view.isReadable()) {
-        caller.redirect(
-            StreamErrors.createUnavailableError(
-                replica.getShard(), "has prepared the snapshot of token"));
-        return;
-      }
       history.checkCapacity();
       history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
       return;

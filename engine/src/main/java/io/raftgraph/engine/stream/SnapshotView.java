@@ -2,7 +2,6 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.GraphView;
@@ -17,7 +16,6 @@ final class SnapshotView {
   private final Runnable closeGraph;
   private final ResumeToken position;
   private int referenceCount = 1;
-  private boolean isReadable = true;
 
   private SnapshotView(
       Replica replica, GraphView graph, Runnable closeGraph, SnapshotId id, long nextSequence) {
@@ -31,13 +29,9 @@ final class SnapshotView {
 
   /** Returns the applied graph of {@code replica} in constant time. */
   static SnapshotView freezeGraph(Replica replica) {
-    FrozenGraph graph = replica.getState().getGraph().freezeBehindBacklog();
+    FrozenGraph graph = replica.getState().getGraph().freeze();
     SnapshotId id = new SnapshotId(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
-    SnapshotView view =
-        new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
-    view.isReadable = false;
-    replica.awaitBacklog(Waiter.of(() -> view.isReadable = true, () -> {}));
-    return view;
+    return new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
   }
 
   /** Returns the mapped snapshot of {@code replica}. */
@@ -49,11 +43,6 @@ final class SnapshotView {
         snapshot::release,
         replica.getAppliedState().getSnapshotId(),
         ShardState.readNextSequence(snapshot));
-  }
-
-  /** Returns false while the view lacks mutations of its replica's backlog. */
-  boolean isReadable() {
-    return isReadable;
   }
 
   /** Returns the stream position that the view's rows add up to. */

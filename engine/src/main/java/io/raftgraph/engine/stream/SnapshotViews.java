@@ -35,10 +35,6 @@ final class SnapshotViews implements ReplicaListener {
 
   @Override
   public void onStateReplaced(Replica replica) {
-    // The backlog that these views waited for is gone.
-    Map<Long, SnapshotView> views = getViews(replica);
-    views.values().stream().filter(view -> !view.isReadable()).forEach(SnapshotView::release);
-    views.values().removeIf(view -> !view.isReadable());
     replica
         .getState()
         .addSystemValueListener(

@@ -94,25 +94,19 @@ final class ReplicaDigests implements ReplicaListener {
     }
     CompletableFuture<ReplicaDigest> digest = new CompletableFuture<>();
     digestsByIndex.put(index, digest);
-    FrozenState frozen = replica.getState().freezeBehindBacklog();
+    FrozenState frozen = replica.getState().freeze();
     EngineLoop loop = replica.getLoop();
-    replica.awaitBacklog(
-        Waiter.of(
-            () ->
-                loop.runInBackground(
-                    Platform.Pool.BULK,
-                    () -> computeDigest(frozen),
-                    digest::complete,
-                    failure -> {
-                      if (!(failure instanceof CorruptFileException)) {
-                        new TaskGuard(replica, "a digest").recordFailure(failure);
-                      }
-                      digest.completeExceptionally(failure);
-                    }),
-            () -> {
-              loop.getNode().getPlatform().freeInBackground(frozen::close);
-              digest.cancel(false);
-            }));
+
+    loop.runInBackground(
+        Platform.Pool.BULK,
+        () -> computeDigest(frozen),
+        digest::complete,
+        failure -> {
+          if (!(failure instanceof CorruptFileException)) {
+            new TaskGuard(replica, "a digest").recordFailure(failure);
+          }
+          digest.completeExceptionally(failure);
+        });
   }
 
   private static ReplicaDigest computeDigest(FrozenState frozen)

@@ -112,11 +112,6 @@ public final class BlockPool {
     return getFreeBytes() > Math.max(MIN_RETAINED_BYTES, usedBytes.get() / 4);
   }
 
-  /** Returns whether a block of the pooled size {@code blockBytes} is ready for reuse. */
-  public boolean hasFreeBlock(int blockBytes) {
-    return !getFreeBlocks(blockBytes).isEmpty();
-  }
-
   private Queue<Long> getFreeBlocks(long blockBytes) {
     return freeBlocks.get(Long.numberOfTrailingZeros(blockBytes));
   }

@@ -57,9 +57,6 @@ public final class OutcomeTable implements AutoCloseable {
 
   private int unindexedLength;
 
-  /** The outcomes from here on are the backlog, which is neither in the index nor in its batch. */
-  private long backlogPosition;
-
   /** Keeps the compiler from removing the loads that prefetch index slots. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSlots;
@@ -69,6 +66,7 @@ public final class OutcomeTable implements AutoCloseable {
     OutcomeTable table = new OutcomeTable();
     try {
       table.readGroups(new DataInputStream(section));
+      table.indexRecords(0);
       return table;
     } catch (IOException e) {
       table.close();
@@ -81,23 +79,19 @@ public final class OutcomeTable implements AutoCloseable {
 
   /** Adds an encoded {@link RequestOutcome} whose key is not in the table. */
   public void add(Slice outcome, long loggedTimeMs) {
-    boolean hadBacklog = hasBacklog();
+
     records.append(lengthWriter.clear().writeInt(outcome.length()).array(), 0, Integer.BYTES);
     long position = records.getTail();
     records.append(outcome.array(), outcome.offset(), outcome.length());
-    if (!hadBacklog) {
-      addToBatch(outcome.array(), outcome.offset(), position);
-      backlogPosition = records.getTail();
-    }
+    addToBatch(outcome.array(), outcome.offset(), position);
     extendLastGroup(loggedTimeMs);
   }
 
-  /**
-   * Adds outcomes of one {@link #getGroupNumber group}, each after its length as in a snapshot.
-   * They join the backlog.
-   */
+  /** Adds outcomes of one {@link #getGroupNumber group}, each after its length as in a snapshot. */
   public void addEncoded(Slice outcomes, long lastTimeMs) {
+    long startPosition = records.getTail();
     records.append(outcomes.array(), outcomes.offset(), outcomes.length());
+    indexRecords(startPosition);
     extendLastGroup(lastTimeMs);
   }
 
@@ -106,23 +100,13 @@ public final class OutcomeTable implements AutoCloseable {
     return loggedTimeMs / GROUP_INTERVAL_MS;
   }
 
-  /**
-   * Returns whether {@link #find} would first have to index outcomes. Those that expire earlier
-   * never are.
-   */
-  public boolean hasBacklog() {
-    return Math.max(backlogPosition, records.getHead()) < records.getTail();
-  }
-
-  /** Indexes at least {@code byteCount} bytes of the backlog, or all of it. */
-  public void indexBacklog(long byteCount) {
+  private void indexRecords(long startPosition) {
     byte[] prefix = new byte[Integer.BYTES + RequestKey.BYTES];
-    long startPosition = Math.max(backlogPosition, records.getHead());
-    backlogPosition = startPosition;
-    while (backlogPosition < records.getTail() && backlogPosition - startPosition < byteCount) {
-      records.readInto(backlogPosition, prefix);
-      addToBatch(prefix, Integer.BYTES, backlogPosition + Integer.BYTES);
-      backlogPosition += Integer.BYTES + ShortRanges.getInt(prefix, 0);
+    for (long position = startPosition;
+        position < records.getTail();
+        position += Integer.BYTES + ShortRanges.getInt(prefix, 0)) {
+      records.readInto(position, prefix);
+      addToBatch(prefix, Integer.BYTES, position + Integer.BYTES);
     }
   }
 
@@ -206,9 +190,7 @@ public final class OutcomeTable implements AutoCloseable {
   }
 
   private long findPosition(RequestKey key) {
-    if (hasBacklog()) {
-      indexBacklog(Long.MAX_VALUE);
-    }
+
     for (int offset = 0; offset < unindexedLength; offset += 3) {
       if (unindexed[offset] == key.high()
           && unindexed[offset + 1] == key.low()

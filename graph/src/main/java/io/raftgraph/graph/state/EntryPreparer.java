@@ -97,7 +97,7 @@ public final class EntryPreparer {
     Arrays.fill(linksByShard, null);
     savingBytes = 0;
     bulkBytes = 0;
-    // Takes the backlog's page faults off the thread that owns the state.
+    // Takes the delta's page faults off the thread that owns the state.
     BlockPool.SHARED.extendReserve();
     return entries;
   }

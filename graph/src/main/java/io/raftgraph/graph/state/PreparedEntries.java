@@ -1,7 +1,7 @@
 package io.raftgraph.graph.state;
 
 import io.raftgraph.graph.log.HiddenRecord;
-import io.raftgraph.graph.store.PartitionedMutations;
+import io.raftgraph.graph.store.MutationBatch;
 import io.raftgraph.graph.store.Slice;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public final class PreparedEntries {
   /** The plain length of the payloads of bulk writes. */
   final long bulkBytes;
 
-  final PartitionedMutations mutations;
+  final MutationBatch.Range mutations;
   final List<LinkSummary> links;
   final List<Effect> effects;
 
@@ -32,7 +32,7 @@ public final class PreparedEntries {
       List<Slice> payloads,
       long savingBytes,
       long bulkBytes,
-      PartitionedMutations mutations,
+      MutationBatch.Range mutations,
       List<LinkSummary> links,
       List<Effect> effects) {
     this.payloads = payloads;

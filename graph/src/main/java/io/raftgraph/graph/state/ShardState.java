@@ -109,13 +109,12 @@ public final class ShardState implements AutoCloseable {
   }
 
   /**
-   * Applies committed data entries, of which the last is at {@code lastIndex}. Their mutations and
-   * outcomes join the backlog. Not while leading.
+   * Applies committed data entries, of which the last is at {@code lastIndex}. Not while leading.
    */
   public void applyPrepared(long lastIndex, PreparedEntries prepared) {
     Slice first = prepared.payloads.getFirst();
     checkSequence(shard, entry.wrap(first.array(), first.offset(), first.length()), nextSequence);
-    if (!graph.addToBacklog(prepared.mutations)) {
+    if (!graph.tryApplyBatch(prepared.mutations)) {
       long index = lastIndex - prepared.payloads.size();
       for (Slice payload : prepared.payloads) {
         apply(++index, payload.toByteArray());
@@ -139,25 +138,6 @@ public final class ShardState implements AutoCloseable {
       }
     }
     reportSystemValues(lastIndex);
-  }
-
-  /**
-   * Returns whether mutations or outcomes wait for {@link #applyBacklog}. No read can observe that.
-   */
-  public boolean hasBacklog() {
-    return graph.getBacklogBytes() > 0 || outcomes.hasBacklog();
-  }
-
-  /**
-   * Applies about {@code byteCount} bytes. Outcomes come first, because a new leader needs all of
-   * them at once.
-   */
-  public void applyBacklog(long byteCount) {
-    if (outcomes.hasBacklog()) {
-      outcomes.indexBacklog(byteCount);
-    } else {
-      graph.applyBacklog(byteCount);
-    }
   }
 
   /**
@@ -283,15 +263,7 @@ public final class ShardState implements AutoCloseable {
 
   /** Captures the applied state. The caller closes the result, with or without installing it. */
   public FrozenState freeze() {
-    return captureState(graph.freeze());
-  }
-
-  /** See {@link GraphStore#freezeBehindBacklog}. */
-  public FrozenState freezeBehindBacklog() {
-    return captureState(graph.freezeBehindBacklog());
-  }
-
-  private FrozenState captureState(FrozenGraph frozenGraph) {
+    FrozenGraph frozenGraph = graph.freeze();
     compressionSavingBytes = 0;
     bulkBytes = 0;
     deleteCount = 0;

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The mutable graph of one replica. One thread at a time owns it, and may hand it to another.
@@ -23,16 +22,10 @@ import org.jspecify.annotations.Nullable;
  * and mutation fails, and the owner must close the store.
  */
 public final class GraphStore extends GraphView implements AutoCloseable {
-  /** Bounds the memory of superseded mutations, and the time that {@link #freeze} can take. */
-  private static final long MAX_BACKLOG_BYTES = 1 << 30;
-
   private final StoreLock lock = new StoreLock();
   private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
   private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
-
-  /** Precedes the queue. Null if empty. While it is not, a read may change the deltas. */
-  private volatile @Nullable MutationBacklog backlog;
 
   private Snapshot snapshot;
 
@@ -126,14 +119,14 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /**
    * Lets the calling thread read with cursors of its own until {@link #endSharedRead}. Returns
-   * false if the store is not shared, is closed, has failed, has a backlog or is in a long update.
-   * Thread-safe, but not reentrant.
+   * false if the store is not shared, is closed, has failed or is in a long update. Thread-safe,
+   * but not reentrant.
    */
   public boolean tryBeginSharedRead() {
     if (!lock.tryLockRead()) {
       return false;
     }
-    if (!isShared || isClosed || updateFailure != null || backlog != null) {
+    if (!isShared || isClosed || updateFailure != null) {
       lock.unlockRead();
       return false;
     }
@@ -152,41 +145,18 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     edgeListeners.remove(listener);
   }
 
-  /**
-   * Accepts {@code mutations}, and applies them when their vertices are read or by {@link
-   * #applyBacklog}. Returns false if the caller must pass them singly instead.
-   */
-  public boolean addToBacklog(PartitionedMutations mutations) {
-    if (!mutations.batch.isValidFor(this) || !edgeListeners.isEmpty()) {
+  /** Applies {@code mutations}, or returns false if the caller must pass them singly instead. */
+  public boolean tryApplyBatch(MutationBatch.Range mutations) {
+    if (!mutations.batch().isValidFor(this) || !edgeListeners.isEmpty()) {
       return false;
     }
-    runUpdate(() -> extendBacklog(mutations));
+    runUpdate(
+        () -> {
+          drainQueue();
+          MutationApplier.applyMutations(
+              this, mutations.batch().output.array(), mutations.offset(), mutations.length());
+        });
     return true;
-  }
-
-  private void extendBacklog(PartitionedMutations mutations) {
-    beginChange();
-    applyQueue();
-    MutationBacklog current = backlog;
-    if (current == null) {
-      current = new MutationBacklog(this);
-      backlog = current;
-    }
-    current.addMutations(mutations);
-    applyBacklog(current.getSizeBytes() - MAX_BACKLOG_BYTES);
-  }
-
-  /** Applies at least {@code byteCount} bytes of the backlog, or all of it. */
-  public void applyBacklog(long byteCount) {
-    MutationBacklog current = backlog;
-    if (current != null) {
-      updateBacklog(() -> current.applyBytes(byteCount));
-    }
-  }
-
-  public long getBacklogBytes() {
-    MutationBacklog current = backlog;
-    return current == null ? 0 : current.getSizeBytes();
   }
 
   /**
@@ -194,12 +164,6 @@ public final class GraphStore extends GraphView implements AutoCloseable {
    * remains a layer that every read visits until a snapshot that covers it is installed.
    */
   public FrozenGraph freeze() {
-    applyAllMutations();
-    return freezeBehindBacklog();
-  }
-
-  /** Like {@link #freeze}, but the result must not be read until the backlog has been applied. */
-  public FrozenGraph freezeBehindBacklog() {
     applyQueue();
     int firstFrozen = getDeltaBytes() == 0 ? 1 : 0;
     Delta[] frozenDeltas = Arrays.copyOfRange(deltas, firstFrozen, deltas.length);
@@ -244,12 +208,12 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   /** Returns the native memory of the changes since the last {@link #freeze}. */
   public long getDeltaBytes() {
-    return deltas[0].getAllocatedBytes() + queue.getSizeBytes() + getBacklogBytes();
+    return deltas[0].getAllocatedBytes() + queue.getSizeBytes();
   }
 
   /** Returns the native memory of all deltas, frozen ones included, plus the snapshot's size. */
   public long getMemoryBytes() {
-    long byteCount = getSnapshotBytes() + queue.getSizeBytes() + getBacklogBytes();
+    long byteCount = getSnapshotBytes() + queue.getSizeBytes();
     for (Delta delta : deltas) {
       byteCount += delta.getAllocatedBytes();
     }
@@ -269,11 +233,6 @@ public final class GraphStore extends GraphView implements AutoCloseable {
       lock.unlockWrite();
     }
     freeLocationCache();
-    MutationBacklog current = backlog;
-    backlog = null;
-    if (current != null) {
-      current.free();
-    }
   }
 
   @Override
@@ -292,43 +251,11 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     queue.applyMutations();
   }
 
-  /**
-   * Applies the queue's content. Behind a backlog it applies as many older bytes, so that the
-   * backlog ends.
-   */
-  void applyMutations(byte[] array, int length) {
-    MutationBacklog current = backlog;
-    if (current == null) {
-      MutationApplier.applyMutations(this, array, 0, length);
-    } else {
-      current.addMutations(array, length);
-      applyBacklog(current.countLiveBytes(length));
-    }
-  }
-
-  @Override
-  void applyAllMutations() {
-    applyBacklog(Long.MAX_VALUE);
-    applyQueue();
-  }
-
-  @Override
-  boolean applyBacklogFor(int firstHash, int lastHash) {
-    MutationBacklog current = backlog;
-    int partition = current == null ? -1 : current.findPartition(firstHash, lastHash);
-    if (current == null || partition < 0) {
-      return false;
-    }
-    updateBacklog(() -> current.applyPartition(partition));
-    return true;
-  }
-
   @Override
   void applyQueueFor(int vertexHash, boolean includesEdges) {
     if (queue.containsVertex(vertexHash, includesEdges)) {
       applyQueue();
     }
-    applyBacklogFor(vertexHash, vertexHash);
   }
 
   private void resetSnapshotCaches() {
@@ -343,13 +270,6 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     if (locationCache != null) {
       locationCache.free();
       locationCache = null;
-    }
-  }
-
-  private void updateBacklog(Runnable update) {
-    runUpdate(update);
-    if (getBacklogBytes() == 0) {
-      backlog = null;
     }
   }
 

@@ -33,7 +33,7 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
   public abstract Snapshot getSnapshot();
 
   public final long getVertexCount() {
-    applyAllMutations();
+    applyQueue();
     long count = getSnapshot().footer.vertexCount();
     for (Delta delta : deltas) {
       count += delta.vertexCountChange;
@@ -43,7 +43,7 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
 
   /** Returns the number of edge halves with {@code direction}. */
   public final long getEdgeCount(EdgeDirection direction) {
-    applyAllMutations();
+    applyQueue();
     SnapshotFooter footer = getSnapshot().footer;
     long count = direction == EdgeDirection.OUT ? footer.outEdgeCount() : footer.inEdgeCount();
     for (Delta delta : deltas) {
@@ -52,19 +52,8 @@ public abstract sealed class GraphView permits GraphStore, FrozenGraph, Snapshot
     return count;
   }
 
-  /**
-   * Moves all queued mutations into the active delta, or behind a backlog. An immutable view has
-   * none.
-   */
+  /** Moves all queued mutations into the active delta. An immutable view has none. */
   void applyQueue() {}
-
-  /** Moves the backlog and the queue into the deltas. */
-  void applyAllMutations() {}
-
-  /** Applies a part of the backlog of a range of vertex hashes. Returns false if none remained. */
-  boolean applyBacklogFor(int firstHash, int lastHash) {
-    return false;
-  }
 
   /** Must precede a read of a vertex's row or, with {@code includesEdges}, of its lists. */
   void applyQueueFor(int vertexHash, boolean includesEdges) {}

@@ -1,15 +1,14 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.storage.file.Buffers;
-import java.util.Arrays;
 
 /**
- * Mutations that another thread encodes and partitions for {@link GraphStore#addToBacklog}, with
- * copies of the store's dictionaries. One thread at a time may use it.
+ * Mutations that another thread encodes for {@link GraphStore#tryApplyBatch}, with copies of the
+ * store's dictionaries. One thread at a time may use it.
  */
 public final class MutationBatch extends MutationEncoder {
-  private static final int INITIAL_CAPACITY = 256;
+  /** Consecutive mutations of {@code batch}. */
+  public record Range(MutationBatch batch, int offset, int length) {}
 
   private final int initialLabelCount;
   private boolean hasEdgeDeletion;
@@ -17,10 +16,8 @@ public final class MutationBatch extends MutationEncoder {
   /** The size of the batch when its symbols were last found to equal those of the store. */
   private int validatedBytes;
 
-  /** The bounds of the mutations since the last {@link #takeMutations}. */
-  private int[] offsets = new int[INITIAL_CAPACITY];
-
-  private int count;
+  /** The size of the batch at the last {@link #takeMutations}. */
+  private int takenBytes;
 
   /** Called by the owner of {@code store}. The batch overwrites {@code buffer}. */
   public MutationBatch(GraphStore store, WireWriter buffer) {
@@ -29,37 +26,11 @@ public final class MutationBatch extends MutationEncoder {
     initialLabelCount = labels.getEntryCount();
   }
 
-  /** Returns the mutations since the last call, after a stable counting sort by partition. */
-  @SuppressWarnings("ByteBufferBackingArray") // The scratch buffer is no slice.
-  public PartitionedMutations takeMutations() {
-    int startOffset = offsets[0];
-    int length = output.size() - startOffset;
-    byte[] array = output.array();
-    byte[] unsorted = Buffers.getScratchBuffer(length).put(array, startOffset, length).array();
-    int[] bounds = computePartitionEnds();
-    for (int index = count - 1; index >= 0; index--) {
-      int offset = offsets[index] - startOffset;
-      int size = offsets[index + 1] - offsets[index];
-      int partition = MutationBacklog.readPartition(unsorted, offset);
-      bounds[partition] -= size;
-      System.arraycopy(unsorted, offset, array, bounds[partition], size);
-    }
-    offsets[0] = output.size();
-    count = 0;
-    return new PartitionedMutations(this, bounds);
-  }
-
-  private int[] computePartitionEnds() {
-    int[] ends = new int[MutationBacklog.PARTITION_COUNT + 1];
-    ends[0] = offsets[0];
-    for (int index = 0; index < count; index++) {
-      ends[MutationBacklog.readPartition(output.array(), offsets[index])] +=
-          offsets[index + 1] - offsets[index];
-    }
-    for (int partition = 1; partition < ends.length; partition++) {
-      ends[partition] += ends[partition - 1];
-    }
-    return ends;
+  /** Returns the mutations since the last call. */
+  public Range takeMutations() {
+    Range range = new Range(this, takenBytes, output.size() - takenBytes);
+    takenBytes = output.size();
+    return range;
   }
 
   /**
@@ -79,9 +50,5 @@ public final class MutationBatch extends MutationEncoder {
   @Override
   void finishMutation(byte kind, int vertexHash) {
     hasEdgeDeletion |= kind == DELETE_EDGE;
-    if (++count == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 4 * count);
-    }
-    offsets[count] = output.size();
   }
 }

@@ -62,6 +62,6 @@ final class MutationQueue extends MutationEncoder {
     if (array.length > 2 * MAX_BYTES) {
       output = new WireWriter();
     }
-    store.applyMutations(array, length);
+    MutationApplier.applyMutations(store, array, 0, length);
   }
 }

@@ -130,12 +130,6 @@ final class OffHeapArena {
       if (alignedBytes > chunkBytes / 4) {
         return allocateChunk(alignedBytes + READABLE_PADDING_BYTES);
       }
-      // A delta takes over the blocks that its backlog frees, instead of faulting in new memory.
-      if (chunkBytes > MutationBacklog.BLOCK_BYTES
-          && alignedBytes <= MutationBacklog.BLOCK_BYTES / 4
-          && BlockPool.SHARED.hasFreeBlock(MutationBacklog.BLOCK_BYTES)) {
-        chunkBytes = MutationBacklog.BLOCK_BYTES;
-      }
       position = allocateChunk(chunkBytes);
       limit = position + chunkBytes - READABLE_PADDING_BYTES;
     }

@@ -183,7 +183,7 @@ final class OffHeapHashTable {
     return slot;
   }
 
-  /** Runs are long if a vertex has many labels, or while a backlog is applied in hash order. */
+  /** Runs are long if a vertex has many labels. */
   private static long searchBinary(long low, long high, long entry) {
     while (low < high) {
       long middle = low + (((high - low) >>> 1) & -SLOT_BYTES);

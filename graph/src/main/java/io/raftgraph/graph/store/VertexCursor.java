@@ -54,12 +54,7 @@ public final class VertexCursor implements PropertySource {
   public boolean next() {
     view.checkOpen();
     view.applyQueue();
-    boolean hasSuccessor;
-    do {
-      hasSuccessor = scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id);
-    } while (view.applyBacklogFor(
-        Math.max(0, hash), hasSuccessor ? scanner.hash : Integer.MAX_VALUE));
-    if (!hasSuccessor) {
+    if (!scanner.findSuccessor(view.deltas, view.getSnapshot(), hash, id)) {
       return false;
     }
     moveTo(view, scanner.id, scanner.hash);

@@ -65,7 +65,7 @@ class OutcomeTableTest {
   }
 
   @Test
-  void partlyIndexedBacklogExpiresAndIsFoundLikeSingleOutcomes() {
+  void encodedOutcomesExpireAndAreFoundLikeSingleOutcomes() {
     addOutcomes(0, 1000);
     for (int start = 1000; start < 20_000; start += 500) {
       WireWriter outcomes = new WireWriter();
@@ -76,13 +76,11 @@ class OutcomeTableTest {
       }
       table.addEncoded(new Slice().wrap(outcomes), start + 499L);
     }
-    table.indexBacklog(10_000);
+
     table.expireThrough(4_999);
     addOutcomes(20_000, 21_000);
-    assertThat(table.hasBacklog()).isTrue();
 
     assertContainsOnly(table, 5_000, 21_000);
-    assertThat(table.hasBacklog()).isFalse();
   }
 
   @Test

@@ -44,7 +44,7 @@ class GraphStoreModelTest {
   private GraphGenerator generator;
   private long sequence;
 
-  /** Null unless the seed sends most mutations through the backlog. */
+  /** Null unless the seed sends most mutations in batches. */
   private MutationBatch batch;
 
   private record PendingCheckpoint(FrozenGraph frozen, Set<Record> expectedRows) {}
@@ -118,7 +118,7 @@ class GraphStoreModelTest {
       return;
     }
     mutation.accept(batch);
-    if (!store.addToBacklog(batch.takeMutations())) {
+    if (!store.tryApplyBatch(batch.takeMutations())) {
       mutation.accept(store.getMutations());
       batch = new MutationBatch(store, new WireWriter());
     }
@@ -173,10 +173,9 @@ class GraphStoreModelTest {
       store = new GraphStore(snapshot);
       snapshot.release();
     } else if (pendingCheckpoints.isEmpty() || choice < 4) {
-      pendingCheckpoints.add(
-          new PendingCheckpoint(store.freezeBehindBacklog(), model.getAllRows()));
+      pendingCheckpoints.add(new PendingCheckpoint(store.freeze(), model.getAllRows()));
     } else {
-      store.applyBacklog(Long.MAX_VALUE);
+
       PendingCheckpoint checkpoint =
           pendingCheckpoints.remove(random.nextInt(pendingCheckpoints.size()));
       if (choice == 4) {

@@ -22,7 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /**
- * Real threads read a store while its owner applies entries, installs checkpoints, takes a backlog
+ * Real threads read a store while its owner applies entries, installs checkpoints, applies a batch
  * as in a repair, and replaces and closes it. Entry {@code i} adds edge {@code i} to every list,
  * deletes edge {@code i - DEGREE} and gives a marker vertex the version {@code i}. So every read
  * has exactly one right result.
@@ -105,11 +105,8 @@ class SharedReadRaceTest {
     for (long index = appliedIndex + 1; index <= lastIndex; index++) {
       writeEntry(index, batch);
     }
-    assertThat(store.addToBacklog(batch.takeMutations())).isTrue();
+    assertThat(store.tryApplyBatch(batch.takeMutations())).isTrue();
     appliedIndex = lastIndex;
-    while (store.getBacklogBytes() > 0) {
-      store.applyBacklog(1);
-    }
   }
 
   private void replaceStore() {

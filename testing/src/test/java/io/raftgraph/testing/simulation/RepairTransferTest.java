@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The sources and budgets of a repair, and the backlog that it leaves. */
+/** The sources and budgets of a repair, and the state that it leaves. */
 class RepairTransferTest {
   private static final int VERTEX_COUNT = 3000;
   private static final int VERTICES_PER_REQUEST = 50;
@@ -38,8 +38,8 @@ class RepairTransferTest {
   }
 
   @Test
-  void digestWaitsForTheBacklogInsteadOfApplyingIt() {
-    Replica replica = repairWithBacklog();
+  void digestOfARepairedReplicaIgnoresLaterWrites() {
+    Replica replica = repairReplica();
     List<Message> results = new ArrayList<>();
 
     ClientConnection.sendRequest(
@@ -49,7 +49,6 @@ class RepairTransferTest {
         results::add);
     runUntil(() -> replica.getState().hasSystemValues("verify/"));
 
-    assertThat(replica.hasBacklog()).isTrue();
     writeVertices("later", VERTICES_PER_REQUEST, 0);
     runUntil(() -> !results.isEmpty());
     List<ReplicaDigest> digests =
@@ -64,8 +63,8 @@ class RepairTransferTest {
   }
 
   @Test
-  void bootstrapDeliversEveryRowAndLeavesTheBacklog() {
-    Replica replica = repairWithBacklog();
+  void bootstrapFromARepairedReplicaDeliversEveryRow() {
+    Replica replica = repairReplica();
 
     RecordingSubscriber subscriber =
         new RecordingSubscriber(
@@ -73,7 +72,6 @@ class RepairTransferTest {
             SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.SNAPSHOT).setFollow(false));
     runUntil(() -> replica.getState().hasSystemValues("pin/"));
 
-    assertThat(replica.hasBacklog()).isTrue();
     runUntil(() -> subscriber.isClosed);
     assertThat(subscriber.batches.stream().mapToInt(StreamBatch::getRowsCount).sum())
         .isEqualTo(VERTEX_COUNT);
@@ -113,8 +111,7 @@ class RepairTransferTest {
     Convergence.checkDigests(cluster);
   }
 
-  /** Small chunks make the replica apply its backlog in many slices. */
-  private Replica repairWithBacklog() {
+  private Replica repairReplica() {
     startCluster(Map.of("repair.chunk.size", "64B"));
     cluster.crashNode(cluster.getMachine(3), 5 * SECOND_NS);
     writeVertices("account", VERTEX_COUNT, 0);

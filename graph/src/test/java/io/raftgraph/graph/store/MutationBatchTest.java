@@ -9,21 +9,21 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.junit.jupiter.api.Test;
 
-class MutationBacklogTest {
+class MutationBatchTest {
   @Test
-  void partitionsThatSpanBlocksKeepTheOrderOfTheirMutations() {
+  void rangesHaveTheEffectOfSingleMutations() {
     try (GraphStore store = new GraphStore();
         GraphStore expected = new GraphStore()) {
       // Only the store may number the symbols.
       putEdges(store.getMutations(), 0, 1);
       MutationBatch batch = new MutationBatch(store, new WireWriter());
       putEdges(batch, 1, 5000);
-      PartitionedMutations first = batch.takeMutations();
+      MutationBatch.Range first = batch.takeMutations();
       putEdges(batch, 5000, 6000);
-      PartitionedMutations second = batch.takeMutations();
+      MutationBatch.Range second = batch.takeMutations();
 
-      assertThat(store.addToBacklog(first)).isTrue();
-      assertThat(store.addToBacklog(second)).isTrue();
+      assertThat(store.tryApplyBatch(first)).isTrue();
+      assertThat(store.tryApplyBatch(second)).isTrue();
 
       putEdges(expected.getMutations(), 0, 6000);
       assertThat(GraphDigest.compute(store)).isEqualTo(GraphDigest.compute(expected));
@@ -35,7 +35,7 @@ class MutationBacklogTest {
     for (int number = start; number < end; number++) {
       Slice vertex =
           encodeMessage(VertexId.newBuilder().setLabel("account").setKey("v" + number % 3).build());
-      String text = "x".repeat(number % 701 == 0 ? 2 * MutationBacklog.BLOCK_BYTES : number % 40);
+      String text = "x".repeat(number % 701 == 0 ? 2 * RecordSets.MAX_BLOCK_BYTES : number % 40);
       PropertyMap properties =
           PropertyMap.newBuilder()
               .addProperties(Property.newBuilder().setName("text").setStringValue(text))
