@@ -68,8 +68,7 @@ public final class Engine implements AutoCloseable {
     }
     ClusterClock clock = ClusterClock.install(node, isNewCluster);
     ControlPlane.install(node, image);
-    RepairService.install(node);
-    RetentionService.install(node);
+    RetentionService.install(node, RepairService.install(node));
     Queries.install(node);
     for (EngineLoop loop : node.getLoops()) {
 

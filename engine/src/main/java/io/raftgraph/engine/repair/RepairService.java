@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
@@ -32,8 +33,13 @@ public final class RepairService implements Repairer {
         PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
   }
 
-  /** Installs repair, backfill and scrub on all loops of {@code node}. */
-  public static void install(Node node) {
+  /**
+   * Installs repair, backfill and scrub on all loops of {@code node}.
+   *
+   * @return the {@link RepairSource#getPinnedIndex} of a replica, to be called on its loop
+   */
+  public static ToLongFunction<Replica> install(Node node) {
+    List<RepairSource> sourcesByLoop = new ArrayList<>();
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings());
     node.getServices().add(PinnedFiles.class, new PinnedFiles());
     node.getPlatform()
@@ -46,10 +52,10 @@ public final class RepairService implements Repairer {
       LeaderOverride.install(loop);
       loop.getServices().add(Repairer.class, service);
 
-      loop.getServices().add(RepairSource.class, new RepairSource(loop, budgets));
-      loop.getServices().add(Scrubber.class, new Scrubber(loop, budgets.scrub));
+      sourcesByLoop.add(new RepairSource(loop, budgets, new Scrubber(loop, budgets.scrub)));
       new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();
     }
+    return replica -> sourcesByLoop.get(replica.getLoop().getIndex()).getPinnedIndex(replica);
   }
 
   @Override

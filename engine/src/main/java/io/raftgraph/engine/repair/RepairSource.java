@@ -43,9 +43,11 @@ public final class RepairSource implements ReplicaListener {
   private final FileSystem fileSystem;
   private final RepairBudgets budgets;
   private final SendQueue sendQueue;
+  private final Scrubber scrubber;
   private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
 
-  RepairSource(EngineLoop loop, RepairBudgets budgets) {
+  RepairSource(EngineLoop loop, RepairBudgets budgets, Scrubber scrubber) {
+    this.scrubber = scrubber;
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
     this.budgets = budgets;
@@ -148,7 +150,7 @@ public final class RepairSource implements ReplicaListener {
               }
             },
             _ -> {
-              loop.getServices().get(Scrubber.class).verifySnapshotNow(replica);
+              scrubber.verifySnapshotNow(replica);
               caller.redirect();
             });
   }
@@ -221,7 +223,7 @@ public final class RepairSource implements ReplicaListener {
           }
           byte[] content = chunk.readVerified(file);
           if (content.length == 0) {
-            loop.execute(() -> loop.getServices().get(Scrubber.class).verifySnapshotNow(replica));
+            loop.execute(() -> scrubber.verifySnapshotNow(replica));
           }
           return content;
         });

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.clock.ClusterClock;
-import io.raftgraph.engine.repair.RepairSource;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
@@ -11,6 +10,7 @@ import io.raftgraph.protocol.v1.RetentionPolicy;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** Applies the retention policy to the replicas of one loop. */
 public final class RetentionService implements ReplicaListener {
@@ -21,23 +21,30 @@ public final class RetentionService implements ReplicaListener {
 
   private final EngineLoop loop;
   private final DiskSpace diskSpace;
+  private final ToLongFunction<Replica> transferPins;
   private final RetentionPolicies policies;
   private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
   private final ClusterCapacity capacity;
 
-  private RetentionService(EngineLoop loop, DiskSpace diskSpace) {
+  private RetentionService(
+      EngineLoop loop, DiskSpace diskSpace, ToLongFunction<Replica> transferPins) {
+    this.transferPins = transferPins;
     this.loop = loop;
     this.diskSpace = diskSpace;
     this.capacity = new ClusterCapacity(loop, diskSpace);
     this.policies = new RetentionPolicies(loop);
   }
 
-  /** Installs retention on all loops of {@code node}, and its {@link DiskSpace} service. */
-  public static void install(Node node) {
+  /**
+   * Installs retention on all loops of {@code node}, and its {@link DiskSpace} service.
+   *
+   * @param transferPins returns the first index that a transfer from a replica needs
+   */
+  public static void install(Node node, ToLongFunction<Replica> transferPins) {
     DiskSpace diskSpace = new DiskSpace(node);
     node.getServices().add(DiskSpace.class, diskSpace);
     for (EngineLoop loop : node.getLoops()) {
-      RetentionService service = new RetentionService(loop, diskSpace);
+      RetentionService service = new RetentionService(loop, diskSpace, transferPins);
       loop.getServices().add(ClusterCapacity.class, service.capacity);
       loop.getServices().add(HistoryLosses.class, new HistoryLosses(loop));
       loop.getServices().add(RetentionPolicies.class, service.policies);
@@ -69,7 +76,7 @@ public final class RetentionService implements ReplicaListener {
 
   private void applyPolicy() {
     ClusterClock clock = loop.getServices().get(ClusterClock.class);
-    RepairSource repairSource = loop.getServices().get(RepairSource.class);
+
     RetentionPolicy policy = policies.getPolicy();
     long timeMs = clock.getExpiryTimeMs();
     long checkpointBytes = 0;
@@ -90,8 +97,7 @@ public final class RetentionService implements ReplicaListener {
           .cleaner()
           .clean(
               Math.min(
-                  retention.advancer().getPinnedIndex(timeMs),
-                  repairSource.getPinnedIndex(replica)),
+                  retention.advancer().getPinnedIndex(timeMs), transferPins.applyAsLong(replica)),
               logBytes > spareBytes);
       checkpointBytes = Math.max(checkpointBytes, replica.getState().getGraph().getMemoryBytes());
     }
