@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -187,11 +188,15 @@ final class SourceSet {
     if (source.backoffUntilNs > loop.getNowNs()) {
       return Integer.MAX_VALUE;
     }
+    // Ranges are applied in order, so one slow source would delay all others.
+    if (loop.getNode().getPeerHealth().getState(source.nodeId) != PeerHealth.State.HEALTHY) {
+      return Integer.MAX_VALUE - (isLeader(source) ? 1 : 2);
+    }
     if (!isLeader(source)) {
       return source.inFlightCount;
     }
     return requestsSinceLeaderRequest < REQUESTS_PER_LEADER_REQUEST
-        ? Integer.MAX_VALUE - 1
+        ? Integer.MAX_VALUE - 3
         : source.inFlightCount + 2;
   }
 }
