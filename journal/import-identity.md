@@ -31,3 +31,15 @@ every "last 24 hours" window. `MAX` with 0 moves timestamps before 1970. Hence t
 A schema in the cluster would be exact, but every write would pay for it. The import samples instead. Its first sample, the
 edges of the file's own endpoints, finds nothing when a file has only new cards and merchants, so it also scans other vertices.
 The cost is that an import now needs the `read` role.
+
+## Cost and checks
+
+Dry runs of 3M rows on four cores of a busy machine, alternating with `6aa9e70`, in seconds:
+
+| Keys | Before | After |
+|---|---|---|
+| From a column | 3.41, 3.25, 3.23 | 3.58, 3.39, 3.34 |
+| Derived; the first pass now hashes every row | 4.28, 4.01, 3.99 | 5.35, 4.95, 5.17 |
+
+After `6aa9e70` had imported amlsim's 117,805 transfers with derived keys, importing them again left all unchanged, also with the
+first four rows removed. 74 variants of a CSV sample gave no crash and no misread.

@@ -1,10 +1,10 @@
 WITH hop1 AS MATERIALIZED (
-  SELECT target, key, timestamp_ms FROM transfer WHERE source = $1
+  SELECT target, key, timestamp_ms FROM transfer WHERE source = $1 {amount_filter}
   ORDER BY timestamp_ms DESC, target, key LIMIT 10
 ), hop2 AS MATERIALIZED (
   SELECT hop1.key AS first_key, next.*
   FROM hop1, LATERAL (SELECT target, key, timestamp_ms FROM transfer
-                      WHERE source = hop1.target AND timestamp_ms > hop1.timestamp_ms
+                      WHERE source = hop1.target AND timestamp_ms > hop1.timestamp_ms {amount_filter}
                       ORDER BY timestamp_ms DESC, target, key LIMIT 10) next
   WHERE next.target <> hop1.target
 ), shortest AS (
@@ -14,7 +14,7 @@ WITH hop1 AS MATERIALIZED (
   UNION ALL
   SELECT ARRAY[hop2.first_key, hop2.key, next.key]
   FROM hop2, LATERAL (SELECT target, key FROM transfer
-                      WHERE source = hop2.target AND timestamp_ms > hop2.timestamp_ms
+                      WHERE source = hop2.target AND timestamp_ms > hop2.timestamp_ms {amount_filter}
                       ORDER BY timestamp_ms DESC, target, key LIMIT 10) next
   WHERE next.target = $1
   LIMIT 1

@@ -5,15 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.workload.DataSet;
+import io.raftgraph.bench.workload.RiskQuery;
+import io.raftgraph.bench.workload.Variant;
+import io.raftgraph.cli.security.LoopbackSecurity;
 import io.raftgraph.comparisons.harness.ComparisonOptions;
 import io.raftgraph.comparisons.harness.PeerProcesses;
+import io.raftgraph.server.config.ServerSettings;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.ClientSSLOptions;
+import io.vertx.core.net.PemTrustOptions;
 import io.vertx.pgclient.PgConnectOptions;
 import io.vertx.pgclient.PgConnection;
+import io.vertx.pgclient.SslMode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /** A primary that holds the data set, and two standbys. All three share the server cores. */
 final class PostgresCluster implements AutoCloseable {
@@ -30,21 +38,27 @@ final class PostgresCluster implements AutoCloseable {
 
   private final Path programs;
   private final CpuPlan cpuPlan;
+  private final Variant variant;
 
-  PostgresCluster(Path programs, CpuPlan cpuPlan, DataSet dataSet)
+  PostgresCluster(Path programs, CpuPlan cpuPlan, DataSet dataSet, Map<String, String> settings)
       throws IOException, InterruptedException {
+    variant = dataSet.getVariant();
     this.programs = programs;
     this.cpuPlan = cpuPlan;
-    if (isRoot()) {
-      Path directory = processes.getDirectory();
-      Files.setOwner(
-          directory,
-          directory
-              .getFileSystem()
-              .getUserPrincipalLookupService()
-              .lookupPrincipalByName("nobody"));
+    List<String> configuration = new ArrayList<>(List.of(readResource("postgresql.conf", variant)));
+    assignToServerUser(processes.getDirectory());
+    if (variant.isProduction()) {
+      Map<String, String> security = LoopbackSecurity.create(processes.getDirectory()).settings();
+      Path keyFile = Path.of(requireNonNull(security.get(ServerSettings.TLS_PRIVATE_KEY.key())));
+      assignToServerUser(keyFile);
+      Collections.addAll(
+          configuration,
+          "ssl = on",
+          "ssl_key_file = '" + keyFile + "'",
+          "ssl_cert_file = '" + security.get(ServerSettings.TLS_CERTIFICATE.key()) + "'");
     }
-    createPrimary(dataSet);
+    settings.forEach((name, value) -> configuration.add(name + " = '" + value + "'"));
+    createPrimary(dataSet, configuration);
     for (int standby = 1; standby < ComparisonOptions.NODE_COUNT; standby++) {
       processes.awaitSuccess(
           processes.startProcess(
@@ -91,6 +105,15 @@ final class PostgresCluster implements AutoCloseable {
             .setPort(processes.getPort(0))
             .setUser("postgres")
             .setDatabase("postgres")
+            .setSslMode(variant.isProduction() ? SslMode.VERIFY_CA : SslMode.DISABLE)
+            .setSslOptions(
+                variant.isProduction()
+                    ? new ClientSSLOptions()
+                        .setHostnameVerificationAlgorithm("")
+                        .setTrustOptions(
+                            new PemTrustOptions()
+                                .addCertPath(processes.getDirectory().resolve("ca.pem").toString()))
+                    : null)
             .setCachePreparedStatements(true));
   }
 
@@ -102,10 +125,16 @@ final class PostgresCluster implements AutoCloseable {
         .rowCount();
   }
 
-  static String readResource(String name) {
+  /** Replaces the placeholders of the resource with their values in {@code variant}. */
+  static String readResource(String name, Variant variant) {
     try (InputStream input =
         requireNonNull(PostgresCluster.class.getResourceAsStream("/postgresql/" + name))) {
-      return new String(input.readAllBytes(), UTF_8);
+      return new String(input.readAllBytes(), UTF_8)
+          .replace("{vertex_key_type}", variant.isProduction() ? "uuid" : "text")
+          .replace(
+              "{amount_filter}",
+              variant.isProduction() ? "AND amount >= " + RiskQuery.MIN_AMOUNT : "")
+          .replace("{min_risk}", Integer.toString(RiskQuery.MIN_RISK));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -121,7 +150,8 @@ final class PostgresCluster implements AutoCloseable {
     processes.close();
   }
 
-  private void createPrimary(DataSet dataSet) throws IOException, InterruptedException {
+  private void createPrimary(DataSet dataSet, List<String> configuration)
+      throws IOException, InterruptedException {
     processes.awaitSuccess(
         startProgram(
             "initdb",
@@ -131,15 +161,14 @@ final class PostgresCluster implements AutoCloseable {
                 "--no-sync",
                 "--no-data-checksums",
                 getDataDirectory(0).toString())));
-    Files.writeString(
-        getDataDirectory(0).resolve("postgresql.conf"), readResource("postgresql.conf"));
+    Files.write(getDataDirectory(0).resolve("postgresql.conf"), configuration);
     startInstance(
         0,
         "--fsync=off",
         "--synchronous_commit=off",
         "--full_page_writes=off",
         "--wal_keep_size=0",
-        "--max_wal_size=2GB",
+        "--max_wal_size=8GB",
         "--shared_buffers=1GB");
     processes.retryUntilReady(() -> executeStatement("SELECT 1"));
     new PostgresLoader(this::executeStatement, dataSet, processes.getDirectory()).loadDataSet();
@@ -169,6 +198,14 @@ final class PostgresCluster implements AutoCloseable {
     command.add(programs.resolve(name).toString());
     command.addAll(arguments);
     return processes.startProcess(cpuPlan.getNodeCpuLists(), command);
+  }
+
+  private static void assignToServerUser(Path path) throws IOException {
+    if (isRoot()) {
+      Files.setOwner(
+          path,
+          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
+    }
   }
 
   private static boolean isRoot() {

@@ -1,6 +1,5 @@
 package io.raftgraph.comparisons.postgres;
 
-import io.raftgraph.bench.check.WriteHistory;
 import io.raftgraph.bench.cluster.CpuPlan;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
@@ -9,6 +8,7 @@ import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport;
 import io.raftgraph.bench.payments.Profile;
 import io.raftgraph.bench.payments.SessionOptions;
+import io.raftgraph.bench.workload.DataSet;
 import io.raftgraph.bench.workload.Variant;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.cli.cluster.ClusterOptions;
@@ -16,10 +16,10 @@ import io.raftgraph.comparisons.harness.ComparisonOptions;
 import io.raftgraph.comparisons.harness.VertexStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +36,16 @@ public final class PostgresComparison implements Callable<Integer> {
   @Option(
       names = "--rate",
       description = "The first rate of PostgreSQL's search; raftgraph's begins at four times this.")
-  int initialRate = 8000;
+  int initialRate = 4000;
+
+  @Option(names = "--variant", description = "The workload: ${COMPLETION-CANDIDATES}.")
+  Variant variant = Variant.STANDARD;
+
+  @Option(
+      names = "--postgresql-set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a setting of postgresql.conf. Repeatable.")
+  Map<String, String> settings = new LinkedHashMap<>();
 
   @Mixin ComparisonOptions options = new ComparisonOptions();
 
@@ -45,7 +54,7 @@ public final class PostgresComparison implements Callable<Integer> {
     CpuPlan cpuPlan = options.createCpuPlan();
     int peerRate = options.includesPeer() ? measurePostgres(cpuPlan) : 0;
     int raftGraphRate = options.includesRaftGraph() ? measureRaftGraph() : 0;
-    System.out.println(options.describeSetup(cpuPlan));
+    System.out.println(options.describeSetup(cpuPlan) + " variant=" + variant);
     System.out.printf(
         "steady payments/s: postgresql=%d raftgraph=%d ratio=%.2f%n",
         peerRate, raftGraphRate, (double) raftGraphRate / peerRate);
@@ -53,35 +62,12 @@ public final class PostgresComparison implements Callable<Integer> {
   }
 
   private int measurePostgres(CpuPlan cpuPlan) throws IOException, InterruptedException {
-    Workload workload = options.createWorkload();
-    try (PostgresCluster cluster = new PostgresCluster(programs, cpuPlan, workload.getDataSet())) {
-      // Reads use the CPU throughout, and writes mostly wait for their commit.
-      int readConnectionCount =
-          Math.ceilDiv(Math.max(2, options.serverCoreCount), options.threadCount);
-      List<PostgresTarget> targets =
-          Stream.generate(
-                  () ->
-                      new PostgresTarget(
-                          cluster,
-                          workload.getDataSet().getKeys(),
-                          readConnectionCount,
-                          8 * readConnectionCount))
-              .limit(options.threadCount)
-              .toList();
-      QueryVerifier.verifyQueries(workload, targets.getFirst());
+    Workload workload = new Workload(new DataSet(options.seed, options.scale, variant));
+    try (PostgresCluster cluster =
+        new PostgresCluster(programs, cpuPlan, workload.getDataSet(), settings)) {
+      PostgresSearch search = new PostgresSearch(cluster, workload, options);
       cpuPlan.pinGenerator();
-      WriteHistory history = new WriteHistory();
-      return options.findMaxRate(
-          initialRate,
-          schedule -> {
-            PaymentLoad load =
-                new PaymentLoad(workload, schedule, Partition.WHOLE, Duration.ZERO, history);
-            schedule.startClock(Duration.ZERO);
-            load.start(targets);
-            load.getDriver().awaitCompletion(() -> !load.listFailedLimits(0).isEmpty());
-            printTrial("postgresql", schedule.getRate(), load);
-            return load.listFailedLimits(0).isEmpty();
-          });
+      return search.findMaxRate(initialRate);
     } finally {
       cpuPlan.unpinGenerator();
     }
@@ -101,7 +87,7 @@ public final class PostgresComparison implements Callable<Integer> {
                 options.serverCoreCount / nodeCount),
             options.seed,
             options.scale,
-            Variant.STANDARD,
+            variant,
             Partition.WHOLE,
             2 * options.threadCount - 1,
             VertexStore.Watchable.CONSUMER_SET_COUNT,
@@ -125,7 +111,7 @@ public final class PostgresComparison implements Callable<Integer> {
     }
   }
 
-  private static void printTrial(String name, int rate, PaymentLoad load) {
+  static void printTrial(String name, int rate, PaymentLoad load) {
     System.err.printf(
         "%s %d/s: write p99 %.1f, check p99.9 %.1f ms %s%n",
         name,

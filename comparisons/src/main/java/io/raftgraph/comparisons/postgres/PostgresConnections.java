@@ -19,14 +19,21 @@ import java.util.function.Consumer;
 final class PostgresConnections {
   private final List<PgConnection> connections = new ArrayList<>();
   private final int[] pendingCounts;
+  private volatile int activeCount;
 
   PostgresConnections(PostgresCluster cluster, Context context, int connectionCount) {
     pendingCounts = new int[connectionCount];
+    activeCount = connectionCount;
     for (int i = 0; i < connectionCount; i++) {
       Promise<PgConnection> connection = Promise.promise();
       context.runOnContext(_ -> cluster.openConnection().onComplete(connection));
       connections.add(connection.future().await());
     }
+  }
+
+  /** Leaves all but the first {@code count} connections idle. */
+  void setActiveCount(int count) {
+    activeCount = count;
   }
 
   void sendStatement(
@@ -54,7 +61,7 @@ final class PostgresConnections {
 
   private int findIdlestConnection() {
     int idlest = 0;
-    for (int i = 1; i < pendingCounts.length; i++) {
+    for (int i = 1; i < activeCount; i++) {
       if (pendingCounts[i] < pendingCounts[idlest]) {
         idlest = i;
       }

@@ -34,12 +34,18 @@ final class PostgresLoader {
   }
 
   void loadDataSet() {
-    statementExecutor.accept(PostgresCluster.readResource("tables.sql"));
+    statementExecutor.accept(PostgresCluster.readResource("tables.sql", dataSet.getVariant()));
     for (VertexLabel label : VertexLabel.values()) {
       copyRows(
           "vertex",
           dataSet.getVertexCount(label),
-          index -> formatVertexKey(label, index) + "," + label.getText() + ",0,");
+          index ->
+              formatVertexKey(label, index)
+                  + ","
+                  + label.getText()
+                  + ","
+                  + dataSet.getKeys().getInitialRisk(label, index)
+                  + ",");
     }
     for (EdgeLabel label : EdgeLabel.values()) {
       copyRows(
@@ -47,7 +53,10 @@ final class PostgresLoader {
           dataSet.getEdgeCount(label),
           number -> formatEdge(dataSet.getEdge(label, number)));
     }
-    PostgresCluster.readResource("indexes.sql").lines().toList().parallelStream()
+    PostgresCluster.readResource("indexes.sql", dataSet.getVariant())
+        .lines()
+        .toList()
+        .parallelStream()
         .forEach(statementExecutor);
     Stream.concat(Stream.of("vertex"), Arrays.stream(EdgeLabel.values()).map(EdgeLabel::getText))
         .parallel()
@@ -84,7 +93,7 @@ final class PostgresLoader {
             Long.toString(edge.timestampMs()),
             formatVertexKey(edge.label().getSourceLabel(), edge.source()),
             formatVertexKey(edge.label().getTargetLabel(), edge.target()),
-            Keys.formatKey(key));
+            dataSet.getKeys().formatEdgeKey(edge));
     return switch (edge.label()) {
       case PAID, TRANSFER ->
           identity
@@ -100,6 +109,6 @@ final class PostgresLoader {
   }
 
   private String formatVertexKey(VertexLabel label, int index) {
-    return Keys.formatKey(dataSet.getKeys().getVertexKey(label, index));
+    return dataSet.getKeys().formatVertexKey(label, index);
   }
 }

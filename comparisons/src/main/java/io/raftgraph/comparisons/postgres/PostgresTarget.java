@@ -1,5 +1,6 @@
 package io.raftgraph.comparisons.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.bench.check.AnswerDigest;
@@ -7,6 +8,7 @@ import io.raftgraph.bench.check.Digests;
 import io.raftgraph.bench.load.PaymentTarget;
 import io.raftgraph.bench.workload.EdgeLabel;
 import io.raftgraph.bench.workload.GeneratedEdge;
+import io.raftgraph.bench.workload.KeyFormat;
 import io.raftgraph.bench.workload.Keys;
 import io.raftgraph.bench.workload.PaymentWrite;
 import io.raftgraph.bench.workload.RiskCheck;
@@ -19,9 +21,9 @@ import io.vertx.sqlclient.Row;
 import io.vertx.sqlclient.RowSet;
 import io.vertx.sqlclient.Tuple;
 import java.util.EnumMap;
-import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
 
 /** Sends each write and each query as one prepared statement. Reads never queue behind a commit. */
@@ -41,7 +43,11 @@ final class PostgresTarget implements PaymentTarget {
     writeConnections = new PostgresConnections(cluster, context, writeConnectionCount);
     for (RiskQuery query : RiskQuery.values()) {
       querySql.put(
-          query, PostgresCluster.readResource(query.name().toLowerCase(Locale.ROOT) + ".sql"));
+          query,
+          PostgresCluster.readResource(
+              (returnsRisks(query) ? "risky_accounts" : query.name().toLowerCase(Locale.ROOT))
+                  + ".sql",
+              keys.getVariant()));
     }
   }
 
@@ -59,9 +65,9 @@ final class PostgresTarget implements PaymentTarget {
             "INSERT INTO " + edge.label().getText() + " VALUES ($1, $2, $3, $4, $5, $6, $7)",
             Tuple.of(
                 edge.timestampMs(),
-                formatVertexKey(edge.label().getSourceLabel(), edge.source()),
-                formatVertexKey(edge.label().getTargetLabel(), edge.target()),
-                Keys.formatKey(key),
+                toVertexParameter(edge.label().getSourceLabel(), edge.source()),
+                toVertexParameter(edge.label().getTargetLabel(), edge.target()),
+                keys.formatEdgeKey(edge),
                 Keys.getAmount(key),
                 Keys.getCurrency(key),
                 Keys.getChannel(key)),
@@ -70,17 +76,17 @@ final class PostgresTarget implements PaymentTarget {
       case PaymentWrite.DeviceUse(GeneratedEdge edge) ->
           sendUpdate(
               "UPDATE used SET timestamp_ms = greatest(timestamp_ms, $2), count = count + 1, last_payment = $3 WHERE key = $1",
-              Tuple.of(Keys.formatKey(keys.getEdgeKey(edge.id())), edge.timestampMs(), payment),
+              Tuple.of(keys.formatEdgeKey(edge), edge.timestampMs(), payment),
               callback);
       case PaymentWrite.RiskUpdate(int account, int risk) ->
           sendUpdate(
               "UPDATE vertex SET risk = $2, last_payment = $3 WHERE key = $1 AND label = 'account'",
-              Tuple.of(formatVertexKey(VertexLabel.ACCOUNT, account), risk, payment),
+              Tuple.of(toVertexParameter(VertexLabel.ACCOUNT, account), risk, payment),
               callback);
       case PaymentWrite.EdgeDeletion(GeneratedEdge edge) ->
           sendUpdate(
               "DELETE FROM " + edge.label().getText() + " WHERE key = $1",
-              Tuple.of(Keys.formatKey(keys.getEdgeKey(edge.id()))),
+              Tuple.of(keys.formatEdgeKey(edge)),
               callback);
     }
   }
@@ -90,17 +96,23 @@ final class PostgresTarget implements PaymentTarget {
     RiskQuery query = check.getQuery(queryIndex);
     Tuple parameters =
         switch (query) {
-          case RECENT_PAYMENTS -> Tuple.of(formatVertexKey(VertexLabel.CARD, check.card()));
+          case RECENT_PAYMENTS -> Tuple.of(toVertexParameter(VertexLabel.CARD, check.card()));
           case TRANSFER_TOTALS ->
               Tuple.of(
-                  formatVertexKey(VertexLabel.ACCOUNT, check.account()), check.windowStartMs());
-          default -> Tuple.of(formatVertexKey(VertexLabel.ACCOUNT, check.account()));
+                  toVertexParameter(VertexLabel.ACCOUNT, check.account()),
+                  check.windowStartMs(),
+                  check.windowEndMs());
+          default -> Tuple.of(toVertexParameter(VertexLabel.ACCOUNT, check.account()));
         };
     readConnections.sendStatement(
         requireNonNull(querySql.get(query)),
         parameters,
         rows -> callback.onAnswer(queryIndex, computeDigest(query, rows), 0),
         callback::onQueryFailure);
+  }
+
+  void setWriteConnectionCount(int count) {
+    writeConnections.setActiveCount(count);
   }
 
   private void sendUpdate(String sql, Tuple parameters, Callback callback) {
@@ -115,6 +127,11 @@ final class PostgresTarget implements PaymentTarget {
   private AnswerDigest computeDigest(RiskQuery query, RowSet<Row> rows) {
     digest.clear();
     for (Row row : rows) {
+      if (returnsRisks(query)) {
+        digest.addAccount(
+            keys.findVertexIndex(VertexLabel.ACCOUNT, parseKey(row, 0)), row.getLong(1));
+        continue;
+      }
       switch (query) {
         case RECENT_PAYMENTS -> digest.addListElement(hashPayment(EdgeLabel.PAID, row));
         case TRANSFER_TOTALS -> {
@@ -136,10 +153,16 @@ final class PostgresTarget implements PaymentTarget {
   }
 
   private static long parseKey(Row row, int column) {
-    return HexFormat.fromHexDigitsToLong(row.getString(column));
+    byte[] text = row.getValue(column).toString().getBytes(UTF_8);
+    return KeyFormat.parseKey(text, 0, text.length);
   }
 
-  private String formatVertexKey(VertexLabel label, int index) {
-    return Keys.formatKey(keys.getVertexKey(label, index));
+  private boolean returnsRisks(RiskQuery query) {
+    return query == RiskQuery.SHARED_DEVICES && keys.getVariant().isProduction();
+  }
+
+  private Object toVertexParameter(VertexLabel label, int index) {
+    String key = keys.formatVertexKey(label, index);
+    return keys.getVariant().isProduction() ? UUID.fromString(key) : key;
   }
 }
