@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a caller's {@code request_id} that is reused with mutations of other shards. Before the
- * write, the id's home shard logs a claim: the outcome of a request without mutations that has the
- * write's body hash. A home shard that does not answer is skipped, so it blocks no other shard.
+ * write, the {@link ClaimHandler} of the id's home shard records its body hash. A home shard that
+ * does not answer is skipped, so it blocks no other shard.
  */
 final class RequestIdClaims {
   private static final long CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -47,9 +47,7 @@ final class RequestIdClaims {
             homeShard,
             new RequestIdentity(claimKey, identity.bodyHash(), identity.submissionId()));
     loop.getCalls()
-        .callLeader(homeShard, Writes.SHARD_WRITE, loop.getNowNs() + CLAIM_TIMEOUT_NS, claim);
-    // ShardCalls notices the deadline of an unanswered attempt only when that attempt times out.
-    loop.schedule(CLAIM_TIMEOUT_NS, claim::onTimeout);
+        .callLeader(homeShard, ClaimHandler.CLAIM_ID, loop.getNowNs() + CLAIM_TIMEOUT_NS, claim);
     if (loop.getNowNs() < skipUntilNs[homeShard]) {
       claim.skipCheck();
     } else if (timeoutNs / 4 < CLAIM_TIMEOUT_NS) {
@@ -59,48 +57,33 @@ final class RequestIdClaims {
 
   private final class Claim extends ShardCall {
     private final int homeShard;
-    private final byte[] request;
+    private final RequestIdentity identity;
+
     private @Nullable WriteOperation waitingOperation;
-    private boolean isAnswered;
 
     Claim(WriteOperation operation, int homeShard, RequestIdentity identity) {
       this.waitingOperation = operation;
       this.homeShard = homeShard;
-      WireWriter output = new WireWriter();
-      operation.writeCallHeader(identity, output);
-      request = output.toByteArray();
+      this.identity = identity;
     }
 
     @Override
     protected void writeRequest(WireWriter output) {
-      output.writeRaw(request);
+      identity.encode(output);
     }
 
     @Override
     protected void onReply(WireReader reply) {
-      recordAnswer();
-      resumeOperation(false);
+      skipUntilNs[homeShard] = Long.MIN_VALUE;
+      resumeOperation(reply.readBoolean());
     }
 
     @Override
     protected void onFailure(ErrorDetail error) {
       ErrorCode code = error.getCode();
-      if (code != ErrorCode.NO_QUORUM && code != ErrorCode.UNAVAILABLE) {
-        recordAnswer();
-      }
-      if (code == ErrorCode.REQUEST_ID_REUSED) {
-        resumeOperation(true);
-      } else {
-        skipCheck();
-      }
-    }
-
-    void onTimeout() {
-      if (!isAnswered) {
-        loop.getCalls().cancel(this);
-        skipUntilNs[homeShard] = loop.getNowNs() + SKIP_DURATION_NS;
-        skipCheck();
-      }
+      boolean isUnanswered = code == ErrorCode.NO_QUORUM || code == ErrorCode.UNAVAILABLE;
+      skipUntilNs[homeShard] = isUnanswered ? loop.getNowNs() + SKIP_DURATION_NS : Long.MIN_VALUE;
+      skipCheck();
     }
 
     void skipCheck() {
@@ -108,11 +91,6 @@ final class RequestIdClaims {
         uncheckedCounter.increment();
         resumeOperation(false);
       }
-    }
-
-    private void recordAnswer() {
-      isAnswered = true;
-      skipUntilNs[homeShard] = Long.MIN_VALUE;
     }
 
     private void resumeOperation(boolean isIdReused) {

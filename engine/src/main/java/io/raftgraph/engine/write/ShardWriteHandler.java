@@ -32,14 +32,16 @@ final class ShardWriteHandler {
   private final MutationView mutation = new MutationView();
   private final WireReader mutations = new WireReader();
 
-  ShardWriteHandler(EngineLoop loop, ClusterClock clock) {
+  ShardWriteHandler(
+      EngineLoop loop, ClusterClock clock, Replicas replicas, WriteAdmission admission) {
     this.loop = loop;
     this.clock = clock;
     window = new DeduplicationWindow(clock, loop.getSettings().get(Writes.DEDUPLICATION_WINDOW));
     mirrors = loop.getServices().get(Mirrors.class);
-    admission = new WriteAdmission(loop);
+    this.admission = admission;
     duplicateCounter = loop.getMeterRegistry().counter("raftgraph.write.duplicates");
-    loop.scheduleRepeating(EXPIRY_INTERVAL_NS, this::expireOutcomes);
+    loop.scheduleRepeating(
+        EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(window::expireOutcomes));
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
@@ -57,8 +59,8 @@ final class ShardWriteHandler {
 
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
     if (outcome != null) {
-      // A claim of RequestIdClaims has no mutations, and is not counted.
-      duplicateCounter.increment(request.hasRemaining() ? 1 : 0);
+
+      duplicateCounter.increment();
     } else if (isIdReused) {
       PendingReply.refuseReusedId(caller);
       return;
@@ -84,15 +86,6 @@ final class ShardWriteHandler {
       throw e;
     } catch (RuntimeException e) {
       throw new RaftGraphException(new TaskGuard(leader, "a write").recordFailure(e));
-    }
-  }
-
-  private void expireOutcomes() {
-
-    for (Replica replica : loop.getServices().get(Replicas.class).getAll()) {
-      if (replica.isWritable()) {
-        window.expireOutcomes(replica);
-      }
     }
   }
 }

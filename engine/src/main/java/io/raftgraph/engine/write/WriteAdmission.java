@@ -37,18 +37,22 @@ final class WriteAdmission {
       checkStorage(leader.getShard());
       summary.targetShards().stream().forEach(this::checkStorage);
     }
-    if (leader.getEvaluator().getPendingBytes() >= maxUncommittedBytes) {
-      throw createOverloadError(leader, "uncommitted entries exceed write.uncommitted.size");
-    }
-    if (leader.getState().getOutcomeBytes() >= maxOutcomeBytes) {
-      throw createOverloadError(leader, "remembered requests exceed write.deduplication.memory");
-    }
+    checkOutcomeCapacity(leader);
     if (summary.hasDeletion() && leader.getEvaluator().getDeletionBytes() >= MAX_DELETION_BYTES) {
       throw createOverloadError(leader, "the queue of delete_vertex and delete_edges is full");
     }
     if (summary.hasPut()) {
 
       checkOutbox(leader, sender, summary.targetShards());
+    }
+  }
+
+  void checkOutcomeCapacity(Replica leader) {
+    if (leader.getEvaluator().getPendingBytes() >= maxUncommittedBytes) {
+      throw createOverloadError(leader, "uncommitted entries exceed write.uncommitted.size");
+    }
+    if (leader.getState().getOutcomeBytes() >= maxOutcomeBytes) {
+      throw createOverloadError(leader, "remembered requests exceed write.deduplication.memory");
     }
   }
 

@@ -93,11 +93,7 @@ final class WriteOperation {
   }
 
   void writeCallHeader(WireWriter output) {
-    writeCallHeader(requireNonNull(identity), output);
-  }
-
-  void writeCallHeader(RequestIdentity callIdentity, WireWriter output) {
-    callIdentity.encode(output);
+    requireNonNull(identity).encode(output);
     output.writeBoolean(isIdReused);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
     output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderCalls;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.time.Duration;
@@ -73,6 +74,11 @@ public final class Writes {
             WriteRequest.class,
             (bytes, offset, length, _, context) ->
                 coordinator.handleRequest(bytes, offset, length, context));
-    LeaderCalls.register(loop, SHARD_WRITE, new ShardWriteHandler(loop, clock)::handleCall);
+    Replicas replicas = loop.getServices().get(Replicas.class);
+    WriteAdmission admission = new WriteAdmission(loop);
+    LeaderCalls.register(
+        loop, ClaimHandler.CLAIM_ID, new ClaimHandler(loop, replicas, admission)::handleCall);
+    LeaderCalls.register(
+        loop, SHARD_WRITE, new ShardWriteHandler(loop, clock, replicas, admission)::handleCall);
   }
 }

@@ -211,6 +211,10 @@ public final class BlockingCluster implements AutoCloseable {
     }
   }
 
+  public void stallWalSyncs(int nodeId, boolean isStalled) {
+    cluster.getMachine(nodeId).stallsWalSyncs = isStalled;
+  }
+
   public void runFor(Duration duration) {
     scheduler.runFor(duration.toNanos());
   }

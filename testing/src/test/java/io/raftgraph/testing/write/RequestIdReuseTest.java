@@ -11,7 +11,9 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class RequestIdReuseTest {
@@ -72,6 +74,31 @@ final class RequestIdReuseTest {
       for (int id = 0; id < ID_COUNT; id++) {
         assertReused(cluster, createRequest(id, 0, 0));
         assertThat(sendWrite(cluster, leader, createRequest(id, 0)).getDuplicate()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void claimWaitsForNoCommitAndSurvivesARestart() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(2));
+      int leader = cluster.findLeader(0).orElseThrow();
+      List<Integer> otherNodes = Stream.of(1, 2, 3).filter(node -> node != leader).toList();
+      EngineLoop loop = cluster.getReplica(leader, 0).getLoop();
+
+      otherNodes.forEach(node -> cluster.stallWalSyncs(node, true));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, leader, createRequest(id, 0));
+      }
+      assertThat(loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids").count())
+          .isZero();
+
+      otherNodes.forEach(node -> cluster.stallWalSyncs(node, false));
+      cluster.runFor(Duration.ofMillis(50));
+      otherNodes.forEach(node -> cluster.crashNode(node, Duration.ZERO));
+      cluster.runFor(Duration.ofSeconds(3));
+      for (int id = 0; id < ID_COUNT; id++) {
+        assertReused(cluster, createRequest(id, 1));
       }
     }
   }
