@@ -1,6 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.RaftNode;
@@ -12,6 +13,7 @@ final class Proposer {
   private final Replica replica;
   private final RaftHost host;
   private final boolean compressesBulkEntries;
+  private final long entryIntervalNs;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
 
@@ -19,10 +21,14 @@ final class Proposer {
   private @Nullable Evaluator evaluator;
 
   private long evaluatorTerm;
+  private long nextProposalNs;
+  private long scheduledFlushNs;
 
   Proposer(Replica replica, RaftHost host) {
     this.host = host;
     this.replica = replica;
+    this.entryIntervalNs =
+        replica.getLoop().getSettings().get(ShardSettings.ENTRY_INTERVAL).toNanos();
     this.compressesBulkEntries =
         replica.getLoop().getSettings().get(ShardSettings.BULK_COMPRESSION);
   }
@@ -91,11 +97,33 @@ final class Proposer {
     while (!writableWaiters.isEmpty() && isWritable()) {
       writableWaiters.remove().onReady();
     }
-    proposeOpenEntry();
+    if (hasOpenEntry() && !postponeProposal()) {
+      proposeOpenEntry();
+    }
+  }
+
+  /**
+   * On a busy node, an entry stays open while the previous one commits, up to {@link
+   * #entryIntervalNs} after that one.
+   */
+  private boolean postponeProposal() {
+    EngineLoop loop = replica.getLoop();
+    long remainingNs = nextProposalNs - loop.getNowNs();
+    if (remainingNs <= 0
+        || replica.getRaft().lastIndex() == replica.getAppliedIndex()
+        || !loop.getNode().getPlatform().isBusy()) {
+      return false;
+    }
+    if (scheduledFlushNs != nextProposalNs) {
+      scheduledFlushNs = nextProposalNs;
+      loop.schedule(remainingNs, replica::requestFlush);
+    }
+    return true;
   }
 
   void proposeOpenEntry() {
     if (evaluator != null && evaluator.hasOpenEntry() && replica.getRaft().isLeader()) {
+      nextProposalNs = replica.getLoop().getNowNs() + entryIntervalNs;
       replica.getRaft().propose(evaluator.takeEntry(compressesBulkEntries));
     }
   }

@@ -37,6 +37,11 @@ public final class ShardSettings {
           "log.bulk.compression",
           true,
           "Whether a leader shortens log entries with many changes, as those of imports.");
+  static final Setting<Duration> ENTRY_INTERVAL =
+      Setting.ofDuration(
+          "log.entry.interval",
+          "3ms",
+          "The longest time after a log entry for which a busy leader collects changes while that entry commits. 0ms lowers write latency and costs CPU.");
   public static final Setting<Long> SEGMENT_SIZE =
       Setting.ofSize(
           "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");
@@ -73,6 +78,7 @@ public final class ShardSettings {
           TAIL_SIZE,
           MAX_REPLAY_ENTRIES,
           BULK_COMPRESSION,
+          ENTRY_INTERVAL,
           SEGMENT_SIZE,
           WAL_FILE_SIZE,
           WAL_REUSE_SIZE,

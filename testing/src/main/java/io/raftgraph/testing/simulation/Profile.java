@@ -30,6 +30,7 @@ record Profile(
               Map.entry("raft.tail.size", List.of("1KiB", "4KiB", "2MiB")),
               Map.entry("raft.replay.entries", List.of("2", "8", "16", "1000000")),
               Map.entry("raft.quiescence.delay", List.of("0ms", "200ms", "5s")),
+              Map.entry("log.entry.interval", List.of("0ms", "3ms", "50ms")),
               Map.entry("log.segment.size", List.of("1KiB", "4KiB", "16KiB")),
               Map.entry("log.retention.size", List.of("4KiB", "16KiB", "1GiB")),
               Map.entry("log.retention.time", List.of("1s", "4s", "24h", "24h")),

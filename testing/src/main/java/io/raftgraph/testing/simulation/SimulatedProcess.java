@@ -51,7 +51,7 @@ final class SimulatedProcess implements Platform {
   private final List<Runnable> pendingFrees = new ArrayList<>();
   private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
-  private final boolean isBusy;
+  boolean isBusy;
   private long monotonicOffsetNs;
   private @Nullable Engine engine;
   private @Nullable Throwable haltCause;

@@ -215,6 +215,11 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getMachine(nodeId).stallsWalSyncs = isStalled;
   }
 
+  /** Sets whether the running nodes favor throughput over latency. */
+  public void setBusy(boolean isBusy) {
+    cluster.getProcesses().forEach(process -> process.isBusy = isBusy);
+  }
+
   public void runFor(Duration duration) {
     scheduler.runFor(duration.toNanos());
   }
