@@ -59,3 +59,21 @@ election, and one record per pair of shards after it. After a failover, new mirr
 
 What cannot be fixed: a lost write takes its outcome with it, so its retry is a new write, and the target's stream cannot
 retract the first attempt's in half.
+
+## The price of two serial commits
+
+An edge takes eight network legs and two syncs in sequence. Sending the mirror before the out half commits would leave six and one. A request that puts
+two vertices in two shards has exactly that shape, so it bounds the gain without a prototype. Simulated latency of 5,000 writes on 9 idle nodes, with exponential
+delays and a mean sync of 1 ms (p50 / p99 in ms):
+
+| Mean one-way delay | Edge | Two overlapped commits | One commit |
+|---|--:|--:|--:|
+| 0.05 ms | 2.9 / 11.9 | 1.9 / 10.3 | 1.3 / 6.1 |
+| 1 ms | 8.9 / 21.0 | 6.5 / 15.4 | 4.3 / 11.0 |
+
+So at most 26% with a fleet's round trip. It was not built, because the target would hold a tentative in half that neither a read nor a stream may show until the
+source confirms it:
+
+- Confirming before the acknowledgement takes the two legs back, and saves only the sync.
+- Confirming afterwards makes a read of the target vertex wait for the source shard, to keep P8. A popular merchant always has a tentative edge, so its reads would depend on the slowest node.
+- Either way the confirmation is a third log record per edge, which costs CPU.
