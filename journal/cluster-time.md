@@ -24,5 +24,6 @@ The simulator then found a doubled write. A majority had restarted with clocks a
 expiry time expired them at once. A leader now also keeps each outcome until it has held it for the window by its own monotonic clock, so P9 depends on no
 wall clock. The price is up to twice the outcomes' memory for one window after a leader's restart.
 
-Not solved: a segment's time index is monotonic, so retention by age and `from_time_ms` stay affected until real time passes the error.
+A segment's time index stays monotonic, because that protects the log when logged time is reset to a clock that is behind. While the index ends in the
+future, retention and `from_time_ms` also search the entries' own times (`LoggedTimeSearch`).
 `ClockErrorTest` has the cases.

@@ -3,7 +3,6 @@ package io.raftgraph.engine.clock;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.Problem;
-import io.raftgraph.protocol.v1.ReplicaStatus;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,20 +27,6 @@ public final class ClockProblems {
                     + formatSeconds(ClusterClock.STEP_DELAY_MS)
                     + "."));
       }
-    }
-    long aheadMs =
-        status.getShardsList().stream()
-            .flatMap(shard -> shard.getReplicasList().stream())
-            .mapToLong(ReplicaStatus::getLogTimeAheadMs)
-            .max()
-            .orElse(0);
-    if (aheadMs > ClusterClock.STEP_DELAY_MS) {
-      problems.add(
-          createWarning(
-              "After a clock error, logs have commit times up to "
-                  + formatSeconds(aheadMs)
-                  + " in the future.",
-              "Writes are not affected. Until then, only log.retention.size removes later changes, and from_time_ms starts no later than the clock error."));
     }
     return problems;
   }

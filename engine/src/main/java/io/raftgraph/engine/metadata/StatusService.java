@@ -191,7 +191,6 @@ public final class StatusService {
             .setNode(replica.getLoop().getNodeId())
             .setRole(ReplicaStatus.Role.valueOf(replica.getRaft().role().name()))
             .setTerm(replica.getTerm())
-            .setLogTimeAheadMs(Math.max(0, replica.getLog().getEnd().timeMs() - clock.getTimeMs()))
             .setAppliedIndex(replica.getAppliedIndex())
             .setSequence(replica.getState().getNextSequence() - 1)
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());

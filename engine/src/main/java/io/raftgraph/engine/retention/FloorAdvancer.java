@@ -1,5 +1,6 @@
 package io.raftgraph.engine.retention;
 
+import io.raftgraph.engine.clock.LoggedTimeSearch;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
@@ -12,6 +13,7 @@ import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
 final class FloorAdvancer {
@@ -58,10 +60,10 @@ final class FloorAdvancer {
   }
 
   /**
-   * Expires the entries that are older than {@code retentionMs} or not in the last {@code
-   * sizeBytes}.
+   * Expires the entries that are older than {@code retentionMs} at the expiry time {@code timeMs},
+   * or not in the last {@code sizeBytes}.
    */
-  void advance(long timeMs, long retentionMs, long sizeBytes) {
+  void advance(long timeMs, long nowMs, long retentionMs, long sizeBytes) {
     if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) {
       return;
     }
@@ -71,10 +73,15 @@ final class FloorAdvancer {
     long indexLimit = getPinnedIndex(timeMs);
     searchFloor(
         replica,
-        position ->
-            position.index() < indexLimit
-                && (timeMs - position.timeMs() >= retentionMs
-                    || end.offset() - position.offset() >= sizeBytes),
+        () -> {
+          long lastOldIndex =
+              LoggedTimeSearch.findLastIndexBefore(log, timeMs - retentionMs, nowMs);
+          return position ->
+              position.index() < indexLimit
+                  && (timeMs - position.timeMs() >= retentionMs
+                      || position.index() <= lastOldIndex
+                      || end.offset() - position.offset() >= sizeBytes);
+        },
         floor -> {
           isSearching = false;
           if (replica.isWritable()
@@ -100,11 +107,12 @@ final class FloorAdvancer {
   }
 
   /**
-   * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired}.
+   * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired},
+   * which is obtained in the background.
    */
   static void searchFloor(
       Replica replica,
-      Predicate<LogPosition> isExpired,
+      Supplier<Predicate<LogPosition>> isExpired,
       Consumer<RetentionFloor> onFound,
       Consumer<Exception> onFailure) {
     SegmentLog log = replica.getLog();
@@ -113,7 +121,7 @@ final class FloorAdvancer {
         new RetentionFloor(log.getLastIndex() + 1, replica.getState().getNextSequence());
     replica
         .getFileTasks()
-        .run(() -> findFloor(log, isExpired, lowest, highest), onFound, onFailure);
+        .run(() -> findFloor(log, isExpired.get(), lowest, highest), onFound, onFailure);
   }
 
   private static RetentionFloor findFloor(

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.clock.LoggedTimeSearch;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -80,10 +81,12 @@ final class PositionFinder {
           "from_time_ms is in the future; it counts milliseconds since 1970-01-01T00:00:00Z");
     }
     replica.awaitReadIndex(
-        Waiter.of(() -> searchInBackground(replica, caller, timeMs), caller::redirect));
+        Waiter.of(
+            () -> searchInBackground(replica, caller, timeMs, clock.getTimeMs()),
+            caller::redirect));
   }
 
-  private static void searchInBackground(Replica replica, Caller caller, long timeMs) {
+  private static void searchInBackground(Replica replica, Caller caller, long timeMs, long nowMs) {
     EngineLoop loop = replica.getLoop();
     SegmentLog segments = replica.getLog();
     ErrorDetail unavailable =
@@ -93,9 +96,10 @@ final class PositionFinder {
       return;
     }
     ResumeToken latest = getLatest(replica);
+
     loop.runInBackground(
         Platform.Pool.IO,
-        () -> findTime(segments, timeMs, latest),
+        () -> findTime(segments, timeMs, nowMs, latest),
         position -> {
           if (loop.getServices().get(FetchService.class).checkServing(replica, caller)) {
             replyIfRetained(replica, caller, position);
@@ -116,8 +120,12 @@ final class PositionFinder {
   /**
    * Returns the position before the first change at {@code timeMs}; the log's origin if unknown.
    */
-  private static ResumeToken findTime(SegmentLog segments, long timeMs, ResumeToken latest) {
-    LogPosition before = segments.findPosition(position -> position.timeMs() < timeMs);
+  private static ResumeToken findTime(
+      SegmentLog segments, long timeMs, long nowMs, ResumeToken latest) {
+    long lastEarlierIndex = LoggedTimeSearch.findLastIndexBefore(segments, timeMs, nowMs);
+    LogPosition before =
+        segments.findPosition(
+            position -> position.timeMs() < timeMs || position.index() <= lastEarlierIndex);
     if (before == null) {
       return new ResumeToken(latest.historyId(), latest.shard(), 0, 0, 0);
     }

@@ -32,7 +32,7 @@ final class ClockErrorTest {
   private static final VertexId PAYER = BlockingCluster.findVertex("account", 0);
 
   private final BlockingCluster cluster =
-      new BlockingCluster(1, Map.of("log.retention.time", "1h"));
+      new BlockingCluster(1, Map.of("log.retention.time", "20m"));
 
   @AfterEach
   void closeCluster() {
@@ -116,7 +116,7 @@ final class ClockErrorTest {
     writeFor(1, 3);
 
     assertCommitTimeIsCorrect();
-    assertThat(listProblems()).anyMatch(problem -> problem.contains("in the future"));
+
     assertThat(cluster.call(remembered, WriteResponse.parser()).getDuplicate()).isTrue();
     cluster.runFor(Duration.ofMinutes(6));
     assertThat(cluster.call(remembered, WriteResponse.parser()).getDuplicate()).isFalse();
@@ -134,6 +134,12 @@ final class ClockErrorTest {
     restartNodes(3);
     writeFor(1, 3);
     assertCommitTimeIsCorrect();
+
+    int oldChangeCount = cluster.getChanges(0).size();
+    cluster.runFor(Duration.ofMinutes(15));
+    writeFor(1, 3);
+    cluster.runFor(Duration.ofMinutes(7));
+    assertThat(RetentionFloor.read(getLeaderState()).sequence()).isEqualTo(oldChangeCount + 1L);
   }
 
   @Test
