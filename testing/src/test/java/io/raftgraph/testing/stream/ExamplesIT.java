@@ -2,7 +2,6 @@ package io.raftgraph.testing.stream;
 
 import static io.raftgraph.testing.stream.StreamFixtures.createVertexIds;
 import static io.raftgraph.testing.stream.StreamFixtures.extractValues;
-import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
 import static io.raftgraph.testing.stream.StreamFixtures.readLines;
 import static io.raftgraph.testing.stream.StreamFixtures.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,8 +13,6 @@ import io.raftgraph.examples.RiskScorer;
 import io.raftgraph.examples.SearchIndex;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.process.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -25,16 +22,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs the programs in {@code examples/}. The log keeps 256 KiB, so that writes can expire tokens.
+ * Runs the Java programs in {@code examples/}. The log keeps 256 KiB, so that writes can expire
+ * tokens.
  */
 class ExamplesIT {
-  private static final Path ROOT_DIRECTORY = Path.of("..").toAbsolutePath();
+
   private TestCluster cluster;
 
   @BeforeEach
@@ -113,33 +110,6 @@ class ExamplesIT {
         .containsExactly(vertices.get(2).getKey());
   }
 
-  @Test
-  void javaScriptConsumerResumesFromItsToken(@TempDir Path directory) throws Exception {
-    Assumptions.assumeTrue(
-        new ProcessBuilder("sh", "-c", "command -v npm").start().waitFor() == 0,
-        "npm is not installed");
-    for (String name : List.of("package.json", "consumer.js")) {
-      Files.copy(
-          ROOT_DIRECTORY.resolve("examples/javascript").resolve(name), directory.resolve(name));
-    }
-    runProcess(directory, "npm", "install", "--no-audit", "--no-fund", "--ignore-scripts");
-
-    for (VertexId vertex : createVertexIds("script", 0, 2)) {
-      cluster.getClient().write(Mutations.putVertex(vertex, Map.of()));
-      String output =
-          runProcess(
-              directory,
-              "node",
-              "consumer.js",
-              ROOT_DIRECTORY.resolve("protocol/src/main/protobuf").toString(),
-              getAddresses(),
-              "0",
-              "token",
-              "--no-follow");
-      assertThat(extractValues(parseLines(output), "/vertex/key")).containsExactly(vertex.getKey());
-    }
-  }
-
   private void writeTransfer(String key, long amount) {
     cluster
         .getClient()
@@ -171,23 +141,5 @@ class ExamplesIT {
       }
     }
     return values;
-  }
-
-  private static String runProcess(Path directory, String... command)
-      throws IOException, InterruptedException {
-    Path outputFile = directory.resolve("stdout.txt");
-    Path errorFile = directory.resolve("stderr.txt");
-    Process process =
-        new ProcessBuilder(command)
-            .directory(directory.toFile())
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
-    try {
-      assertThat(process.waitFor()).as("%s", Files.readString(errorFile)).isZero();
-      return Files.readString(outputFile);
-    } finally {
-      process.destroyForcibly();
-    }
   }
 }

@@ -1,0 +1,185 @@
+"""Routes and retries requests. Both clients run this on an event loop."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from raftgraph import _schema
+from raftgraph._batching import Attempt, BatchStream
+from raftgraph._channels import Channels, ClientOptions, TransportError
+from raftgraph._decoding import decode_message
+from raftgraph._errors import IncompleteWriteError, RaftGraphError
+from raftgraph._retries import RetryState
+from raftgraph._routing import Router
+from raftgraph._tasks import TaskSet
+
+_MultiReadResponse = _schema.get_message_class("MultiReadResponse")
+_BATCH_KINDS = {
+    field.message_type: field.name
+    for field in _schema.get_message_class("BatchCall").DESCRIPTOR.oneofs_by_name["request"].fields
+}
+_MAX_REQUEST_BYTES = (4 << 20) + (256 << 10)
+_MAX_READ_COUNT = 256
+_RECONNECT_INTERVAL_S = 0.1
+# Retries end before the server's default deduplication window of 5 minutes does.
+_MAX_RETRY_PERIOD_S = 240
+
+
+class Dispatcher:
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions) -> None:
+        check_option_names(options, ClientOptions)
+        timeout_ms = options.get("timeout_ms", 10_000)
+        if not 1 <= timeout_ms < 2**32:
+            raise ValueError(f"timeout_ms must be from 1 to {2**32 - 1}, but is {timeout_ms}")
+        self.timeout_s = timeout_ms / 1000
+        self.channels = Channels(options)
+        self.router = Router(addresses, self.channels, self.timeout_s)
+        self._streams: dict[str, BatchStream] = {}
+        self._tasks = TaskSet()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._delayed_count = 0
+        self._is_closed = False
+
+    async def connect(self) -> None:
+        self._loop = self._loop or asyncio.get_running_loop()
+        if self._is_closed:
+            raise RaftGraphError("UNAVAILABLE", "the client is closed")
+        if self._loop is not asyncio.get_running_loop():
+            raise RuntimeError("an AsyncClient can be used on only one event loop")
+        await self.router.ensure_table()
+
+    async def send_request(self, method_name: str, request: Any) -> Any:
+        await self.connect()
+        kind = _BATCH_KINDS.get(request.DESCRIPTOR)
+        if kind is None:
+            return await self._send_unary(method_name, request)
+        if kind == "write":
+            return await self._send_write(request)
+        if kind == "multi_read":
+            return await self._send_reads(request.reads)
+        return await self._send_batched(kind, request)
+
+    async def close(self) -> None:
+        self._is_closed = True
+        await self._tasks.cancel_tasks()
+        await self.router.close()
+        await self.channels.close()
+
+    async def _send_unary(self, method_name: str, request: Any) -> Any:
+        address = await self.router.find_responsive_address(self.router.seed_addresses[0])
+        try:
+            return await self.channels.call_unary(address, method_name, request, self.timeout_s)
+        except TransportError as error:
+            if method_name.startswith("ClusterService/"):
+                raise
+            raise RaftGraphError("OUTCOME_UNKNOWN", error.message) from None
+
+    async def _send_write(self, request: Any) -> Any:
+        if not request.request_id:
+            request.request_id = secrets.token_urlsafe(15)
+            request.request_id_is_unique = True
+        if not request.first_attempt_time_ms:
+            request.first_attempt_time_ms = self.router.get_cluster_time_ms()
+        try:
+            return await self._send_batched("write", request)
+        except RaftGraphError as error:
+            if error.code not in ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED"):
+                raise
+            incomplete = IncompleteWriteError(error.code, error.message, error.detail)
+            incomplete.retry_request = decode_message(request)
+            raise incomplete from None
+
+    async def _send_reads(self, reads: Sequence[Any]) -> Any:
+        """Routes and retries each read by itself. Those for one node still share a message."""
+        if not 1 <= len(reads) <= _MAX_READ_COUNT:
+            message = f"reads must have 1 to {_MAX_READ_COUNT} values, but has {len(reads)}"
+            raise RaftGraphError("LIMIT_EXCEEDED" if reads else "INVALID_ARGUMENT", message)
+        return _MultiReadResponse(results=await asyncio.gather(*map(self._send_read, reads)))
+
+    async def _send_read(self, read: Any) -> dict[str, Any]:
+        try:
+            if not (kind := read.WhichOneof("request")):
+                names = ", ".join(read.DESCRIPTOR.fields_by_name)
+                raise RaftGraphError("INVALID_ARGUMENT", f"a read must have one of {names}")
+            return {kind: await self._send_batched(kind, getattr(read, kind))}
+        except RaftGraphError as error:
+            return {"error": {"code": error.code, "message": error.message}}
+
+    async def _send_batched(self, kind: str, request: Any) -> Any:
+        byte_count = request.ByteSize()
+        if byte_count > _MAX_REQUEST_BYTES:
+            # The node would close the stream, and so fail the other requests on it.
+            message = f"the request has {byte_count} bytes and the limit is {_MAX_REQUEST_BYTES}"
+            raise RaftGraphError("LIMIT_EXCEEDED", f"{message}; split it")
+        start_time = time.monotonic()
+        deadline = start_time + (request.timeout_ms / 1000 or self.timeout_s)
+        retry_deadline = min(deadline, start_time + _MAX_RETRY_PERIOD_S)
+        shard = self.router.get_shard(request)
+        retries = None
+        avoided_node = 0
+        while True:
+            node, stream = self._select_stream(shard, avoided_node)
+            if stream is None:
+                outcome = RaftGraphError("UNAVAILABLE", "no node of the cluster is reachable")
+            else:
+                known_leaders = (0, node, self.router.get_leader(shard))
+                attempt = Attempt(kind, request, byte_count, deadline, shard, known_leaders)
+                stream.submit_attempt(attempt)
+                outcome = await attempt.outcome
+            if not isinstance(outcome, RaftGraphError):
+                return outcome
+            if outcome.code in ("UNAVAILABLE", "NO_QUORUM", "OUTCOME_UNKNOWN"):
+                self.router.request_refresh()
+            # Another node would only forward the request to the same overloaded leader.
+            avoided_node = 0 if outcome.code == "OVERLOADED" else node
+            retries = retries or RetryState()
+            delay_s = retries.record_failure(outcome, self._delayed_count)
+            if delay_s is None or not await self._wait_for_retry(delay_s, retry_deadline):
+                raise retries.get_final_error()
+
+    async def _wait_for_retry(self, delay_s: float, deadline: float) -> bool:
+        """Returns whether another attempt may start."""
+        if self._is_closed or time.monotonic() + delay_s >= deadline:
+            return False
+        self._delayed_count += 1
+        try:
+            await asyncio.sleep(delay_s)
+        finally:
+            self._delayed_count -= 1
+        return not self._is_closed and time.monotonic() < deadline
+
+    def _select_stream(self, shard: int, avoided_node: int) -> tuple[int, BatchStream | None]:
+        """Prefers the leader, then the other replicas, then any node, which forwards the request.
+
+        Slow nodes and `avoided_node` come last.
+        """
+        router = self.router
+        nodes = [router.get_leader(shard), *router.get_replicas(shard), *router.addresses_by_node]
+        if avoided_node or router.slow_nodes:
+            nodes.sort(key=lambda node: (node == avoided_node, node in router.slow_nodes))
+        for node in nodes:
+            address = router.addresses_by_node.get(node)
+            if address and not (stream := self._get_stream(address)).has_failed:
+                return node, stream
+        return 0, None
+
+    def _get_stream(self, address: str) -> BatchStream:
+        """Returns a stream that is open or has failed. A failed one reconnects periodically."""
+        stream = self._streams.get(address)
+        if stream is None or (stream.is_closed and _may_reconnect(stream)):
+            stream = BatchStream(self.channels, address, self.router, stream)
+            self._streams[address] = stream
+            self._tasks.start_task(stream.run_call("GraphService/Batch"))
+        return stream
+
+
+def _may_reconnect(stream: BatchStream) -> bool:
+    return not stream.has_failed or time.monotonic() - stream.open_time >= _RECONNECT_INTERVAL_S
+
+
+def check_option_names(options: Any, option_type: type) -> None:
+    for name in options.keys() - option_type.__annotations__.keys():
+        valid_names = ", ".join(option_type.__annotations__)
+        raise TypeError(f"{name} is not an option; the options are {valid_names}")

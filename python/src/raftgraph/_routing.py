@@ -1,0 +1,139 @@
+"""The routing table and the cluster's clock."""
+
+import asyncio
+import random
+import re
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import xxhash
+
+from raftgraph import _schema
+from raftgraph._channels import Channels
+from raftgraph._errors import RaftGraphError
+from raftgraph._tasks import TaskSet
+
+GET_ROUTING = "ClusterService/GetRouting"
+RoutingRequest = _schema.get_message_class("RoutingRequest")
+
+_HEDGE_DELAY_S = 0.1
+_MIN_REFRESH_INTERVAL_S = 0.05
+# A table of this age is replaced even by a lower version, because versions restart with a cluster.
+_VERSION_VALIDITY_S = 2.0
+
+
+class Router:
+    def __init__(self, addresses: str | Sequence[str], channels: Channels, timeout_s: float):
+        if isinstance(addresses, str):
+            addresses = addresses.split(",")
+        if not addresses or not all(re.fullmatch(r"[^\s/]+:\d{1,5}", item) for item in addresses):
+            raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
+        self.table: Any = None
+        self.addresses_by_node: dict[int, str] = {}
+        self.slow_nodes: set[int] = set()
+        self.seed_addresses = list(addresses)
+        self._channels = channels
+        self._timeout_s = timeout_s
+        self._update_time = 0.0
+        self._clock_offset_ms = 0.0
+        # A failed refresh needs no handling: the failure of the next attempt starts another.
+        self._tasks = TaskSet(on_failure=lambda _: None)
+        self._refresh: asyncio.Task[Any] | None = None
+
+    async def ensure_table(self) -> None:
+        """Fetches the first table. Concurrent callers share one search."""
+        if self.table is None:
+            if self._refresh is None or self._refresh.done():
+                self._refresh = self._tasks.start_task(self.find_responsive_address())
+            search = self._refresh
+            await asyncio.wait([search])
+            if search.cancelled():
+                raise RaftGraphError("UNAVAILABLE", "the client is closed")
+            search.result()
+
+    def request_refresh(self, first_address: str | None = None) -> None:
+        if self._refresh is None or self._refresh.done():
+            self._refresh = self._tasks.start_task(self._refresh_table(first_address))
+
+    async def find_responsive_address(self, first_address: str | None = None) -> str:
+        """Asks one node after another for the table, without waiting long for a silent one."""
+        addresses = list({*self.seed_addresses, *self.addresses_by_node.values()})
+        addresses.sort(key=lambda address: (address == first_address, random.random()))
+        attempts: set[asyncio.Task[str]] = set()
+        errors = []
+        while addresses or attempts:
+            if addresses:
+                attempts.add(self._tasks.start_task(self._fetch_table(addresses.pop())))
+            finished, attempts = await asyncio.wait(
+                attempts, timeout=_HEDGE_DELAY_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            for attempt in finished:
+                if attempt.cancelled():
+                    raise RaftGraphError("UNAVAILABLE", "the client is closed")
+                try:
+                    return attempt.result()
+                except RaftGraphError as error:
+                    errors.append(error)
+        # A refusal, such as UNAUTHENTICATED, explains more than an unreachable node does.
+        raise min(errors, key=lambda error: error.code == "UNAVAILABLE")
+
+    def get_shard_count(self) -> int:
+        return len(self.table.leaders)
+
+    def get_shard(self, request: Any) -> int:
+        """Returns the shard of the first vertex in `request`, or a random one if it has none."""
+        vertex = _find_first_vertex(request)
+        if vertex is None:
+            return random.randrange(self.get_shard_count())
+        vertex_hash = xxhash.xxh3_64_intdigest(vertex.SerializeToString())
+        return (vertex_hash >> 32) * self.get_shard_count() >> 32
+
+    def get_leader(self, shard: int) -> int:
+        """Returns 0 if no leader is known."""
+        return int(self.table.leaders[shard])
+
+    def get_replicas(self, shard: int) -> list[int]:
+        return list(self.table.cluster_map.shards[shard].nodes)
+
+    def get_cluster_time_ms(self) -> int:
+        return int(time.monotonic() * 1000 + self._clock_offset_ms) if self._clock_offset_ms else 0
+
+    def observe_time(self, cluster_time_ms: int) -> None:
+        if cluster_time_ms:
+            self._clock_offset_ms = cluster_time_ms - time.monotonic() * 1000
+
+    async def close(self) -> None:
+        await self._tasks.cancel_tasks()
+
+    async def _refresh_table(self, first_address: str | None) -> None:
+        await self.find_responsive_address(first_address)
+        await asyncio.sleep(_MIN_REFRESH_INTERVAL_S)
+
+    async def _fetch_table(self, address: str) -> str:
+        table = await self._channels.call_unary(
+            address, GET_ROUTING, RoutingRequest(), self._timeout_s
+        )
+        if (
+            self.table is None
+            or table.routing_version >= self.table.routing_version
+            or time.monotonic() - self._update_time > _VERSION_VALIDITY_S
+        ):
+            self.table = table
+            self._update_time = time.monotonic()
+            self.addresses_by_node = {
+                node.id: node.grpc_address for node in table.cluster_map.nodes
+            }
+            self.observe_time(table.cluster_time_ms)
+        return address
+
+
+def _find_first_vertex(message: Any) -> Any:
+    for field, value in message.ListFields():
+        if field.message_type and not _schema.is_map(field):
+            element = value[0] if _schema.is_repeated(field) else value
+            if field.message_type.name == "VertexId":
+                return element
+            if (vertex := _find_first_vertex(element)) is not None:
+                return vertex
+    return None

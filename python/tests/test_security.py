@@ -1,0 +1,38 @@
+import hashlib
+
+import pytest
+from local_cluster import TIMEOUT_MS, list_keys, run_cluster, run_command, write_vertices
+
+from raftgraph import Client, RaftGraphError
+
+
+def test_tls_and_tokens_apply_to_requests_and_consumers(tmp_path):
+    secrets = tmp_path / "secrets"
+    run_command("admin", "certificates", f"--dir={secrets}", "--host=127.0.0.1")
+    root_token = (secrets / "root.token").read_text().strip()
+    options = {"trusted_certificates": secrets / "ca.pem", "timeout_ms": TIMEOUT_MS}
+    with run_cluster(
+        tmp_path / "cluster",
+        "--nodes=1",
+        f"--ca-certificate={secrets}/ca.pem",
+        f"--token-file={secrets}/root.token",
+        f"--set=security.ca_certificate={secrets}/ca.pem",
+        f"--set=security.certificate={secrets}/127.0.0.1.pem",
+        f"--set=security.private_key={secrets}/127.0.0.1.key",
+        f"--set=security.root_token_hash={hashlib.sha256(root_token.encode()).hexdigest()}",
+    ) as cluster:
+        address = cluster.get_addresses()
+        with Client(address, token=root_token, **options) as client:
+            keys = write_vertices(client, "secure", range(8))
+            assert list_keys(client.start_consumer(start="EARLIEST", follow=False)) == keys
+            read_token = client.create_credential(name="reader", roles=["ROLE_READ"])["token"]
+
+        with Client(address, token=read_token, **options) as client:
+            with pytest.raises(RaftGraphError, match="PERMISSION_DENIED"):
+                write_vertices(client, "secure", [0])
+            with pytest.raises(RaftGraphError, match="PERMISSION_DENIED"):
+                client.start_consumer(start="LATEST")
+            assert client.get(vertex=("secure", keys[0]))["found"]
+
+        with pytest.raises(RaftGraphError, match="UNAUTHENTICATED"), Client(address, **options):
+            pass
