@@ -172,9 +172,14 @@ class Subscription:
         self._sequence = batch.last_sequence
 
     def _finish_batch(self, batch_type: int, token: str, sequence: int, byte_count: int) -> None:
-        self._is_in_snapshot |= batch_type in (StreamBatch.SNAPSHOT_BEGIN, StreamBatch.SNAPSHOT_ROWS)
+        self._is_in_snapshot |= batch_type in (
+            StreamBatch.SNAPSHOT_BEGIN,
+            StreamBatch.SNAPSHOT_ROWS,
+        )
         self._is_in_snapshot &= batch_type != StreamBatch.SNAPSHOT_END
-        is_idle = batch_type in (StreamBatch.HEARTBEAT, StreamBatch.END) and not self._is_in_snapshot
+        is_idle = (
+            batch_type in (StreamBatch.HEARTBEAT, StreamBatch.END) and not self._is_in_snapshot
+        )
         if not is_idle or sequence != self._handled_sequence:
             self.advance_count += 1
         self._handled_sequence = sequence

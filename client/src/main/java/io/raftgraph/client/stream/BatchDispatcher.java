@@ -9,6 +9,8 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class BatchDispatcher {
 
   private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
 
+  private final List<Integer> preferredNodes = new ArrayList<>();
   private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
 
   BatchDispatcher(int shard, boolean filtered, ChangeHandler handler, @Nullable String token) {
@@ -57,6 +60,11 @@ final class BatchDispatcher {
     return lastError;
   }
 
+  /** Returns the {@code preferred_nodes} of the last batch. */
+  List<Integer> getPreferredNodes() {
+    return preferredNodes;
+  }
+
   /** Returns the first varint field with {@code fieldNumber} of the {@code message}, or 0. */
   static long findVarintField(WireReader message, int fieldNumber) {
     while (message.hasRemaining()) {
@@ -72,6 +80,7 @@ final class BatchDispatcher {
   /** Handles one encoded {@link StreamBatch}. */
   void dispatchBatch(byte[] array, int offset, int length) throws Exception {
     lastType = StreamBatch.Type.CHANGES;
+    preferredNodes.clear();
     String token = "";
     long lastSequence = 0;
     WireReader reader = new WireReader(array, offset, length);
@@ -88,11 +97,19 @@ final class BatchDispatcher {
         case StreamBatch.TOKEN_FIELD_NUMBER -> token = reader.readString();
         case StreamBatch.LAST_SEQUENCE_FIELD_NUMBER -> lastSequence = reader.readVarint();
         case StreamBatch.ERROR_FIELD_NUMBER -> lastError = reader.readMessage(ErrorDetail.parser());
+        case StreamBatch.PREFERRED_NODES_FIELD_NUMBER ->
+            readPreferredNodes(new WireReader(reader.readBytes()));
         default -> reader.skipField(tag);
       }
     }
     if (lastType != StreamBatch.Type.ERROR) {
       finishBatch(token, lastSequence);
+    }
+  }
+
+  private void readPreferredNodes(WireReader packedField) {
+    while (packedField.hasRemaining()) {
+      preferredNodes.add(packedField.readVarint32());
     }
   }
 

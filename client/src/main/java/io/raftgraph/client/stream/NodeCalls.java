@@ -34,9 +34,12 @@ final class NodeCalls {
     nodeIds.sort(Comparator.comparing(nodeId -> ranksByNode.getOrDefault(nodeId, Long.MAX_VALUE)));
     int previousRank = nodeIds.indexOf(previousNode);
     Collections.rotate(nodeIds, -(previousRank < 0 ? firstRank : previousRank + 1));
-    long nowNs = System.nanoTime();
-    nodeIds.sort(Comparator.comparing(nodeId -> getSilenceHistory(nodeId).isAvoided(nowNs)));
+    nodeIds.sort(Comparator.comparing(this::isAvoided));
     return nodeIds;
+  }
+
+  boolean isAvoided(int nodeId) {
+    return getSilenceHistory(nodeId).isAvoided(System.nanoTime());
   }
 
   /** Returns the open call to {@code nodeId}, and starts one if there is none. */

@@ -29,6 +29,7 @@ final class ShardSubscription {
   private final int shard;
   private final long epoch;
   private final BatchDispatcher dispatcher;
+  private final MoveLimiter moveLimiter = new MoveLimiter();
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
 
@@ -166,6 +167,9 @@ final class ShardSubscription {
     }
     failureCount = 0;
     started.complete(null);
+    if (!dispatcher.getPreferredNodes().isEmpty() && tryMoveToPreferredNode()) {
+      return;
+    }
     returnCredit(byteCount);
     if (dispatcher.getLastType() == StreamBatch.Type.END) {
       stop();
@@ -175,6 +179,18 @@ final class ShardSubscription {
     } else if (deferredError != null) {
       handleError(deferredError);
     }
+  }
+
+  private boolean tryMoveToPreferredNode() {
+    List<Integer> targets = listReplicas();
+    targets.retainAll(dispatcher.getPreferredNodes());
+    targets.removeIf(context.calls()::isAvoided);
+    if (targets.isEmpty() || !moveLimiter.tryMove(System.nanoTime())) {
+      return false;
+    }
+    leaveCall();
+    connectTo(targets.get(0));
+    return true;
   }
 
   private void returnCredit(int byteCount) {

@@ -44,6 +44,8 @@ final class FetchService implements ReplicaListener {
     replicas.addListener(service);
     replicas.registerCallHandler(StreamCalls.FETCH, service::handleFetch);
     loop.scheduleRepeating(TICK_INTERVAL_NS, service::runTick);
+    loop.scheduleRepeating(
+        TICK_INTERVAL_NS, new ReplicaAdvisor(loop, replicas, sharedState)::checkReplicas);
   }
 
   HistoryScheduler getHistory() {

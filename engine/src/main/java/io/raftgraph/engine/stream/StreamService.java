@@ -31,14 +31,15 @@ public final class StreamService {
   private final ResponseBuffer responseBuffer;
   private final Map<Integer, TailReader> tailReadersByShard = new TreeMap<>();
   private final Set<SubscriptionSet> openSets = new LinkedHashSet<>();
+  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private final int batchBytes;
   private final int maxSubscriptionCount;
   private final Counter sentBatches;
   private final Counter sentBytes;
+  private final Counter sentRedirects;
   private final WireWriter itemBuffer = new WireWriter();
   private final WireWriter batchBuffer = new WireWriter();
   private final Slice batchView = new Slice();
-  private int subscriptionCount;
 
   private StreamService(EngineLoop loop, SharedStreamState sharedState) {
     this.loop = loop;
@@ -51,6 +52,7 @@ public final class StreamService {
     this.maxSubscriptionCount = loop.getSettings().get(StreamSettings.MAX_SUBSCRIPTIONS);
     this.sentBatches = loop.getMeterRegistry().counter("raftgraph.stream.batches");
     this.sentBytes = loop.getMeterRegistry().counter("raftgraph.stream.bytes");
+    this.sentRedirects = loop.getMeterRegistry().counter("raftgraph.stream.redirects");
     // Registered now, so that monitoring sees the first error as an increase.
     List.of(ErrorCode.TOKEN_EXPIRED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE)
         .forEach(this::getErrorCounter);
@@ -65,6 +67,7 @@ public final class StreamService {
     SharedStreamState sharedState = nodeServices.get(SharedStreamState.class);
     StreamService service = new StreamService(loop, sharedState);
     loop.getServices().add(StreamService.class, service);
+    sharedState.services().add(service);
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
     Replicas replicas = loop.getServices().get(Replicas.class);
     FetchService.install(loop, replicas, sharedState);
@@ -118,9 +121,18 @@ public final class StreamService {
     openSets.remove(set);
   }
 
+  void sendPreferredNodes(Map<Integer, List<Integer>> nodesByShard) {
+    for (Subscription subscription : List.copyOf(subscriptions)) {
+      List<Integer> nodes = nodesByShard.get(subscription.getShard());
+      if (nodes != null && subscription.trySendPreferredNodes(nodes)) {
+        sentRedirects.increment();
+      }
+    }
+  }
+
   private void runTick() {
     tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats);
-    if (subscriptionCount > 0) {
+    if (!subscriptions.isEmpty()) {
       loop.markActive();
       // After the heartbeats, which make a keepalive unnecessary.
       loop.runAtCycleEnd(() -> List.copyOf(openSets).forEach(SubscriptionSet::sendKeepaliveIfDue));
@@ -129,7 +141,7 @@ public final class StreamService {
 
   void startSubscription(Subscription subscription) {
     loop.refreshClock();
-    subscriptionCount++;
+    subscriptions.add(subscription);
     try {
       if (sharedState.subscriptionCount().incrementAndGet() > maxSubscriptionCount) {
         throw new RaftGraphException(
@@ -163,7 +175,7 @@ public final class StreamService {
   }
 
   long getLingerIntervalNs() {
-    return lingerPolicy.getIntervalNs(subscriptionCount);
+    return lingerPolicy.getIntervalNs(subscriptions.size());
   }
 
   /** Returns the empty buffer for the items of a batch that is sent before the caller returns. */
@@ -172,7 +184,7 @@ public final class StreamService {
   }
 
   void onSubscriptionClosed(Subscription subscription) {
-    subscriptionCount--;
+    subscriptions.remove(subscription);
     sharedState.subscriptionCount().decrementAndGet();
     catchUpQueue.removeTask(subscription);
   }

@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ public final class Subscription {
 
   /** For this long after it was caught up, a subscription counts as live traffic. */
   private static final long LIVE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+  private static final long REDIRECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final Slice NO_ITEMS = new Slice();
 
@@ -51,6 +54,7 @@ public final class Subscription {
   private long nextIndex;
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
+  private long nextRedirectNs;
   private boolean hasSentStart;
   private boolean isAwaitingTransport;
   private boolean isClosed;
@@ -97,6 +101,24 @@ public final class Subscription {
   /** Fetches a batch as soon as the call's linger interval allows. */
   void wake() {
     lingerTimer.addSubscription(this);
+  }
+
+  int getShard() {
+    return request.getShard();
+  }
+
+  /** Returns whether a heartbeat that names {@code nodeIds} was sent. The stream continues. */
+  boolean trySendPreferredNodes(List<Integer> nodeIds) {
+    if (!hasSentStart || loop.getNowNs() < nextRedirectNs || !subscriber.isReady()) {
+      return false;
+    }
+    nextRedirectNs = loop.getNowNs() + REDIRECT_INTERVAL_NS;
+    byte[] fields = StreamBatch.newBuilder().addAllPreferredNodes(nodeIds).build().toByteArray();
+    // The next regular heartbeat stays due, because its fetch ends a stream that no replica serves.
+    subscriber.onBatch(
+        service.encodeBatch(
+            StreamBatch.Type.HEARTBEAT, Slice.of(fields), requireNonNull(position)));
+    return true;
   }
 
   boolean isHeartbeatDue() {

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stream failures that were reported against similar systems, on one shard of three nodes. */
 class StreamFailureTest {
@@ -105,6 +107,34 @@ class StreamFailureTest {
 
     assertThat(scheduler.runUntil(() -> subscriber.isClosed, 6 * SECOND_NS)).isTrue();
     assertThat(subscriber.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isolatedNodeNamesOthersWithinHalfASecond(boolean isLeader) {
+    Machine isolated = isLeader ? leader : follower;
+    RecordingSubscriber subscriber = subscribe(isolated, From.LATEST);
+    RecordingSubscriber other = subscribe(cluster.getOtherMachines(leader).getLast(), From.LATEST);
+    writeFor(3 * SECOND_NS);
+    assertThat(getPreferredNodes(subscriber)).isEmpty();
+
+    cluster.network.isolateMachine(isolated);
+    scheduler.runFor(SECOND_NS / 2);
+
+    assertThat(getPreferredNodes(subscriber)).isNotEmpty().doesNotContain(isolated.nodeId);
+    assertThat(getPreferredNodes(other)).doesNotContain(isolated.nodeId);
+  }
+
+  @Test
+  void healthyNodesNameNoOthersWhetherIdleOrBusy() {
+    List<RecordingSubscriber> subscribers =
+        cluster.getMachines().stream().map(machine -> subscribe(machine, From.LATEST)).toList();
+    for (long pauseNs = SECOND_NS / 20; pauseNs < 30 * SECOND_NS; pauseNs = pauseNs * 3 / 2) {
+      scheduler.runFor(pauseNs);
+      putVertex("k" + pauseNs);
+    }
+    scheduler.runFor(3 * SECOND_NS);
+    assertThat(subscribers).flatMap(StreamFailureTest::getPreferredNodes).isEmpty();
   }
 
   @Test
@@ -378,6 +408,20 @@ class StreamFailureTest {
       assertThat(callNode(leader, createWrite("history", "x".repeat(1000 + count))))
           .isInstanceOf(WriteResponse.class);
     }
+  }
+
+  private void writeFor(long durationNs) {
+    for (long endNs = scheduler.getNowNs() + durationNs; scheduler.getNowNs() < endNs; ) {
+      ClientConnection.sendRequest(
+          cluster, leader.process, createWrite("k" + scheduler.getNowNs(), ""), _ -> {});
+      scheduler.runFor(5 * Scheduler.MILLISECOND_NS);
+    }
+  }
+
+  private static List<Integer> getPreferredNodes(RecordingSubscriber subscriber) {
+    return subscriber.batches.stream()
+        .flatMap(batch -> batch.getPreferredNodesList().stream())
+        .toList();
   }
 
   private void putVertex(String key) {
