@@ -8,6 +8,7 @@ import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.PaymentRun;
 import io.raftgraph.bench.payments.PaymentsReport.Period;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,12 +49,18 @@ public final class ReconnectBenchmark {
   private @Nullable Long catchUpMs;
 
   /** The cluster of {@code session} must be idle, with the retention of {@link #getRetention}. */
-  public ReconnectBenchmark(BenchmarkSession session, Schedule schedule, int consumerCount) {
+  public ReconnectBenchmark(
+      BenchmarkSession session,
+      Schedule schedule,
+      int consumerCount,
+      List<Change.Operation> operations) {
     this.session = session;
     this.schedule = schedule;
-    long[] startSequences = getLastSequences();
+    int shardCount = getLastSequences().length;
     consumers =
-        Stream.generate(() -> new TrackedConsumer(startSequences)).limit(consumerCount).toList();
+        Stream.generate(() -> new TrackedConsumer(shardCount, operations))
+            .limit(consumerCount)
+            .toList();
     expiredConsumers = consumers.subList(0, consumerCount / 10);
     validConsumers = consumers.subList(expiredConsumers.size(), consumerCount);
     behindConsumers = validConsumers.subList(0, consumerCount / 5);

@@ -8,10 +8,12 @@ import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.Change;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +24,14 @@ final class TrackedConsumer implements ChangeHandler {
   private final Map<Integer, String> tokens = new HashMap<>();
   private final long[] lastMessageTimesNs;
   private final long[] hashes;
-  private final long[] sequences;
+  private final List<Change.Operation> operations;
   private @Nullable ChangeConsumer consumer;
   private long maxSilenceNs;
 
-  TrackedConsumer(long[] startSequences) {
-    sequences = startSequences.clone();
-    hashes = new long[sequences.length];
-    lastMessageTimesNs = new long[sequences.length];
+  TrackedConsumer(int shardCount, List<Change.Operation> operations) {
+    this.operations = operations;
+    hashes = new long[shardCount];
+    lastMessageTimesNs = new long[shardCount];
   }
 
   /** Starts from the saved tokens, or at first from the latest change. */
@@ -38,6 +40,7 @@ final class TrackedConsumer implements ChangeHandler {
         ChangeConsumer.newBuilder(client)
             .setStart(StartPosition.latest())
             .setTokens(tokens)
+            .setOperations(operations.toArray(Change.Operation[]::new))
             .setHandlerExecutor(Runnable::run)
             .start(this);
     return consumer;
@@ -50,7 +53,6 @@ final class TrackedConsumer implements ChangeHandler {
   @Override
   public synchronized void onChange(ChangeEvent event) {
     hashes[event.getShard()] = StreamHashes.appendChange(hashes[event.getShard()], event);
-    sequences[event.getShard()] = event.getSequence();
   }
 
   @Override
@@ -73,8 +75,10 @@ final class TrackedConsumer implements ChangeHandler {
   }
 
   synchronized boolean hasReached(long[] targetSequences) {
-    return IntStream.range(0, sequences.length)
-        .allMatch(shard -> sequences[shard] >= targetSequences[shard]);
+    return tokens.size() == targetSequences.length
+        && tokens.values().stream()
+            .map(ResumeToken::decode)
+            .allMatch(token -> token.sequence() >= targetSequences[token.shard()]);
   }
 
   /** Returns a hash of each shard's changes in the order of their delivery. */

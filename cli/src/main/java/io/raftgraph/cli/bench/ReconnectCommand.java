@@ -7,8 +7,10 @@ import io.raftgraph.bench.payments.SessionOptions;
 import io.raftgraph.bench.reconnect.ReconnectBenchmark;
 import io.raftgraph.bench.reconnect.ReconnectReport;
 import io.raftgraph.engine.retention.RetentionSettings;
+import io.raftgraph.protocol.v1.Change;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ final class ReconnectCommand implements Callable<Integer> {
       names = "--rate",
       paramLabel = "N",
       description =
-          "Payments per second. Each consumer receives all of them. Default: 2000; smoke 400.")
+          "Payments per second. Each consumer follows all of them. Default: 2000; smoke 400.")
   @Nullable Integer rate;
 
   @Option(
@@ -42,6 +44,14 @@ final class ReconnectCommand implements Callable<Integer> {
       paramLabel = "D",
       description = "The time before that, in which the rate rises from 0.")
   @Nullable Duration warmUp;
+
+  @Option(
+      names = "--operations",
+      paramLabel = "OPERATION",
+      split = ",",
+      description =
+          "The consumers receive only these operations, such as PUT_VERTEX. Default: all.")
+  Change.Operation[] operations = {};
 
   @Mixin ProfileOptions profile = new ProfileOptions();
   @Mixin ReportOptions output = new ReportOptions();
@@ -69,7 +79,8 @@ final class ReconnectCommand implements Callable<Integer> {
     try (BenchmarkSession session = new BenchmarkSession(liveOptions, output::printProgress)) {
       session.loadDataSet();
       ReconnectReport report =
-          new ReconnectBenchmark(session, schedule, profile.consumerCount).run();
+          new ReconnectBenchmark(session, schedule, profile.consumerCount, List.of(operations))
+              .run();
       output.printReport(report);
       return report.violationCount() == 0 ? 0 : 1;
     }
