@@ -16,6 +16,9 @@ final class CatchUpQueue {
   /** The least that a task counts against the rate, for its messages and tokens. */
   static final int MIN_TASK_BYTES = 8 << 10;
 
+  /** What a start counts against the rate: its calls and a small first batch. */
+  private static final int START_BYTES = 2 * MIN_TASK_BYTES;
+
   private static final long BURST_NS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long MIN_BACKLOG_AGE_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_BACKLOG_AGE_NS = TimeUnit.SECONDS.toNanos(16);
@@ -25,6 +28,9 @@ final class CatchUpQueue {
   private final EngineLoop loop;
   private final double maxBytesPerNs;
   private final SequencedMap<Subscription, PendingTask> tasks = new LinkedHashMap<>();
+
+  /** These precede {@code tasks}, whose round can take a second in a reconnect storm. */
+  private final SequencedMap<Subscription, PendingTask> starts = new LinkedHashMap<>();
 
   /** Grows while tasks are waiting, and shrinks otherwise. The rate is proportional to it. */
   private long backlogAgeNs = MIN_BACKLOG_AGE_NS;
@@ -50,12 +56,22 @@ final class CatchUpQueue {
     scheduleTasks();
   }
 
+  void addStart(Subscription subscription, Runnable task) {
+    starts.put(subscription, new PendingTask(START_BYTES, task));
+    scheduleTasks();
+  }
+
   void removeTask(Subscription subscription) {
+    starts.remove(subscription);
     tasks.remove(subscription);
   }
 
+  private boolean hasTasks() {
+    return !starts.isEmpty() || !tasks.isEmpty();
+  }
+
   private void scheduleTasks() {
-    if (!isScheduled && !tasks.isEmpty()) {
+    if (!isScheduled && hasTasks()) {
       updateBacklogAge();
       isScheduled = true;
       loop.schedule(budgetTimeNs + BURST_NS / 2 - loop.getNowNs(), this::runTasks);
@@ -66,8 +82,8 @@ final class CatchUpQueue {
     updateBacklogAge();
     double bytesPerNs = maxBytesPerNs * backlogAgeNs / MAX_BACKLOG_AGE_NS;
     budgetTimeNs = Math.max(budgetTimeNs, loop.getNowNs() - BURST_NS);
-    while (!tasks.isEmpty() && budgetTimeNs < loop.getNowNs()) {
-      PendingTask pending = tasks.pollFirstEntry().getValue();
+    while (hasTasks() && budgetTimeNs < loop.getNowNs()) {
+      PendingTask pending = (starts.isEmpty() ? tasks : starts).pollFirstEntry().getValue();
       budgetTimeNs += (long) Math.ceil(pending.byteCount() / bytesPerNs);
       pending.task().run();
     }

@@ -35,7 +35,7 @@ public final class StreamSettings {
       Setting.ofSize(
           "stream.catch_up.rate",
           "256MiB",
-          "The most bytes per second that one event loop sends to subscriptions that are starting or behind. It starts at an eighth of this.");
+          "The most bytes per second that one event loop sends to subscriptions that are starting or behind, beyond the rate of new changes. It starts at an eighth of this.");
 
   static final Setting<Integer> MAX_SUBSCRIPTIONS =
       Setting.ofCount(

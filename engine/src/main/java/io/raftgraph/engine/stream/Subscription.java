@@ -23,11 +23,6 @@ public final class Subscription {
   /** With the replica's timer granularity, below the time after which a silent call is retried. */
   static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
-  /**
-   * What a start counts against {@code stream.catch_up.rate}: its calls and a small first batch.
-   */
-  private static final int START_COST_BYTES = 2 * CatchUpQueue.MIN_TASK_BYTES;
-
   /** For this long after it was caught up, a subscription counts as live traffic. */
   private static final long LIVE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(1000);
 
@@ -43,7 +38,7 @@ public final class Subscription {
   private final LingerTimer lingerTimer;
 
   /** Linking a lambda at the first failover would discard the compiled delivery path. */
-  private final Runnable fetchTask = this::fetchBatch;
+  private final Runnable pacedFetchTask = this::fetchPacedBatch;
 
   /** Null unless a replica has verified {@code position}, and that is outside a snapshot. */
   private @Nullable TailReader tailReader;
@@ -55,6 +50,17 @@ public final class Subscription {
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
   private long nextRedirectNs;
+
+  /** The end of the log when this subscription last entered the {@link CatchUpQueue}, or 0. */
+  private long queuedEndIndex;
+
+  /**
+   * The entries that may be read without pacing: as many as were appended during the waits in the
+   * queue. A live subscription would have cost those too, so the rate limits only the backlog.
+   */
+  private long unpacedEntryCount;
+
+  private boolean isFetchPaced;
   private boolean hasSentStart;
   private boolean isAwaitingTransport;
   private boolean isClosed;
@@ -95,7 +101,7 @@ public final class Subscription {
   void start() {
     checkRequest();
     ChangeFilter filter = ChangeFilter.fromRequest(request);
-    service.getCatchUpQueue().addTask(this, START_COST_BYTES, () -> resolveStart(filter));
+    service.getCatchUpQueue().addStart(this, () -> resolveStart(filter));
   }
 
   /** Fetches a batch as soon as the call's linger interval allows. */
@@ -139,6 +145,14 @@ public final class Subscription {
     } else {
       deliverReply(reply);
     }
+  }
+
+  private void fetchPacedBatch() {
+    if (tailReader != null && queuedEndIndex > 0) {
+      unpacedEntryCount += Math.max(0, tailReader.getEndIndex() - queuedEndIndex);
+    }
+    isFetchPaced = true;
+    fetchBatch();
   }
 
   private void resolveStart(ChangeFilter filter) {
@@ -255,6 +269,10 @@ public final class Subscription {
     ResumeToken previous = requireNonNull(position);
     ResumeToken current = reply.position();
     position = current;
+    if (!isFetchPaced && unpacedEntryCount > 0) {
+      unpacedEntryCount -= reply.nextIndex() - nextIndex;
+    }
+    isFetchPaced = false;
     nextIndex = reply.nextIndex();
     boolean isFirstReply = !hasSentStart;
     if (isFirstReply) {
@@ -306,11 +324,13 @@ public final class Subscription {
       close(null);
     } else if (isCaughtUp) {
       liveDeadlineNs = loop.getNowNs() + LIVE_PERIOD_NS;
+      unpacedEntryCount = 0;
       awaitChange(hasAdvanced);
-    } else if (loop.getNowNs() < liveDeadlineNs) {
+    } else if (loop.getNowNs() < liveDeadlineNs || unpacedEntryCount > 0) {
       loop.runNextCycle(this::fetchBatch);
     } else if (!isClosed) {
-      service.getCatchUpQueue().addTask(this, reply.items().length(), fetchTask);
+      queuedEndIndex = tailReader == null ? 0 : tailReader.getEndIndex();
+      service.getCatchUpQueue().addTask(this, reply.items().length(), pacedFetchTask);
     }
   }
 

@@ -87,6 +87,12 @@ final class TailReader {
     return true;
   }
 
+  /** Returns the index after the local replica's last applied entry, or 0 if it has no tail. */
+  long getEndIndex() {
+    SharedTail tail = sharedState.tailsByShard().get(shard);
+    return tail == null ? 0 : tail.getCache().getEndIndex();
+  }
+
   void wakeForHeartbeats() {
     waitingSubscriptions.stream().filter(Subscription::isHeartbeatDue).forEach(Subscription::wake);
     waitingSubscriptions.removeIf(Subscription::isHeartbeatDue);

@@ -140,10 +140,25 @@ class SubscriptionSetTest {
     scheduler.runFor(SECOND_NS / 8);
 
     assertThat(getSequences(1)).hasSize(150);
-    assertThat(getSequences(2)).hasSizeLessThan(75);
+    // The rate limits the backlog, and not the 50 new changes.
+    assertThat(getSequences(2)).hasSizeLessThan(75 + 50);
     // At the first rate of 256 KiB/s, the 1.5 MB would take almost 6 s in all.
     scheduler.runFor(2 * SECOND_NS);
     assertThat(getSequences(2)).isEqualTo(getSequences(1));
+  }
+
+  @Test
+  void backlogShrinksWhileNewChangesExceedTheCatchUpRate() {
+    writeVertices(0, 20, 10_000);
+    executeCommands(createOpen(1, 0));
+    int writtenCount = 20;
+    // About 1 MB/s, against a first rate of 256 KiB/s.
+    for (; writtenCount < 220; writtenCount++) {
+      writeVertices(0, 1, 10_000);
+      scheduler.runFor(7 * Scheduler.MILLISECOND_NS);
+    }
+    scheduler.runFor(SECOND_NS / 8);
+    assertThat(getSequences(1)).hasSize(writtenCount);
   }
 
   @Test
