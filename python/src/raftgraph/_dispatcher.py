@@ -153,12 +153,12 @@ class Dispatcher:
     def _select_stream(self, shard: int, avoided_node: int) -> tuple[int, BatchStream | None]:
         """Prefers the leader, then the other replicas, then any node, which forwards the request.
 
-        Slow nodes and `avoided_node` come last.
+        `avoided_node` comes last. Leadership leaves a slow node, and the requests follow it.
         """
         router = self.router
         nodes = [router.get_leader(shard), *router.get_replicas(shard), *router.addresses_by_node]
-        if avoided_node or router.slow_nodes:
-            nodes.sort(key=lambda node: (node == avoided_node, node in router.slow_nodes))
+        if avoided_node:
+            nodes.sort(key=lambda node: node == avoided_node)
         for node in nodes:
             address = router.addresses_by_node.get(node)
             if address and not (stream := self._get_stream(address)).has_failed:

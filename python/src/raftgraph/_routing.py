@@ -31,7 +31,6 @@ class Router:
             raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
         self.table: Any = None
         self.addresses_by_node: dict[int, str] = {}
-        self.slow_nodes: set[int] = set()
         self.seed_addresses = list(addresses)
         self._channels = channels
         self._timeout_s = timeout_s
