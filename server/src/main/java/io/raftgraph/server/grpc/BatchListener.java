@@ -48,13 +48,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final IntArrayList[] readOffsetsByLoop;
 
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Runnable flushTask = this::flushResponse;
+  private final PacedFlusher flusher = new PacedFlusher(this::flushResponse);
   private WireWriter response = new WireWriter();
 
   /** The part of the budget held by responses sent since the stream was last ready. */
   private long reservedBytes;
 
-  private long lastFlushCycle;
   private int unansweredCount;
   private boolean isMessageRequested;
   private boolean isHalfClosed;
@@ -228,9 +227,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     if (response.size() > 0 && length > BatchWorker.MAX_SHARED_BYTES) {
       sendResponse();
     }
-    if (response.size() == 0) {
-      thread.runAfterCycle(flushTask);
-    }
+    flusher.requestFlush();
     response.writeRaw(results, 0, length);
     unansweredCount -= resultCount;
     if (response.size() >= BatchWorker.FLUSH_BYTES) {
@@ -240,12 +237,6 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   private void flushResponse() {
     if (response.size() > 0) {
-      // A message costs about 30 µs, so a busy node sends one only in every other cycle.
-      if (thread.isBusy() && thread.getCycleCount() - lastFlushCycle < 2) {
-        thread.runAfterNextCycle(flushTask);
-        return;
-      }
-      lastFlushCycle = thread.getCycleCount();
       sendResponse();
     }
     if (isHalfClosed && unansweredCount == 0) {

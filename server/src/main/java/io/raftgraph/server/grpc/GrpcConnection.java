@@ -11,6 +11,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.connection.TrackedConnection;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the calls of one gRPC connection share. Confined to the connection's loop. */
@@ -18,6 +19,8 @@ final class GrpcConnection {
   private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
 
   private final SendBudget sendBudget;
+  private final ArrayDeque<Runnable> queuedSends = new ArrayDeque<>();
+  private final PacedFlusher flusher = new PacedFlusher(this::runQueuedSends);
   private @Nullable TrackedConnection unauthenticatedConnection;
 
   private GrpcConnection(SendBudget sendBudget, @Nullable TrackedConnection connection) {
@@ -57,10 +60,25 @@ final class GrpcConnection {
     return sendBudget;
   }
 
+  /**
+   * Runs {@code send} together with the connection's other responses, which then share a socket
+   * write.
+   */
+  void queueSend(Runnable send) {
+    queuedSends.add(send);
+    flusher.requestFlush();
+  }
+
   void markAuthenticated() {
     if (unauthenticatedConnection != null) {
       unauthenticatedConnection.markAuthenticated();
       unauthenticatedConnection = null;
+    }
+  }
+
+  private void runQueuedSends() {
+    while (!queuedSends.isEmpty()) {
+      queuedSends.remove().run();
     }
   }
 }

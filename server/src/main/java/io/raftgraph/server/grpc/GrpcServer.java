@@ -81,10 +81,7 @@ public final class GrpcServer {
             method.grpcMethod().getFullMethodName(),
             (call, _) ->
                 new UnaryListener(
-                    api.getCurrentDispatcher(),
-                    method,
-                    call,
-                    GrpcConnection.of(call).getSendBudget()));
+                    api.getCurrentDispatcher(), method, call, GrpcConnection.of(call)));
       }
     }
     NettyServerBuilder builder = createBuilder(api);

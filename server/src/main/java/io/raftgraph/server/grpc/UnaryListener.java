@@ -11,12 +11,14 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import java.util.Arrays;
 
 /** Passes the request of a unary call to the loop of its connection, and sends the answer. */
 final class UnaryListener extends ServerCall.Listener<byte[]> {
   private final RequestDispatcher dispatcher;
   private final ApiMethod method;
   private final ServerCall<byte[], Slice> call;
+  private final GrpcConnection connection;
   private final SendBudget budget;
   private int reservedBytes;
   private boolean hasRequest;
@@ -25,11 +27,12 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
       RequestDispatcher dispatcher,
       ApiMethod method,
       ServerCall<byte[], Slice> call,
-      SendBudget budget) {
+      GrpcConnection connection) {
     this.dispatcher = dispatcher;
     this.method = method;
     this.call = call;
-    this.budget = budget;
+    this.connection = connection;
+    this.budget = connection.getSendBudget();
     call.request(1);
   }
 
@@ -52,9 +55,8 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           protected void sendResponse(byte[] encodedResponse, int offset, int length) {
             if (!isCancelled()) {
               reservedBytes = budget.reserve(length);
-              call.sendHeaders(new Metadata());
-              call.sendMessage(new Slice().wrap(encodedResponse, offset, length));
-              call.close(Status.OK, new Metadata());
+              byte[] response = Arrays.copyOfRange(encodedResponse, offset, offset + length);
+              connection.queueSend(() -> completeCall(response));
             }
           }
 
@@ -82,6 +84,14 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
     if (!hasRequest) {
       GuardedCall.closeWithError(
           call, Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "the call has no request message"));
+    }
+  }
+
+  private void completeCall(byte[] response) {
+    if (!call.isCancelled()) {
+      call.sendHeaders(new Metadata());
+      call.sendMessage(Slice.of(response));
+      call.close(Status.OK, new Metadata());
     }
   }
 }

@@ -77,6 +77,25 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void concurrentPaymentsSucceedThroughEveryInterface() throws IOException {
+    JsonNode results =
+        new ObjectMapper()
+            .readTree(
+                runCommand(
+                    "bench operations --concurrency 2 --duration 1ms --check separate,multi_read,response_fields"
+                        + TINY_OPTIONS,
+                    0))
+            .get("results");
+
+    assertThat(results)
+        .hasSize(9)
+        .allMatch(
+            result ->
+                result.get("failure_count").asInt() == 0
+                    && result.get("response_bytes").asInt() > 0);
+  }
+
+  @Test
   void everyTimedOperationSucceeds() throws IOException {
     JsonNode report =
         new ObjectMapper()

@@ -94,7 +94,10 @@ final class SaturationBenchmark implements AutoCloseable {
     counters.addSample(session.getAdminClient().getStatus());
     Stream.of(paymentCount, failureCount, responseBytes).forEach(LongAdder::reset);
     long startNs = System.nanoTime();
-    Thread.sleep(duration);
+    // More than concurrency payments include one that ran entirely inside the interval.
+    do {
+      Thread.sleep(duration);
+    } while (paymentCount.sum() + failureCount.sum() <= concurrency);
     counters.addSample(session.getAdminClient().getStatus());
     long elapsedNs = System.nanoTime() - startNs;
     long count = paymentCount.sum();
