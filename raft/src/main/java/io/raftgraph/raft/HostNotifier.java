@@ -52,20 +52,11 @@ final class HostNotifier {
   }
 
   private boolean applyNextEntry() {
-    Entry entry =
-        roles.isRepairing() || isApplyPostponed() ? null : state.log.pollApplicableEntry();
+    Entry entry = roles.isRepairing() ? null : state.log.pollApplicableEntry();
     if (entry != null) {
       state.host.applyEntry(entry);
     }
     return entry != null;
-  }
-
-  private boolean isApplyPostponed() {
-    return state.log.hasApplicableEntry()
-        && roles.leader() == null
-        && roles.getLeaderId() != Configuration.NO_NODE
-        && state.isCurrent()
-        && state.host.postponeApply();
   }
 
   private boolean reportStateChange() {

@@ -76,11 +76,8 @@ public interface RaftHost {
   /** Applies the next entry, of any type. It is committed, and durable on this replica. */
   void applyEntry(Entry entry);
 
-  /**
-   * Asked of a current follower before each {@link #applyEntry}. If it returns true, the entry
-   * waits for a later event.
-   */
-  boolean postponeApply();
+  /** Reports that {@link RaftNode#installCommittedPrefix} has changed the log. */
+  default void onLogReplaced() {}
 
   /**
    * Reports a change of term, leader, {@link RaftNode#role}, {@link RaftNode#isLeaderReady} or

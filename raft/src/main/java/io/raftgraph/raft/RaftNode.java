@@ -3,6 +3,7 @@ package io.raftgraph.raft;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,6 +187,7 @@ public final class RaftNode {
     }
     roles.observeTerm(term);
     boolean discardedTail = log.installPrefix(index, term, configuration);
+    state.host.onLogReplaced();
     notifier.notifyHost();
     return discardedTail;
   }
@@ -340,6 +342,12 @@ public final class RaftNode {
 
   public long lastIndex() {
     return log.lastIndex();
+  }
+
+  public List<Entry> listUnappliedEntries() {
+    return LongStream.rangeClosed(log.appliedIndex() + 1, log.lastIndex())
+        .mapToObj(log::getEntry)
+        .toList();
   }
 
   /** Returns the latest configuration in the log, which may be uncommitted. */

@@ -2,7 +2,6 @@ package io.raftgraph.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,25 +20,6 @@ class ReplicationTest {
 
     cluster.replicas.get(stalledId).diskStalled = false;
     cluster.runUntilIdle();
-    assertThat(cluster.getNode(2).appliedIndex()).isEqualTo(entry.index());
-  }
-
-  @Test
-  void followerThatPostponesApplyAcknowledgesEntriesAndAppliesThemOnceItHasNoLeader() {
-    TestCluster cluster = TestCluster.startWithLeader(3);
-    cluster.crashReplica(3);
-    cluster.replicas.values().forEach(replica -> replica.postponesApply = true);
-
-    Entry entry = cluster.proposeEntries(1, 3);
-    cluster.runFor(200);
-
-    assertThat(cluster.getNode(1).appliedIndex()).isEqualTo(entry.index());
-    assertThat(cluster.getNode(2).lagEntries()).isEqualTo(3);
-    assertThat(cluster.getNode(2).lagNs())
-        .isGreaterThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(200));
-
-    cluster.crashReplica(1);
-    cluster.runFor(2000);
     assertThat(cluster.getNode(2).appliedIndex()).isEqualTo(entry.index());
   }
 

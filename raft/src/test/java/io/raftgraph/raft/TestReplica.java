@@ -17,7 +17,7 @@ final class TestReplica implements RaftHost {
   final RaftNode node;
   final Map<Integer, Long> nodeHeartbeatTimesNs = new HashMap<>();
   boolean diskStalled;
-  boolean postponesApply;
+
   boolean historyReplaced;
   int confirmedReadCount;
   int repairCount;
@@ -36,11 +36,6 @@ final class TestReplica implements RaftHost {
     this.nodeId = nodeId;
     this.disk = disk;
     node = new RaftNode(nodeId, cluster.options, this, cluster.random, disk.toStoredState());
-  }
-
-  @Override
-  public boolean postponeApply() {
-    return postponesApply;
   }
 
   void startRead() {

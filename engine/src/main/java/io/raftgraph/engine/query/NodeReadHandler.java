@@ -3,9 +3,8 @@ package io.raftgraph.engine.query;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.engine.shard.LeaderView;
-import io.raftgraph.engine.shard.LeaderViews;
-import io.raftgraph.graph.store.ShortRanges;
+import io.raftgraph.engine.shard.ReplicaView;
+import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.ListHeadReader;
 import io.raftgraph.graph.traversal.LocalRead;
@@ -18,224 +17,245 @@ import java.util.ArrayDeque;
 
 /**
  * Answers the calls of {@link NodeScatter} on the loop that received them, from the {@link
- * LeaderView} of each item's shard. Calls run in batches, so that their cache misses overlap.
+ * ReplicaView} of each item's shard, once they have passed the {@link ReadBarrier}. Calls run in
+ * batches, so that their cache misses overlap.
  *
- * <p>A call has the requests of one or more parts. A request is the reply's size limit, the
- * operator's parameters, and each item after its hash. A reply has a status per item, and may end
- * early. Nothing is sliced: an item that is too large, or that fails, is declined.
+ * <p>A reply has a status per item, and may end early. Nothing is sliced.
  */
 final class NodeReadHandler {
   static final MessageType READ = new MessageType(84);
 
-  /** Followed by the applied index, the claim, the number of examined edges, and the record. */
+  /** Followed by the applied index, the number of examined edges, and the record. */
   static final int ANSWERED = 0;
 
-  /** Followed by the last known leader. */
-  static final int NOT_LEADER = 1;
+  /** The node has no current replica of the item's shard, or that replica is behind. */
+  static final int LAGGING = 1;
 
+  /** No majority reported in time, or the replica was applying a large entry. */
   static final int DECLINED = 2;
 
-  /** The item exceeds two slices or the size limit. */
+  /** The item exceeds two slices or the size limit, or its operator failed. */
   static final int TOO_LARGE = 3;
 
-  /** The work of one call is at most this many slices. */
-  private static final int MAX_SLICE_COUNT = 3;
+  /** A call starts no further item after this many slices of work. */
+  private static final int MAX_SLICE_COUNT = 4;
 
   private static final int BATCH_ITEM_COUNT = 48;
 
+  /** The coordinator's end of a call, on this loop or on another node. */
+  interface Client {
+    /** Returns false if the reply is no longer needed. */
+    boolean isWaiting();
+
+    /** Appends the reply's size limit, the operator's parameters, and each item after its hash. */
+    void writeOperation(WireWriter output);
+
+    /** Delivers {@code reply}, and returns whether the caller may reuse its array. */
+    boolean deliverReply(WireWriter reply);
+  }
+
+  private final class NodeRead extends PendingRead {
+    final Client client;
+
+    NodeRead(Client client, long[] vertexHashes, long round) {
+      super(vertexHashes, round);
+      this.client = client;
+    }
+
+    @Override
+    void onWaitEnded() {
+      if (!isBatchScheduled) {
+        isBatchScheduled = true;
+        loop.runAfterOutput(batchTask);
+      }
+      readyReads.add(this);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record RemoteClient(Caller caller, byte[] operation) implements Client {
+    @Override
+    public boolean isWaiting() {
+      return true;
+    }
+
+    @Override
+    public void writeOperation(WireWriter output) {
+      output.writeRaw(operation);
+    }
+
+    @Override
+    public boolean deliverReply(WireWriter reply) {
+      caller.reply().writeRaw(reply.array(), 0, reply.size());
+      return true;
+    }
+  }
+
   private final EngineLoop loop;
-  private final LeaderViews views;
   private final int sliceCost;
   private final int shardCount;
-  private final LocalRead read = new LocalRead();
+  private final ReadBarrier barrier;
+  private final LocalRead operator = new LocalRead();
   private final ListHeadReader heads;
   private final NodeReadPrefetcher prefetcher;
   private final Runnable batchTask = this::runBatch;
 
-  /** A {@link Caller} or a local {@link NodeScatter.Part} for each of {@link #calls}. */
-  private final ArrayDeque<Object> callers = new ArrayDeque<>();
+  /** The reads that have passed the barrier. */
+  private final ArrayDeque<NodeRead> readyReads = new ArrayDeque<>();
 
-  /** The queued calls from {@link #nextCallOffset} on, each after its 32-bit length. */
-  private final WireWriter calls = new WireWriter();
+  private final ArrayDeque<NodeRead> batchReads = new ArrayDeque<>();
 
-  private int nextCallOffset;
-  private WireWriter localReply = new WireWriter();
-  private final WireReader call = new WireReader();
+  /** The operations of {@link #batchReads}, each after its 32-bit length. */
+  private WireWriter batch = new WireWriter();
+
+  private WireWriter reply = new WireWriter();
+  private final WireReader batchReader = new WireReader();
   private final WireReader request = new WireReader();
   private final Slice item = new Slice();
   private long itemHash;
   private boolean isBatchScheduled;
 
-  NodeReadHandler(EngineLoop loop, int sliceCost) {
+  NodeReadHandler(EngineLoop loop, ReplicaViews views, ReadBarrier barrier, int sliceCost) {
     this.loop = loop;
-    this.views = loop.getNode().getServices().get(LeaderViews.class);
     this.sliceCost = sliceCost;
     this.shardCount = loop.getTopology().getShardCount();
-    this.heads = new ListHeadReader(read, views.getListCache(), loop.getIndex());
+
+    this.heads = new ListHeadReader(operator, views.getListCache(), loop.getIndex());
     this.prefetcher = new NodeReadPrefetcher(views, shardCount, loop.getNode().getFailures());
-    loop.getCalls()
-        .register(
-            READ,
-            (caller, body) -> {
-              addCaller(caller);
-              calls
-                  .writeInt(body.remaining())
-                  .writeRaw(body.array(), body.position(), body.remaining());
-            });
+    this.barrier = barrier;
+    loop.getCalls().register(READ, this::onCall);
   }
 
-  /** Answers {@code part} later in this cycle or in the next. */
-  void addLocalCall(NodeScatter.Part part) {
-    addCaller(part);
-    int lengthOffset = calls.reserve(Integer.BYTES);
-    part.writeRequest(calls);
-    calls.setInt(lengthOffset, calls.size() - lengthOffset - Integer.BYTES);
+  /** Answers {@code client} after this call has returned. */
+  void addLocalRead(Client client, long[] vertexHashes, long round, long timeoutNs) {
+    barrier.addRead(new NodeRead(client, vertexHashes, round), timeoutNs);
   }
 
-  private void addCaller(Object caller) {
-    if (!isBatchScheduled) {
-      isBatchScheduled = true;
-      loop.runAfterOutput(batchTask);
+  /** A call is the request's start, the barrier's timeout, the item count and the operation. */
+  private void onCall(Caller caller, WireReader call) {
+    long round = barrier.readRound(call);
+    long timeoutNs = call.readVarint();
+    long[] vertexHashes = new long[call.readVarint32()];
+    byte[] operation = call.readRaw(call.remaining());
+    request.wrap(operation, 0, operation.length).readInt();
+    request.skip(request.readVarint32());
+    for (int index = 0; index < vertexHashes.length; index++) {
+      readItem();
+      vertexHashes[index] = itemHash;
     }
-    callers.add(caller);
+    barrier.addRead(
+        new NodeRead(new RemoteClient(caller, operation), vertexHashes, round), timeoutNs);
   }
 
   private void runBatch() {
-    for (int count = prefetchBatch(); count > 0; count--) {
-      nextCallOffset = openCall(nextCallOffset);
-      Object caller = callers.remove();
-      if (caller instanceof NodeScatter.Part part) {
-        answerLocalCall(part);
-      } else {
-        answerRemoteCall(((Caller) caller).reply());
-      }
+    prefetchBatch();
+    batchReader.wrap(batch.array(), 0, batch.size());
+    while (!batchReads.isEmpty()) {
+      NodeRead read = batchReads.remove();
+      int length = batchReader.readInt();
+      request.wrap(batch.array(), batchReader.skip(length), length);
+      writeReply(read);
+      reply = read.client.deliverReply(reply) ? reply.clear() : new WireWriter();
     }
-    int remainingBytes = calls.size() - nextCallOffset;
-    if (remainingBytes <= nextCallOffset / 4) {
-      System.arraycopy(calls.array(), nextCallOffset, calls.array(), 0, remainingBytes);
-      calls.truncate(remainingBytes);
-      nextCallOffset = 0;
-    }
-    isBatchScheduled = !callers.isEmpty();
+    batch = batch.size() > ScratchBuffers.MAX_BYTES ? new WireWriter() : batch.clear();
+    isBatchScheduled = !readyReads.isEmpty();
     if (isBatchScheduled) {
       loop.continueAfterOutput(batchTask);
     }
   }
 
-  /** Loads the lists of the next calls into the cache, and returns the number of those calls. */
-  private int prefetchBatch() {
-    int callCount = 0;
-    int itemCount = 0;
-    for (int offset = nextCallOffset;
-        offset < calls.size() && itemCount < BATCH_ITEM_COUNT;
-        callCount++) {
-      offset = openCall(offset);
-      while (call.hasRemaining()) {
-        openNextRequest();
+  /** Moves the next reads to the batch, and loads their lists into the processor's cache. */
+  private void prefetchBatch() {
+    for (int itemCount = 0; itemCount < BATCH_ITEM_COUNT && !readyReads.isEmpty(); ) {
+      NodeRead read = readyReads.remove();
+      if (read.client.isWaiting()) {
+        int offset = batch.reserve(Integer.BYTES) + Integer.BYTES;
+        read.client.writeOperation(batch);
+        batch.setInt(offset - Integer.BYTES, batch.size() - offset);
+        request.wrap(batch.array(), offset, batch.size() - offset).readInt();
         itemCount += prefetcher.addRequest(request);
+        batchReads.add(read);
       }
     }
-    prefetcher.loadBatch(calls.array());
-    return callCount;
+    prefetcher.loadBatch(batch.array());
   }
 
-  /** Points {@link #call} at the call at {@code offset}, and returns the offset of the next. */
-  private int openCall(int offset) {
-    int length = ShortRanges.getInt(calls.array(), offset);
-    return call.wrap(calls.array(), offset + Integer.BYTES, length).position() + length;
+  /** Reads {@link #item} and its hash from {@link #request}, and returns its argument. */
+  private long readItem() {
+    itemHash = request.readLong();
+    item.readDelimited(request);
+    return LocalRead.readArgument(request);
   }
 
-  /** Points {@link #request} at the next request of {@link #call}, and returns its size limit. */
-  private int openNextRequest() {
-    int length = call.readInt();
-    return request.wrap(call.array(), call.skip(length), length).readInt();
-  }
-
-  private void answerLocalCall(NodeScatter.Part part) {
-    writeReply(localReply.clear());
-    if (!part.onLocalReply(localReply)) {
-      localReply = new WireWriter();
-    }
-  }
-
-  private void answerRemoteCall(WireWriter reply) {
-    while (call.hasRemaining()) {
-      int lengthOffset = reply.reserve(Integer.BYTES);
-      writeReply(reply);
-      reply.setInt(lengthOffset, reply.size() - lengthOffset - Integer.BYTES);
-    }
-  }
-
-  private void writeReply(WireWriter reply) {
-    int maxReplySize = reply.size() + openNextRequest();
+  private void writeReply(NodeRead read) {
+    int maxReplySize = request.readInt();
+    int completeSize = 0;
     try {
-      read.configureOperator(request);
-    } catch (RuntimeException _) {
-      // The call to the shard meets the same failure, and reports it.
-      return;
-    }
-    int remainingCost = MAX_SLICE_COUNT * sliceCost;
-    while (request.hasRemaining() && remainingCost > 0) {
-      itemHash = request.readLong();
-      int shard = ShardRouting.getShard(itemHash, shardCount);
-      item.readDelimited(request);
-      long argument = LocalRead.readArgument(request);
-      LeaderView view = views.get(shard);
-      if (view == null) {
-        loop.getTopology().writeLeader(shard, reply.writeByte(NOT_LEADER));
-      } else {
-        remainingCost -= answerItem(shard, view, argument, maxReplySize, reply);
+      operator.configureOperator(request);
+      int remainingCost = MAX_SLICE_COUNT * sliceCost;
+      for (int index = 0; request.hasRemaining() && remainingCost > 0; index++) {
+        long argument = readItem();
+        ReplicaView view = read.views[index];
+        if (index >= read.decidedCount) {
+          reply.writeByte(DECLINED);
+        } else if (view == null) {
+          reply.writeByte(LAGGING);
+        } else {
+          remainingCost -= answerItem(view, argument, maxReplySize);
+        }
+        completeSize = reply.size();
       }
+    } catch (RuntimeException e) {
+      // The call to the shard reports a failure that recurs. A damaged replica closes at its tick.
+      if (!(e instanceof RaftGraphException || e instanceof CorruptFileException)) {
+        loop.getNode().getFailures().recordFailure("a read", e);
+      }
+      reply.truncate(completeSize);
+      reply.writeByte(TOO_LARGE);
     }
   }
 
   /** Writes the status of {@link #item} and what follows it, and returns the cost. */
-  private int answerItem(
-      int shard, LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+  private int answerItem(ReplicaView view, long argument, int maxReplySize) {
     int statusOffset = reply.size();
-    int cost = read.readsListHeads() ? readCache(view, argument, reply) : -1;
-    boolean isBusy = cost < 0 && !prefetcher.tryBeginRead(shard, view);
+    int cost = operator.readsListHeads() ? readCache(view, argument) : -1;
+    boolean isBusy =
+        cost < 0 && !prefetcher.tryBeginRead(ShardRouting.getShard(itemHash, shardCount), view);
     if (cost < 0 && !isBusy) {
       reply.truncate(statusOffset);
-      cost = readStore(view, argument, maxReplySize, reply);
+      cost = readStore(view, argument, maxReplySize);
     }
     if (cost >= 0 && reply.size() <= maxReplySize) {
       return cost;
     }
     reply.truncate(statusOffset);
     reply.writeByte(isBusy ? DECLINED : TOO_LARGE);
-    return sliceCost;
+    return isBusy ? 0 : sliceCost;
   }
 
   /** Answers without the lock. Returns the cost, or -1. */
-  private int readCache(LeaderView view, long argument, WireWriter reply) {
-    long appliedIndex = writeAnswerHeader(view, reply);
+  private int readCache(ReplicaView view, long argument) {
+    long appliedIndex = writeAnswerHeader(view);
     int cost = heads.readCachedItem(view.getListHeads(), item, itemHash, argument, reply);
-    return view.getAppliedIndex() == appliedIndex ? cost : -1;
+    return view.getAppliedIndex() == appliedIndex && !view.isRevoked() ? cost : -1;
   }
 
   /** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
-  private int readStore(LeaderView view, long argument, int maxReplySize, WireWriter reply) {
+  private int readStore(ReplicaView view, long argument, int maxReplySize) {
     try {
-      writeAnswerHeader(view, reply);
-      return read.readsListHeads()
+      writeAnswerHeader(view);
+      return operator.readsListHeads()
           ? heads.loadItem(view.getListHeads(), item, itemHash, argument, reply)
-          : read.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
-    } catch (RaftGraphException | CorruptFileException _) {
-      // The call to the shard meets the same failure, and handles it on the owning loop.
-      return -1;
-    } catch (RuntimeException e) {
-      loop.getNode().getFailures().recordFailure("a read", e);
-      return -1;
+          : operator.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
     } finally {
       view.endRead();
     }
   }
 
   /** Returns the applied index that it wrote. */
-  private static long writeAnswerHeader(LeaderView view, WireWriter reply) {
+  private long writeAnswerHeader(ReplicaView view) {
     long appliedIndex = view.getAppliedIndex();
-    reply.writeByte(ANSWERED).writeLong(appliedIndex).writeBytes(view.getClaim());
+    reply.writeByte(ANSWERED).writeLong(appliedIndex);
     return appliedIndex;
   }
 }

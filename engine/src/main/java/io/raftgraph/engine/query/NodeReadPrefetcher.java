@@ -1,8 +1,8 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.engine.runtime.NodeFailures;
-import io.raftgraph.engine.shard.LeaderView;
-import io.raftgraph.engine.shard.LeaderViews;
+import io.raftgraph.engine.shard.ReplicaView;
+import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.graph.store.CacheLineLoader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.LocalRead;
@@ -19,14 +19,14 @@ import org.agrona.collections.IntArrayList;
  * first the cached list heads, and then the other lists from their stores.
  */
 final class NodeReadPrefetcher {
-  private final LeaderViews views;
+  private final ReplicaViews views;
   private final int shardCount;
   private final NodeFailures failures;
   private ReadPrefetcher lists = new ReadPrefetcher();
   private final CacheLineLoader loader = new CacheLineLoader();
   private final WireReader input = new WireReader();
   private final Slice item = new Slice();
-  private final List<LeaderView> lockedViews = new ArrayList<>();
+  private final List<ReplicaView> lockedViews = new ArrayList<>();
 
   // For each list head of the batch: its hash, and the offsets of its parameters and its item.
   private final long[] headHashes = new long[Long.SIZE];
@@ -40,7 +40,7 @@ final class NodeReadPrefetcher {
   /** The shards whose lock was not available in this batch. */
   private final BitSet busyShards = new BitSet();
 
-  NodeReadPrefetcher(LeaderViews views, int shardCount, NodeFailures failures) {
+  NodeReadPrefetcher(ReplicaViews views, int shardCount, NodeFailures failures) {
     this.failures = failures;
     this.shardCount = shardCount;
     this.views = views;
@@ -113,8 +113,8 @@ final class NodeReadPrefetcher {
     loadLists();
   }
 
-  /** Like {@link LeaderView#tryBeginRead}, but waits at most once per shard and batch. */
-  boolean tryBeginRead(int shard, LeaderView view) {
+  /** Like {@link ReplicaView#tryBeginRead}, but waits at most once per shard and batch. */
+  boolean tryBeginRead(int shard, ReplicaView view) {
     if (!busyShards.get(shard) && view.tryBeginRead()) {
       return true;
     }
@@ -143,7 +143,7 @@ final class NodeReadPrefetcher {
 
   private void addLists(WireReader request) {
     int shard = ShardRouting.getShard(request.readLong(), shardCount);
-    LeaderView view = views.get(shard);
+    ReplicaView view = views.get(shard);
     if (view == null || !tryLockForBatch(shard, view)) {
       return;
     }
@@ -156,7 +156,7 @@ final class NodeReadPrefetcher {
   }
 
   /** Takes each lock once per batch, and holds none while it waits for an update. */
-  private boolean tryLockForBatch(int shard, LeaderView view) {
+  private boolean tryLockForBatch(int shard, ReplicaView view) {
     if (lockedViews.contains(view)) {
       return true;
     }

@@ -1,228 +1,320 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first attempt of a small {@link Scatter}: one call per leading node instead of one per shard,
- * and no message for the shards that this node leads. {@link NodeReadHandler} answers the calls.
+ * Runs a consistent {@link Scatter} with one call per node that {@link ReplicaSelector} chooses,
+ * and no message for this node's replicas. {@link NodeReadHandler} answers the calls.
  *
- * <p>It reports no failure. An item that a node declines, or whose shard has no leader for long, is
- * left without a record.
+ * <p>It reports no failure. An item that is too large, or that each replica has declined, is left
+ * without a record, for a call to its shard.
  */
 final class NodeScatter implements Runnable {
-  static final int MAX_ITEM_COUNT = 128;
+  /** Encoding the calls does not yield the loop. */
+  static final int MAX_ITEM_COUNT = 1024;
 
-  /** Replies up to this total size are not charged to the budget while others are pending. */
-  private static final int MAX_REPLY_BYTES = 64 << 10;
+  /** The receiving loop does not yield within a call. */
+  private static final int MAX_ITEMS_PER_CALL = 64;
 
-  /** About half a second. */
-  private static final long CALL_TIMEOUT_NS = 1L << 29;
-
-  /**
-   * Longer than the failover after a crash, which therefore does not run the cold code of the calls
-   * per shard.
-   */
-  private static final long LEADER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final int MAX_ATTEMPT_COUNT = 3;
   private static final int NO_ITEM = -1;
 
-  /** The items of one node: a list that is linked through {@link #nextItems}. */
-  final class Part {
-    final int node;
-    int itemCount;
+  /** In {@link #itemNodes}: no replica can answer the item without slicing. */
+  private static final int TOO_LARGE = -1;
+
+  /** One call: the items of one attempt for one node. */
+  private final class Part extends ShardCall implements NodeReadHandler.Client {
+    private final int node;
+
+    /** Links the items of all parts of one attempt. */
+    private final short[] nextItems;
+
     private final @Nullable Part next;
     private int firstItem = NO_ITEM;
+    private int itemCount;
+    private boolean isPending = true;
     private byte @Nullable [] reply;
-    private int replyOffset;
     private int replyLength;
 
-    Part(int node, @Nullable Part next) {
+    Part(int node, short[] nextItems, @Nullable Part next) {
       this.node = node;
+      this.nextItems = nextItems;
       this.next = next;
     }
 
-    /** Appends the request after its 32-bit length. */
-    void writeRequest(WireWriter output) {
-      int lengthOffset = output.reserve(Integer.BYTES);
-      int maxBytes = Math.min(MAX_REPLY_BYTES, scatter.getParallelBytes());
-      output.writeInt(maxBytes * itemCount / items.size()).writeBytes(scatter.getParameters());
+    @Override
+    public boolean isWaiting() {
+      return NodeScatter.this.isWaiting();
+    }
+
+    @Override
+    public void writeOperation(WireWriter output) {
+      output.writeInt((int) ((long) scatter.getParallelBytes() * itemCount / vertexHashes.length));
+      output.writeBytes(scatter.getParameters());
       for (int item = firstItem; item != NO_ITEM; item = nextItems[item]) {
         scatter.writeItem(item, output.writeLong(vertexHashes[item]));
       }
-      output.setInt(lengthOffset, output.size() - lengthOffset - Integer.BYTES);
     }
 
-    /** Stores the reply, whose bytes must stay unchanged. */
-    void onReply(byte[] array, int offset, int length) {
-      setReply(array, offset, length);
-      onCallEnded();
+    /** Continues the request at once, without copying {@code buffer}, if it is the only reply. */
+    @Override
+    public boolean deliverReply(WireWriter buffer) {
+      if (pendingCallCount > 1 || attemptCount > 1) {
+        endCall(buffer.toByteArray());
+        return true;
+      }
+      reply = buffer.array();
+      replyLength = buffer.size();
+      isPending = false;
+      pendingCallCount = 0;
+      run();
+      return execution.isFinished() || scatter.getRecords().isReleased();
+    }
+
+    @Override
+    protected void writeRequest(WireWriter output) {
+      resources.barrier.writeRequestStart(execution.getStart(), output);
+      writeOperation(output.writeVarint(getTimeoutNs()).writeVarint(itemCount));
+    }
+
+    @Override
+    protected void onReply(WireReader input) {
+      resources.replicaSelector.recordReply(node);
+      endCall(isComplete ? null : input.readRaw(input.remaining()));
+    }
+
+    @Override
+    protected void onFailure(ErrorDetail error) {
+      endCall(null);
+    }
+
+    private void send() {
+      pendingCallCount++;
+      callCount++;
+      execution.countMessage();
+      if (node != loop.getNodeId()) {
+        loop.getCalls()
+            .callAnyLoop(node, NodeReadHandler.READ, loop.getNowNs() + 2 * getTimeoutNs(), this);
+        return;
+      }
+      long[] hashes = vertexHashes;
+      if (itemCount < vertexHashes.length) {
+        hashes = new long[itemCount];
+        for (int item = firstItem, index = 0; item != NO_ITEM; item = nextItems[item]) {
+          hashes[index++] = vertexHashes[item];
+        }
+      }
+      resources.nodeReads.addLocalRead(this, hashes, execution.getStart().round(), getTimeoutNs());
     }
 
     /**
-     * Continues the request at once, without copying {@code buffer}, if no other part is pending.
-     * Returns whether the caller may reuse {@code buffer}.
+     * A request's state leaves the processor's cache while it waits, so replies are only stored
+     * until the last arrives. After a hedge, any of them may complete the hop.
      */
-    boolean onLocalReply(WireWriter buffer) {
-      if (pendingCallCount > 1) {
-        onReply(buffer.toByteArray(), 0, buffer.size());
-        return true;
+    private void endCall(byte @Nullable [] bytes) {
+      reply = bytes;
+      replyLength = bytes == null ? 0 : bytes.length;
+      isPending = false;
+      if ((--pendingCallCount == 0 || isHedged) && !isComplete) {
+        loop.runAfterOutput(NodeScatter.this);
       }
-      setReply(buffer.array(), 0, buffer.size());
-      run();
-      return execution.hasResponse() || scatter.getRecords().isReleased();
-    }
-
-    void onFailure() {
-      lacksLeader = true;
-      onCallEnded();
-    }
-
-    private void setReply(byte[] array, int offset, int length) {
-      reply = array;
-      replyOffset = offset;
-      replyLength = length;
     }
   }
 
   private final Scatter scatter;
   private final QueryExecution execution;
   private final QueryResources resources;
-  private final SliceTable items;
-  private final byte[] nextItems;
+  private final EngineLoop loop;
   private final long[] vertexHashes;
+
+  /** By item: the node of its last attempt, {@link Topology#NO_NODE} or {@link #TOO_LARGE}. */
+  private final int[] itemNodes;
+
   private final long startNs;
+  private HopHedger hedger;
   private @Nullable Part parts;
+  private int attemptCount;
+  private int callCount;
   private int pendingCallCount;
-  private boolean lacksLeader;
-  private boolean isRetryDue;
+  private boolean isHedged;
   private boolean hasLargeItem;
+  private boolean isComplete;
 
   NodeScatter(Scatter scatter, QueryExecution execution, SliceTable items) {
     this.scatter = scatter;
     this.execution = execution;
     this.resources = execution.getResources();
-    this.items = items;
-    this.nextItems = new byte[items.size()];
+    this.loop = resources.loop;
     this.vertexHashes = new long[items.size()];
     for (int item = 0; item < vertexHashes.length; item++) {
       vertexHashes[item] = items.get(item).hash64();
     }
-    this.startNs = resources.loop.getNowNs();
+    this.itemNodes = new int[items.size()];
+    this.startNs = loop.getNowNs();
+    this.hedger = resources.localHopHedger;
   }
 
-  /** Calls the leaders of the items that have no record yet. */
-  void sendCalls() {
-    EngineLoop loop = resources.loop;
-    partitionItems(loop.getTopology(), loop.getNodeId());
-    long timeoutNs = Math.clamp((execution.getDeadlineNs() - startNs) / 2, 1, CALL_TIMEOUT_NS);
-    pendingCallCount = 1;
+  void start() {
+    sendAttempt(false);
+    if (parts == null) {
+      complete();
+      return;
+    }
+    if (parts.next != null || parts.node != loop.getNodeId()) {
+      hedger = resources.remoteHopHedger;
+    }
+    hedger.addHop(this);
+  }
+
+  long getStartNs() {
+    return startNs;
+  }
+
+  boolean isWaiting() {
+    return !isComplete && !execution.isFinished();
+  }
+
+  /** Repeats the unanswered items on other replicas, if {@code policy} allows it. */
+  boolean tryHedge(HedgePolicy policy) {
+    if (pendingCallCount == 0 || !isWaiting()) {
+      return false;
+    }
     for (Part part = parts; part != null; part = part.next) {
-      pendingCallCount++;
-      execution.countMessage();
-      if (part.node == loop.getNodeId()) {
-        resources.nodeReads.addLocalCall(part);
-      } else {
-        resources.nodeReadBatcher.addPart(part, timeoutNs);
+      if (part.isPending && attemptCount == 1) {
+        resources.replicaSelector.recordOverdueCall(part.node, policy.getDelayNs() / 2);
       }
     }
-    onCallEnded();
+    if (policy.tryAcquireHedges(pendingCallCount)) {
+      execution.run(NodeScatter::sendHedge, this);
+    }
+    return isHedged;
   }
 
-  /** Continues the request after the last reply, or after the delay of a retry. */
+  /** Continues the request after a reply. */
   @Override
   public void run() {
-    execution.run(NodeScatter::resume, this);
+    if (!isComplete) {
+      execution.run(NodeScatter::resume, this);
+    }
+  }
+
+  private void sendHedge() {
+    readReplies();
+    isHedged = sendAttempt(true);
   }
 
   private void resume() {
-    if (isRetryDue) {
-      isRetryDue = false;
-      sendCalls();
-    } else {
-      readReplies();
+    readReplies();
+    if (scatter.getRecords().isComplete() || (pendingCallCount == 0 && !tryOtherReplicas())) {
+      complete();
     }
   }
 
-  private void partitionItems(Topology topology, int localNode) {
-    parts = null;
-    lacksLeader = false;
-    for (int item = items.size() - 1; item >= 0; item--) {
-      if (scatter.hasRecord(item)) {
+  private boolean tryOtherReplicas() {
+    return !hasLargeItem
+        && attemptCount < MAX_ATTEMPT_COUNT
+        && loop.getNowNs() - startNs < getTimeoutNs()
+        && sendAttempt(false);
+  }
+
+  private void complete() {
+    isComplete = true;
+    if (callCount > 0) {
+      hedger.recordCompletion(this, callCount);
+    }
+    if (hasLargeItem) {
+      execution.runAsLargeRead(() -> scatter.callShards(Scatter.SHARD_OF_ITEM));
+    } else {
+      scatter.callLeaders();
+    }
+  }
+
+  private long getTimeoutNs() {
+    return ReadBarrier.getTimeoutNs(execution.getDeadlineNs() - startNs);
+  }
+
+  /** Sends each item without a record to another node than before. Returns whether any was sent. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean sendAttempt(boolean isHedge) {
+    Part earlierParts = parts;
+    short[] nextItems = new short[vertexHashes.length];
+    for (int item = vertexHashes.length - 1; item >= 0; item--) {
+      if (itemNodes[item] == TOO_LARGE || scatter.hasRecord(item)) {
         continue;
       }
-      int shard = getShard(item);
-      int leader = topology.getLeader(shard);
-      if (leader == Topology.NO_NODE) {
-        lacksLeader = true;
-      } else if (leader == localNode || topology.getPreferredLeader(shard) != localNode) {
-        // Otherwise the local replica is about to lead, and warms up on the call to its shard.
-        execution.probeFollowers(shard);
-        Part part = getPart(leader);
-        nextItems[item] = (byte) part.firstItem;
+      int node = resources.replicaSelector.selectNode(getShard(item), itemNodes[item]);
+      if (node != Topology.NO_NODE
+          && (!isHedge || loop.getNode().getPeerHealth().canTakeLoad(node))) {
+        itemNodes[item] = node;
+        Part part = getPart(node, nextItems);
+        nextItems[item] = (short) part.firstItem;
         part.firstItem = item;
         part.itemCount++;
       }
     }
+    for (Part part = parts; part != null && part != earlierParts; part = part.next) {
+      part.send();
+    }
+    attemptCount += parts == earlierParts ? 0 : 1;
+    return parts != earlierParts;
   }
 
-  private Part getPart(int node) {
-    for (Part part = parts; part != null; part = part.next) {
-      if (part.node == node) {
+  /** Returns a part for {@code node} of the attempt that owns {@code nextItems}. */
+  @SuppressWarnings("ReferenceEquality")
+  private Part getPart(int node, short[] nextItems) {
+    for (Part part = parts; part != null && part.nextItems == nextItems; part = part.next) {
+      if (part.node == node && part.itemCount < MAX_ITEMS_PER_CALL) {
         return part;
       }
     }
-    parts = new Part(node, parts);
+    parts = new Part(node, nextItems, parts);
     return parts;
-  }
-
-  private void onCallEnded() {
-    if (--pendingCallCount == 0) {
-      resources.loop.runAfterOutput(this);
-    }
   }
 
   private void readReplies() {
     for (Part part = parts; part != null; part = part.next) {
       if (part.reply != null) {
-        readReply(part, resources.replyReader.wrap(part.reply, part.replyOffset, part.replyLength));
+        readReply(part, resources.replyReader.wrap(part.reply, 0, part.replyLength));
+        part.reply = null;
       }
     }
     execution.getBudget().checkMemory();
-    long timeoutNs = Math.min(LEADER_TIMEOUT_NS, (execution.getDeadlineNs() - startNs) / 4);
-    if (lacksLeader && resources.loop.getNowNs() - startNs < timeoutNs) {
-      isRetryDue = true;
-      resources.loop.schedule(RETRY_DELAY_NS, this);
-    } else if (hasLargeItem) {
-      execution.runAsLargeRead(() -> scatter.callShards(Scatter.SHARD_OF_ITEM));
-    } else {
-      scatter.callShards(Scatter.SHARD_OF_ITEM);
-    }
   }
 
   private void readReply(Part part, WireReader reply) {
-    QueryBudget budget = execution.getBudget();
-    Records records = scatter.getRecords();
-    for (int item = part.firstItem; reply.hasRemaining(); item = nextItems[item]) {
+    for (int item = part.firstItem; reply.hasRemaining(); item = part.nextItems[item]) {
       int status = reply.readByte();
       if (status == NodeReadHandler.ANSWERED) {
-        execution.addShardRead(getShard(item), reply.readLong(), 0, 0);
-        execution.readClaim(getShard(item), reply);
-        budget.addExaminedEdges(reply.readInt());
-        int length = reply.readInt();
-        records.set(item, reply.array(), reply.skip(length), length, budget);
+        readRecord(item, reply);
       } else if (status == NodeReadHandler.TOO_LARGE) {
         hasLargeItem = true;
-      } else if (status == NodeReadHandler.NOT_LEADER) {
-        lacksLeader = true;
-        resources.loop.getTopology().readLeader(getShard(item), reply);
+        itemNodes[item] = TOO_LARGE;
+      } else {
+        resources.declinedItemCounter.increment();
+        if (status == NodeReadHandler.LAGGING) {
+          resources.replicaSelector.recordLaggingReplica(getShard(item), part.node);
+        }
       }
+    }
+  }
+
+  private void readRecord(int item, WireReader reply) {
+    long appliedIndex = reply.readLong();
+    int examinedEdgeCount = reply.readInt();
+    int length = reply.readInt();
+    int offset = reply.skip(length);
+    if (!scatter.hasRecord(item)) {
+      execution.addShardRead(getShard(item), appliedIndex, 0, 0);
+      execution.getBudget().addExaminedEdges(examinedEdgeCount);
+      scatter.getRecords().set(item, reply.array(), offset, length, execution.getBudget());
     }
   }
 

@@ -5,7 +5,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
-import io.raftgraph.engine.shard.LeaderViews;
+import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -36,24 +36,6 @@ public final class Queries {
           1024,
           "The edges that a read processes before it yields the event loop.");
 
-  /** How a LEADER read confirms that the replicas that answered it were the leaders. */
-  enum LeaderConfirmation {
-    /**
-     * Each leader runs a ReadIndex round before it answers. It saves up to 5% of the CPU, and is
-     * off because it doubles a traversal's latency; turn it on for batch reads
-     * (journal/leader-confirmation.md).
-     */
-    READ_INDEX,
-    /** See {@link TermCollector}. It saves a round trip per hop. */
-    COORDINATOR
-  }
-
-  static final Setting<LeaderConfirmation> LEADER_CONFIRMATION =
-      Setting.ofEnum(
-          "query.leader_confirmation",
-          LeaderConfirmation.COORDINATOR,
-          "Who confirms leadership for a leader read: the coordinator, once per request, or each leader by read_index.");
-
   public static final List<Setting<?>> SETTINGS =
       List.of(
           TIMEOUT,
@@ -61,22 +43,19 @@ public final class Queries {
           MAX_MEMORY,
           LOOP_MEMORY,
           SLICE_EDGES,
-          LEADER_CONFIRMATION,
-          LeaderViews.LIST_CACHE_SIZE);
+          ReplicaViews.LIST_CACHE_SIZE);
 
   private Queries() {}
 
   public static void install(Node node) {
-    TermReporter termReporter =
-        new TermReporter(node.getLoops().getFirst().getTopology().getShardCount());
+    ReplicaViews views = node.getServices().get(ReplicaViews.class);
     ShardReadCounters shardReadCounters =
         new ShardReadCounters(
             node.getPlatform().getMeterRegistry(),
             node.getLoops().size(),
             node.getControlLoop().getTopology().getShardCount());
     for (EngineLoop loop : node.getLoops()) {
-      termReporter.register(loop);
-      QueryResources resources = new QueryResources(loop, shardReadCounters);
+      QueryResources resources = new QueryResources(loop, views, shardReadCounters);
       new ShardReadHandler(resources).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
       PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);

@@ -1,12 +1,10 @@
 package io.raftgraph.engine.query;
 
-import static java.util.Objects.requireNonNull;
-
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.Bookmark;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
@@ -16,8 +14,6 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,7 +41,6 @@ final class QueryExecution {
           "the read did not finish within timeout_ms; raise it, or narrow the request");
 
   private final QueryResources resources;
-  private final Consumer<QueryExecution> plan;
 
   private final RequestContext context;
   private final ReadOptions options;
@@ -56,55 +51,46 @@ final class QueryExecution {
   private final ShardReadReport shardReads = new ShardReadReport();
   private final @Nullable QueryProfiler profiler;
 
-  /** Null unless leaders may answer with claims, which need reports of {@link #round} or later. */
-  private final @Nullable TermCollector termCollector;
-
-  private final long round;
-
-  /** The claims that could not be confirmed when they arrived. */
-  private @Nullable List<TermCollector.Claim> openClaims;
-
+  private final ReadBarrier.RequestStart start;
   private long messageCount;
   private long lastRunNs;
   private long longestWaitNs;
   private boolean isTruncated;
-  private boolean hasResponse;
+
   private boolean isFinished;
-  private boolean isRestarted;
 
   private QueryExecution(
       QueryResources resources,
       ReadOptions options,
       RequestContext context,
-      Consumer<QueryExecution> plan,
       long deadlineNs,
-      @Nullable TermCollector termCollector) {
+      ReadBarrier.RequestStart start) {
     this.resources = resources;
     this.context = context;
     this.options = options;
-    this.plan = plan;
+
     this.bookmark = options.decodeBookmark(resources.loop.getTopology());
     this.deadlineNs = deadlineNs;
     this.lastRunNs = deadlineNs - getTimeoutNs(resources, options);
     this.budget = new QueryBudget(resources, options.maxEdgesExamined());
-    this.termCollector = termCollector;
-    this.round = termCollector == null ? 0 : termCollector.getNextRound();
-
+    this.start = start;
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }
 
-  /** Runs {@code plan}, which ends by calling {@link #respond}. It may be run a second time. */
+  /** Runs {@code plan}, which ends by calling {@link #respond}. */
   static void start(
       QueryResources resources,
       ReadOptions options,
       RequestContext context,
       Consumer<QueryExecution> plan) {
     long timeoutNs = getTimeoutNs(resources, options);
-    TermCollector termCollector =
-        options.consistency() == Consistency.LEADER ? resources.termCollector : null;
     new QueryExecution(
-            resources, options, context, plan, resources.loop.getNowNs() + timeoutNs, termCollector)
-        .runPlan();
+            resources,
+            options,
+            context,
+            resources.loop.getNowNs() + timeoutNs,
+            resources.barrier.getRequestStart())
+        .runPlan(plan);
   }
 
   private static long getTimeoutNs(QueryResources resources, ReadOptions options) {
@@ -113,8 +99,8 @@ final class QueryExecution {
         : TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong(options.timeoutMs()));
   }
 
-  boolean acceptsClaims() {
-    return termCollector != null;
+  ReadBarrier.RequestStart getStart() {
+    return start;
   }
 
   QueryResources getResources() {
@@ -153,11 +139,6 @@ final class QueryExecution {
     return isFinished;
   }
 
-  /** Returns whether the response is complete, although it may wait for confirmation. */
-  boolean hasResponse() {
-    return hasResponse;
-  }
-
   boolean isTruncated() {
     return isTruncated;
   }
@@ -170,48 +151,28 @@ final class QueryExecution {
     messageCount++;
   }
 
-  void probeFollowers(int shard) {
-    if (termCollector != null) {
-      termCollector.probeFollowers(shard, round);
-    }
-  }
-
-  void callShard(int shard, MessageType type, ShardCall call) {
+  /** With {@code usesBarrier}, a consistent read first tries the nearest replica. */
+  void callShard(int shard, MessageType type, boolean usesBarrier, ShardCall call) {
     countMessage();
-    probeFollowers(shard);
+
     if (options.consistency() == Consistency.LEADER) {
-      resources.loop.getCalls().callLeader(shard, type, deadlineNs, call);
+      int firstNode =
+          usesBarrier
+              ? resources.replicaSelector.selectNode(shard, Topology.NO_NODE)
+              : Topology.NO_NODE;
+      resources.loop.getCalls().callNodeThenLeader(firstNode, shard, type, deadlineNs, call);
     } else {
       resources.loop.getCalls().callAnyReplica(shard, type, deadlineNs, call);
     }
   }
 
-  /** Reads the position, the lag and the leadership claim with which a shard's reply begins. */
+  /** Reads the position and the lag with which a shard's reply begins. */
   void readReplyHeader(int shard, WireReader reply) {
     addShardRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
-    readClaim(shard, reply);
   }
 
   void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {
     shardReads.addRead(shard, appliedIndex, lagEntries, lagMs);
-  }
-
-  /**
-   * Reads a delimited leadership claim, which is empty if the leader has confirmed its leadership
-   * itself.
-   */
-  void readClaim(int shard, WireReader reply) {
-    Slice encoded = resources.claimView.readDelimited(reply);
-    TermCollector.Claim claim =
-        encoded.isEmpty()
-            ? null
-            : requireNonNull(termCollector).findOpenClaim(shard, encoded, round);
-    if (claim != null) {
-      if (openClaims == null) {
-        openClaims = new ArrayList<>(1);
-      }
-      openClaims.add(claim);
-    }
   }
 
   void beginStep(int vertexCount) {
@@ -331,7 +292,7 @@ final class QueryExecution {
 
   /** Adds the fields that all read responses share, and answers the request. */
   void respond() {
-    hasResponse = true;
+
     WireWriter response = getResponse();
     if (isTruncated) {
       response.writeVarintField(TraverseResponse.TRUNCATED_FIELD_NUMBER, 1);
@@ -348,50 +309,20 @@ final class QueryExecution {
           .writeDelimitedTag(TraverseResponse.PROFILE_FIELD_NUMBER)
           .writeMessage(profiler.createProfile());
     }
-    if (openClaims == null) {
-      sendResponse(response.array(), 0, response.size());
-    } else {
-      requireNonNull(termCollector).confirmClaims(this, round, openClaims, response);
-      budget.releaseScratchBuffers();
-    }
-  }
-
-  void sendResponse(byte[] encodedResponse, int offset, int length) {
     isFinished = true;
-    context.respond(encodedResponse, offset, length);
+    context.respond(response.array(), 0, response.size());
     budget.releaseAll();
-  }
-
-  /**
-   * Runs the request again: with claims after its first deposed leader, and otherwise with
-   * ReadIndex.
-   */
-  void restart(boolean hadDeposedLeader) {
-    QueryExecution next =
-        createSuccessor(plan, hadDeposedLeader && !isRestarted ? termCollector : null);
-    next.isRestarted = true;
-    next.runPlan();
   }
 
   /** Discards what the request has read, and answers it with {@code nextPlan}. */
   void restartWithPlan(Consumer<QueryExecution> nextPlan) {
-    createSuccessor(nextPlan, termCollector).runPlan();
-  }
-
-  private QueryExecution createSuccessor(
-      Consumer<QueryExecution> nextPlan, @Nullable TermCollector nextCollector) {
     isFinished = true;
     budget.releaseAll();
-    return new QueryExecution(resources, options, context, nextPlan, deadlineNs, nextCollector);
+    new QueryExecution(resources, options, context, deadlineNs, start).runPlan(nextPlan);
   }
 
   void fail(ErrorDetail error) {
     if (isFinished) {
-      return;
-    }
-    if (acceptsClaims() && messageCount > 0 && error.getCode() == ErrorCode.INVALID_ARGUMENT) {
-      // The value that an aggregate refused may come from a deposed leader.
-      restart(false);
       return;
     }
     isFinished = true;
@@ -416,7 +347,7 @@ final class QueryExecution {
             + " edges and did not finish within timeout_ms; raise it, or narrow the request");
   }
 
-  private void runPlan() {
+  private void runPlan(Consumer<QueryExecution> plan) {
     run(plan, this);
   }
 }

@@ -1,8 +1,9 @@
 package io.raftgraph.engine.query;
 
+import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -37,21 +38,22 @@ final class QueryResources {
   /** Scratch space of {@link NodeScatter}. */
   final WireReader replyReader = new WireReader();
 
-  /** Scratch space of {@link QueryExecution}. */
-  final Slice claimView = new Slice();
-
+  final ReadBarrier barrier;
   final NodeReadHandler nodeReads;
-  final NodeReadBatcher nodeReadBatcher;
+  final ReplicaSelector replicaSelector;
 
-  /** Null if leaders confirm their leadership by themselves. */
-  final @Nullable TermCollector termCollector;
+  // A hop that calls no other node is faster, so it has its own delay.
+  final HopHedger localHopHedger;
+  final HopHedger remoteHopHedger;
+
+  final Counter declinedItemCounter;
 
   /** Scratch space of {@link Scatter}, by shard; all null between its uses. */
   final Scatter.@Nullable Partition[] partitionsByShard;
 
   final ShardReadCounters shardReadCounters;
 
-  QueryResources(EngineLoop loop, ShardReadCounters shardReadCounters) {
+  QueryResources(EngineLoop loop, ReplicaViews views, ShardReadCounters shardReadCounters) {
     Settings settings = loop.getSettings();
     this.loop = loop;
     this.shardReadCounters = shardReadCounters;
@@ -65,13 +67,13 @@ final class QueryResources {
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
     this.admission = new LargeReadAdmission(loop, loopBytes);
-    this.nodeReads = new NodeReadHandler(loop, sliceEdgeCount);
-    this.nodeReadBatcher = new NodeReadBatcher(loop);
+    this.barrier = new ReadBarrier(loop, views);
+    this.nodeReads = new NodeReadHandler(loop, views, barrier, sliceEdgeCount);
+    this.replicaSelector = new ReplicaSelector(loop);
+    this.localHopHedger = new HopHedger(loop);
+    this.remoteHopHedger = new HopHedger(loop);
     this.scheduler = new SliceScheduler(loop);
-    this.termCollector =
-        settings.get(Queries.LEADER_CONFIRMATION) == Queries.LeaderConfirmation.COORDINATOR
-            ? new TermCollector(loop)
-            : null;
+    this.declinedItemCounter = loop.getMeterRegistry().counter("raftgraph.query.declined.vertices");
     this.partitionsByShard = new Scatter.Partition[loop.getTopology().getShardCount()];
   }
 }

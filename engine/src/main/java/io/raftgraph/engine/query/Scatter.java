@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -77,7 +78,7 @@ final class Scatter {
 
     @Override
     protected void writeRequest(WireWriter output) {
-      ShardReadHandler.writeRequestHeader(execution, shard, output);
+      ShardReadHandler.writeRequestHeader(execution, shard, usesBarrier, output);
       LocalRead.writeLimits(maxEdgesPerCall, maxBytes, output);
       output.writeBytes(parameters);
       int endOffset = output.size() + maxBytes;
@@ -127,6 +128,7 @@ final class Scatter {
   private int partitionedCount;
   private int unchargedBytes;
   private int chargedBytes;
+  private boolean usesBarrier = true;
 
   /**
    * Prepares a scatter.
@@ -169,9 +171,9 @@ final class Scatter {
     if (execution.getBudget().needsPermit((long) items.size() * LocalRead.ITEM_COST)) {
       execution.runAsLargeRead(() -> start(fixedShard));
     } else if (fixedShard == SHARD_OF_ITEM
-        && execution.acceptsClaims()
+        && execution.getOptions().consistency() == Consistency.LEADER
         && items.size() <= NodeScatter.MAX_ITEM_COUNT) {
-      new NodeScatter(this, execution, items).sendCalls();
+      new NodeScatter(this, execution, items).start();
     } else {
       callShards(fixedShard);
     }
@@ -195,6 +197,12 @@ final class Scatter {
 
   boolean hasRecord(int item) {
     return records != null && records.contains(item);
+  }
+
+  /** Like {@link #callShards}, by ReadIndex: the replicas have already declined these items. */
+  void callLeaders() {
+    usesBarrier = false;
+    callShards(SHARD_OF_ITEM);
   }
 
   /** Calls the shards of the items that have no record yet. */
@@ -259,7 +267,7 @@ final class Scatter {
     }
     for (pendingCallCount = count; sentCount < readCount + count; sentCount++) {
       Partition partition = partitions.get(sentCount);
-      execution.callShard(partition.shard, type, partition);
+      execution.callShard(partition.shard, type, usesBarrier, partition);
     }
   }
 

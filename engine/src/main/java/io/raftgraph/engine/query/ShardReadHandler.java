@@ -4,7 +4,6 @@ import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
-import io.raftgraph.engine.shard.LeaderView;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -32,19 +31,13 @@ final class ShardReadHandler {
   static final MessageType READ = new MessageType(80);
   static final MessageType BULK_READ = new MessageType(81, true);
 
-  private static final int LEADER_READ = 0;
+  private static final int READ_INDEX_READ = 0;
   private static final int FOLLOWER_READ = 1;
-
-  /**
-   * A leader read whose reply may carry a claim for {@link TermCollector} instead of being
-   * confirmed.
-   */
-  private static final int CLAIMED_LEADER_READ = 2;
+  private static final int BARRIER_READ = 2;
 
   /** After this time a replica that is behind a bookmark lets another replica try. */
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final long MAX_SERVING_FOLLOWER_LAG_MS = 100;
   private static final int SHORT_SLICE_DIVISOR = 16;
 
   /** Admission control bounds the number of smaller replies, and so their memory. */
@@ -58,7 +51,7 @@ final class ShardReadHandler {
     private final long maxLagMs;
     private final byte[] request;
     private boolean isLeaderRead;
-    private @Nullable LeaderView claimedView;
+
     private long lagEntries;
     private long lagMs;
     private long appliedIndex;
@@ -75,13 +68,25 @@ final class ShardReadHandler {
       this.request = request.readRaw(request.remaining());
     }
 
+    void awaitBarrier(long round, long timeoutNs) {
+      isLeaderRead = true;
+      resources.barrier.addRead(
+          new PendingRead(replica.getShard(), round) {
+            @Override
+            void onWaitEnded() {
+              if (decidedCount == 1 && views[0] != null) {
+                onReady();
+              } else {
+                awaitLeaderRead();
+              }
+            }
+          },
+          timeoutNs);
+    }
+
     void awaitLeaderRead() {
       isLeaderRead = true;
-      if (servesAsFollower(replica, caller)) {
-        replica.awaitReadIndex(this);
-      } else {
-        replica.awaitLeaderRead(this);
-      }
+      replica.awaitLeaderRead(this);
     }
 
     void awaitBookmark(long position, long bookmarkDeadlineNs) {
@@ -100,11 +105,6 @@ final class ShardReadHandler {
       } else {
         onReady();
       }
-    }
-
-    void readWithClaim() {
-      claimedView = replica.getLeaderView();
-      queueRead();
     }
 
     @Override
@@ -160,14 +160,8 @@ final class ShardReadHandler {
       }
     }
 
-    /** Returns whether the replica may still answer. Its applied state can only have advanced. */
-    private boolean canAnswer() {
-      return replica.isCurrent()
-          && (claimedView == null || claimedView.equals(replica.getLeaderView()));
-    }
-
     private void beginRead() {
-      if (!canAnswer()) {
+      if (!replica.isCurrent()) {
         releasePermit();
         caller.redirect();
         return;
@@ -250,7 +244,7 @@ final class ShardReadHandler {
     }
 
     private void resumeRead(LocalRead read, GraphStore store) {
-      if (canAnswer() && replica.getState().getGraph() == store) {
+      if (replica.isCurrent() && replica.getState().getGraph() == store) {
         runSlice(read, store, SliceScheduler.getContinuationCost(resources.sliceEdgeCount));
       } else {
         caller.redirect();
@@ -259,14 +253,11 @@ final class ShardReadHandler {
     }
 
     private void sendReply(LocalRead read) {
-      WireWriter reply =
-          caller.reply().writeVarint(appliedIndex).writeVarint(lagEntries).writeVarint(lagMs);
-      int claimStart = reply.beginDelimited();
-      if (claimedView != null) {
-        reply.writeRaw(claimedView.getClaim());
-      }
-      reply.endDelimited(claimStart);
-      reply
+      caller
+          .reply()
+          .writeVarint(appliedIndex)
+          .writeVarint(lagEntries)
+          .writeVarint(lagMs)
           .writeVarint(read.getExaminedEdgeCount())
           .writeBoolean(read.hasExceededEdgeLimit())
           .writeRaw(read.getOutput().array(), 0, read.getOutput().size());
@@ -309,11 +300,13 @@ final class ShardReadHandler {
     this.replicas = loop.getServices().get(Replicas.class);
   }
 
-  static void writeRequestHeader(QueryExecution execution, int shard, WireWriter output) {
+  static void writeRequestHeader(
+      QueryExecution execution, int shard, boolean usesBarrier, WireWriter output) {
     long remainingNs = execution.getDeadlineNs() - execution.getResources().loop.getNowNs();
     output.writeVarint(Math.max(0, remainingNs));
     if (execution.getOptions().consistency() == Consistency.LEADER) {
-      output.writeByte(execution.acceptsClaims() ? CLAIMED_LEADER_READ : LEADER_READ);
+      output.writeByte(usesBarrier ? BARRIER_READ : READ_INDEX_READ);
+      execution.getResources().barrier.writeRequestStart(execution.getStart(), output);
     } else {
       output
           .writeByte(FOLLOWER_READ)
@@ -325,17 +318,6 @@ final class ShardReadHandler {
   void register() {
     replicas.registerCallHandler(READ, this::onCall);
     replicas.registerCallHandler(BULK_READ, this::onCall);
-  }
-
-  /**
-   * A shard's preferred leader serves its own node's leader reads by ReadIndex while it still
-   * follows. After a restart, this compiles the read path before the leadership returns.
-   */
-  private boolean servesAsFollower(Replica replica, Caller caller) {
-    return caller.getNodeId() == loop.getNodeId()
-        && !replica.isLeader()
-        && loop.getTopology().getPlacement(replica.getShard()).getNodes(0) == loop.getNodeId()
-        && replica.getLagMs() <= MAX_SERVING_FOLLOWER_LAG_MS;
   }
 
   /** Reserves the memory of a large reply until this cycle's messages are sent. */
@@ -388,9 +370,10 @@ final class ShardReadHandler {
     long deadlineNs = loop.getNowNs() + remainingNs;
     int mode = request.readByte();
     if (mode != FOLLOWER_READ) {
+      long round = resources.barrier.readRound(request);
       Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
-      if (mode == CLAIMED_LEADER_READ && replica.getLeaderView() != null) {
-        task.readWithClaim();
+      if (mode == BARRIER_READ) {
+        task.awaitBarrier(round, ReadBarrier.getTimeoutNs(remainingNs));
       } else {
         task.awaitLeaderRead();
       }

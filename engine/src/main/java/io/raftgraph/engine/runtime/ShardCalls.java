@@ -82,6 +82,16 @@ public final class ShardCalls {
   }
 
   /**
+   * Like {@link #callLeader}, but tries {@code firstNode} first, unless it is {@link
+   * Topology#NO_NODE}.
+   */
+  public void callNodeThenLeader(
+      int firstNode, int shard, MessageType type, long deadlineNs, ShardCall call) {
+    call.nodeId = firstNode;
+    callLeader(shard, type, deadlineNs, call);
+  }
+
+  /**
    * Calls the local replica of {@code shard} if there is one, and the others in turn after a
    * redirect.
    */
@@ -151,13 +161,9 @@ public final class ShardCalls {
   }
 
   private int chooseNode(ShardCall call) {
-    if (call.target == ShardCall.Target.NODE) {
+    if (call.target == ShardCall.Target.NODE
+        || (call.attemptCount == 0 && call.nodeId != Topology.NO_NODE)) {
       return call.nodeId;
-    }
-    if (call.attemptCount == 0 && topology.getPreferredLeader(call.shard) == loop.getNodeId()) {
-      // A replica that is about to lead answers this node's reads, so that its JVM compiles that
-      // code.
-      return loop.getNodeId();
     }
     int leader = topology.getLeader(call.shard);
     if (call.target == ShardCall.Target.LEADER

@@ -34,7 +34,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
     storage.getDamagedPaths().forEach(node.getFailures()::recordDamage);
     node.getServices().add(NodeStorage.class, storage);
 
-    node.getServices().add(LeaderViews.class, new LeaderViews(node));
+    node.getServices().add(ReplicaViews.class, new ReplicaViews(node));
     node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
@@ -142,7 +142,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   @Override
   public void close() {
     replicasByLoop.forEach(replicas -> replicas.getAll().forEach(Replica::freeMemory));
-    node.getServices().get(LeaderViews.class).getListCache().close();
+    node.getServices().get(ReplicaViews.class).getListCache().close();
     storage.close();
   }
 }

@@ -36,7 +36,8 @@ public final class Replica {
   private final WaiterQueue appliedWaiters = new WaiterQueue();
 
   private final Runnable flushTask = this::flush;
-  private final LeaderViews leaderViews;
+  private final ReplicaViews views;
+  private final PublishedLog publishedLog = new PublishedLog();
   private AppliedState applied;
   private @Nullable RepairProgress repairProgress;
   private boolean isFlushRequested;
@@ -48,8 +49,8 @@ public final class Replica {
     this.shard = applied.getState().getShard();
     this.log = log;
     this.applied = applied;
-    this.leaderViews = loop.getNode().getServices().get(LeaderViews.class);
-    this.host = new ReplicaRaftHost(this, replicas);
+    this.views = loop.getNode().getServices().get(ReplicaViews.class);
+    this.host = new ReplicaRaftHost(this, replicas, publishedLog);
     this.proposer = new Proposer(this, host);
     this.checkpointer = new Checkpointer(this);
     this.fileTasks = new FileTasks(loop);
@@ -60,6 +61,7 @@ public final class Replica {
             host,
             loop.getRandom(),
             host.readStoredState());
+    host.onLogReplaced();
   }
 
   public int getShard() {
@@ -155,11 +157,6 @@ public final class Replica {
     return isLeader() && raft.canPropose();
   }
 
-  /** Returns null unless the replica leads and may answer reads with a claim. */
-  public @Nullable LeaderView getLeaderView() {
-    return leaderViews.get(shard);
-  }
-
   public long getLagEntries() {
     return raft.lagEntries();
   }
@@ -241,8 +238,6 @@ public final class Replica {
       waiter.onReady();
     } else {
       appliedWaiters.add(index, deadlineNs, waiter);
-      // A follower applies the entries that it has postponed.
-      requestFlush();
     }
   }
 
@@ -322,10 +317,6 @@ public final class Replica {
     }
   }
 
-  boolean hasAppliedWaiters() {
-    return !appliedWaiters.isEmpty();
-  }
-
   boolean hasWaitingWork() {
     return proposer.hasWaitingWork();
   }
@@ -362,6 +353,9 @@ public final class Replica {
       appliedWaiters.abortExpired(loop.getNowNs());
 
       checkpointer.tick();
+      if (views.get(shard) == null && !isClosed) {
+        updateView();
+      }
       markActiveUnlessQuiescent();
     }
   }
@@ -377,6 +371,7 @@ public final class Replica {
     LogEntry logEntry = ReplicaRaftHost.toLogEntry(entry);
     try {
       applied.apply(logEntry);
+      publishedLog.markNextEntryApplied();
       log.commitEntry(logEntry, getState().getLoggedTimeMs());
       replicas.notifyListeners(listener -> listener.onEntryApplied(this, entry));
     } catch (CorruptFileException e) {
@@ -384,7 +379,7 @@ public final class Replica {
       return;
     }
     if (entry.type() == Entry.CONFIGURATION) {
-      leaderViews.publish(this);
+      updateView();
     }
     proposer.onEntryApplied(entry.index());
     appliedWaiters.releaseThrough(entry.index());
@@ -392,14 +387,18 @@ public final class Replica {
 
   void onStateChanged() {
     loop.markActive();
-    leaderViews.revoke(shard);
+
     boolean wasLeader = isLeader();
     proposer.onStateChanged();
     if ((wasLeader && !isLeader()) || !isCurrent()) {
       readWaiters.abortAll();
     }
     replicas.notifyListeners(listener -> listener.onRoleChanged(this));
-    leaderViews.publish(this);
+    updateView();
+  }
+
+  void updateView() {
+    views.updateReplica(this, publishedLog);
   }
 
   void onReadConfirmed(long round, long readIndex) {

@@ -23,9 +23,7 @@ final class ReplicaRaftHost implements RaftHost {
   private final EngineLoop loop;
   private final ShardLog log;
   private final PeerHealth health;
-  private final Runnable applyTask = this::applyPostponedEntries;
-  private boolean isApplyPostponed;
-  private boolean isApplyDue;
+  private final PublishedLog publishedLog;
   private long writtenPosition;
   private long durablePosition;
 
@@ -34,7 +32,8 @@ final class ReplicaRaftHost implements RaftHost {
 
   private long sampleStartNs;
 
-  ReplicaRaftHost(Replica replica, Replicas replicas) {
+  ReplicaRaftHost(Replica replica, Replicas replicas, PublishedLog publishedLog) {
+    this.publishedLog = publishedLog;
     this.replica = replica;
     this.replicas = replicas;
     this.loop = replica.getLoop();
@@ -117,6 +116,7 @@ final class ReplicaRaftHost implements RaftHost {
       sampledIndex = entry.index();
       sampleStartNs = loop.getNowNs();
     }
+    publishedLog.appendEntry(entry);
     writtenPosition = log.appendEntry(toLogEntry(entry));
     replicas.requestWalFlush();
     return writtenPosition;
@@ -163,22 +163,9 @@ final class ReplicaRaftHost implements RaftHost {
   }
 
   @Override
-  public boolean postponeApply() {
-    if (isApplyDue || replica.hasAppliedWaiters() || replica.isMetadataGroup()) {
-      return false;
-    }
-    if (!isApplyPostponed && loop.getNode().getPlatform().isBusy()) {
-      isApplyPostponed = true;
-      loop.getSpareTimeTasks().addTask(applyTask);
-    }
-    return isApplyPostponed;
-  }
-
-  private void applyPostponedEntries() {
-    isApplyPostponed = false;
-    isApplyDue = true;
-    replica.getRaft().flush();
-    isApplyDue = false;
+  public void onLogReplaced() {
+    publishedLog.replaceEntries(
+        replica.getAppliedState(), replica.getRaft().listUnappliedEntries());
   }
 
   @Override
@@ -193,6 +180,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public void onRepairRequired(int leaderId, long targetIndex, Configuration configuration) {
+    replica.updateView();
     loop.getServices()
         .get(Repairer.class)
         .startRepair(replica, leaderId, targetIndex, configuration);

@@ -65,6 +65,11 @@ public final class EntryDecoder {
     return change;
   }
 
+  /** Returns the id of the vertex whose row or edge list the current change belongs to. */
+  Slice owner() {
+    return isPacked ? packed.owner() : change.getOwner();
+  }
+
   /** Returns the id of the vertex at the other end of the current edge half. */
   public Slice neighbor() {
     return isPacked ? packed.neighbor() : change.getNeighbor();

@@ -105,6 +105,10 @@ final class PackedRecords {
     return hiddenBody;
   }
 
+  Slice owner() {
+    return element.vertex;
+  }
+
   Slice neighbor() {
     return element.neighbor;
   }

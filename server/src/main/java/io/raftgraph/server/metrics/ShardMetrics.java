@@ -9,8 +9,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.engine.shard.LeaderViews;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaViews;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ public final class ShardMetrics implements MultiCollector {
   private final long listCacheBytes;
 
   public ShardMetrics(Settings settings) {
-    listCacheBytes = settings.get(LeaderViews.LIST_CACHE_SIZE);
+    listCacheBytes = settings.get(ReplicaViews.LIST_CACHE_SIZE);
   }
 
   /** Called on the loop that owns {@code replicas}. */

@@ -39,7 +39,6 @@ record Profile(
               Map.entry("wal.reuse.size", List.of("16KiB", "64KiB", "512KiB")),
               Map.entry("checkpoint.log.size", List.of("2KiB", "8KiB", "32KiB")),
               Map.entry("node.dead.timeout", List.of("3s", "30m", "30m")),
-              Map.entry("query.leader_confirmation", List.of("coordinator", "read_index")),
               Map.entry("query.list_cache.size", List.of("1KiB", "64KiB", "64KiB")),
               Map.entry("query.slice_edges", List.of("17", "1024")),
               Map.entry("write.outbox.size", List.of("1KiB", "4MiB", "4MiB")),

@@ -5,10 +5,12 @@ import static io.raftgraph.testing.query.TestRequests.parseTraversal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -53,8 +55,14 @@ final class LargeReadOverloadTest {
 
   @Test
   void readsWithoutEnoughTimeAreRefusedBeforeTheyStart() {
-    List<CompletableFuture<byte[]>> reads =
-        sendReads("'steps': [{}" + ", {'direction': 'IN'}, {}".repeat(3) + "], 'timeout_ms': 200");
+    String fields = "'steps': [{}" + ", {'direction': 'IN'}, {}".repeat(3) + "], 'timeout_ms': ";
+    EngineLoop loop = CLUSTER.getReplica(1, 0).getLoop().getNode().getLoops().getLast();
+    sendReads(fields + 60_000);
+    long startNs = loop.getNowNs();
+    sendReads(fields + 60_000);
+    long requiredMs = TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs);
+
+    List<CompletableFuture<byte[]>> reads = sendReads(fields + requiredMs / 2);
 
     assertThat(reads).anyMatch(read -> !read.isCompletedExceptionally());
     assertThat(reads)

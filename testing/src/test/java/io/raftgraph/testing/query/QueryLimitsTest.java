@@ -12,7 +12,6 @@ import com.google.protobuf.Message;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -189,8 +188,9 @@ final class QueryLimitsTest {
 
   @Test
   void largeReadThatTimesOutOnASilentShardIsUnavailable() {
+    // With further replicas, those would answer for the silent leader.
     try (BlockingCluster cluster =
-        new BlockingCluster(1, Map.of("query.max_edges_examined", "10"))) {
+        new BlockingCluster(1, 1, Map.of("query.max_edges_examined", "10"))) {
       VertexId start = BlockingCluster.findVertex("account", 0);
       cluster.write(
           List.of(
@@ -213,18 +213,21 @@ final class QueryLimitsTest {
 
   @Test
   void timeoutAfterLittleWorkIsUnavailable() {
-    // All 64 steps together stay below 2% of query.max_edges_examined.
-    TraverseRequest request =
-        parseTraversal(
-            "'timeout_ms': 1, 'steps': [{'to_ms': 2}" + ", {'to_ms': 2}".repeat(63) + "]");
-    int leaderId =
-        CLUSTER
-            .findLeader(ShardRouting.getShard(createAccount(0), BlockingCluster.SHARD_COUNT))
-            .orElseThrow();
-    int followerId = leaderId % BlockingCluster.NODE_COUNT + 1;
+    // With one replica per shard, every second step needs another node.
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      VertexId first = BlockingCluster.findVertex("account", 0);
+      VertexId second = BlockingCluster.findVertex("account", 1);
+      cluster.write(
+          List.of(
+              Mutations.putEdge(first, "transfer", second, "", Map.of()),
+              Mutations.putEdge(second, "transfer", first, "", Map.of())));
+      TraverseRequest request =
+          parseTraversal("'timeout_ms': 1, 'steps': [{}" + ", {}".repeat(63) + "]").toBuilder()
+              .setStart(0, first)
+              .build();
 
-    assertThatThrownBy(() -> CLUSTER.call(followerId, request, TraverseResponse.parser()))
-        .hasMessageStartingWith("UNAVAILABLE");
+      assertThatThrownBy(() -> cluster.traverse(request)).hasMessageStartingWith("UNAVAILABLE");
+    }
   }
 
   @Test

@@ -60,7 +60,7 @@ final class QueryModelTest {
             seed % 3 == 0
                 ? Map.of()
                 : Map.of("query.slice_edges", "18", "query.max_memory", "512KiB"));
-    settings.put("query.leader_confirmation", seed % 2 == 0 ? "coordinator" : "read_index");
+
     try (BlockingCluster cluster = new BlockingCluster(seed, settings)) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         writeVertices(cluster, random);

@@ -27,8 +27,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReadConsistencyTest {
   private static final VertexId VERTEX = createAccount(0);
@@ -37,11 +35,9 @@ final class ReadConsistencyTest {
   private static final GetRequest FOLLOWER_READ =
       LEADER_READ.toBuilder().setConsistency(Consistency.FOLLOWER).build();
 
-  @ParameterizedTest
-  @ValueSource(strings = {"coordinator", "read_index"})
-  void deposedLeaderDoesNotAnswerALeaderRead(String confirmation) {
-    try (BlockingCluster cluster =
-        new BlockingCluster(1, Map.of("query.leader_confirmation", confirmation))) {
+  @Test
+  void deposedLeaderDoesNotAnswerALeaderRead() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       writeRisk(cluster, 1, 1);
       int oldLeader = cluster.findLeader(SHARD).orElseThrow();
       assertThat(readRisk(cluster, oldLeader, LEADER_READ)).isEqualTo(1);
@@ -138,42 +134,29 @@ final class ReadConsistencyTest {
   }
 
   @Test
-  void preferredLeaderThatStillFollowsServesLeaderReadsByReadIndex() {
+  void followerServesLeaderReadsOnlyWhileItReachesAMajority() {
     try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
       VertexId marker = BlockingCluster.findVertex("marker", SHARD);
       cluster.write(List.of(Mutations.putVertex(marker, Map.of())));
       cluster.runFor(Duration.ofSeconds(5));
-      int preferred = cluster.findLeader(SHARD).orElseThrow();
-      cluster.isolateNode(preferred);
-      cluster.runUntil(() -> cluster.findLeader(SHARD).orElse(preferred) != preferred);
-      // The winner of the election may transfer leadership to the next preferred node.
-      cluster.runFor(Duration.ofSeconds(5));
       int leader = cluster.findLeader(SHARD).orElseThrow();
-      cluster.healNetwork();
-      Replica follower = cluster.getReplica(preferred, SHARD);
-      // The preferred node requests leadership once per second, so it follows longest if it loses
-      // leadership right after a request.
-      cluster.runUntil(follower::isWritable);
-      // Heartbeats alone bound the lag too loosely. This read resets it.
-      cluster.call(
-          preferred, FOLLOWER_READ.toBuilder().setMaxLagMs(0).build(), GetResponse.parser());
-      cluster.runUntil(() -> follower.getRaft().transferLeadership(leader));
-      cluster.runUntil(() -> follower.getRaft().leaderId() == leader && follower.getLagMs() < 50);
+      int followerId = leader % BlockingCluster.NODE_COUNT + 1;
+      Replica follower = cluster.getReplica(followerId, SHARD);
 
       // Only this replica lacks the marker, which shows who answers.
       GraphStore graph = follower.getState().getGraph();
       graph.runUpdate(() -> graph.getMutations().deleteVertex(Slice.of(marker.toByteArray())));
       GetRequest markerRead = GetRequest.newBuilder().setVertex(marker).build();
-      assertThat(cluster.call(preferred, markerRead, GetResponse.parser()).getFound()).isFalse();
+      assertThat(cluster.call(followerId, markerRead, GetResponse.parser()).getFound()).isFalse();
       for (int risk = 0; risk < 10; risk++) {
         writeRisk(cluster, leader, risk);
-        assertThat(readRisk(cluster, preferred, LEADER_READ)).isEqualTo(risk);
+        assertThat(readRisk(cluster, followerId, LEADER_READ)).isEqualTo(risk);
       }
       assertThat(follower.isLeader()).isFalse();
 
-      cluster.isolateNode(preferred);
+      cluster.isolateNode(followerId);
       writeRisk(cluster, leader, 10);
-      assertThatThrownBy(() -> readRisk(cluster, preferred, LEADER_READ))
+      assertThatThrownBy(() -> readRisk(cluster, followerId, LEADER_READ))
           .isInstanceOfSatisfying(
               RaftGraphException.class, e -> assertThat(Errors.isTransient(e.getCode())).isTrue());
     }
