@@ -32,6 +32,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
+      - alert: NodeSlow
+        expr: avg_over_time(raftgraph_node_slow[10m]) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is slower than its peers, which carry its load"}
+
       - alert: ReplicaBehind
         expr: >-
           raftgraph_replicas_recovering + raftgraph_replicas_repairing > 0

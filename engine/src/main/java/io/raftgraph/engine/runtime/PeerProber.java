@@ -1,5 +1,6 @@
 package io.raftgraph.engine.runtime;
 
+import io.micrometer.core.instrument.Gauge;
 import io.raftgraph.engine.runtime.PeerHealth.State;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
@@ -55,6 +56,9 @@ final class PeerProber implements Topology.Listener {
   void start() {
     onMapChanged();
     topology.addListener(this);
+    Gauge.builder(
+            "raftgraph.node.slow", () -> health.getState(loop.getNodeId()) == State.SLOW ? 1 : 0)
+        .register(loop.getMeterRegistry());
     for (EngineLoop target : loop.getNode().getLoops()) {
       target
           .getMessenger()
