@@ -17,7 +17,6 @@ import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
-import io.raftgraph.server.loop.CollectorTimerSlack;
 import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.loop.ThreadScheduling;
@@ -127,7 +126,7 @@ public final class NodeServer {
     ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
     ShardMetrics shardMetrics = new ShardMetrics(config.settings());
     ReplicaMetrics.install(engine.getNode(), shardMetrics);
-    CollectorTimerSlack.install(engine.getNode().getControlLoop());
+
     platform.startEngine(engine, sockets);
     runningEngine = engine;
     registry.getPrometheusRegistry().register(requestMetrics);
