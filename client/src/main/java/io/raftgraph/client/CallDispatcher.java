@@ -2,6 +2,7 @@ package io.raftgraph.client;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -14,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,10 @@ final class CallDispatcher {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CallDispatcher.class);
   private static final long STALL_CHECK_INTERVAL_MS = 10;
+  private static final long HEDGE_CHECK_INTERVAL_MS = 3;
+
+  /** The additional delay of a retry that exceeds the {@link RetryBudget}. */
+  private static final long UNBUDGETED_RETRY_DELAY_MS = 1000;
 
   /**
    * About a hundred small calls. With fewer in flight, warm-up calls would be a noticeable share.
@@ -49,6 +55,9 @@ final class CallDispatcher {
   private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
   private final Set<PendingCall> delayedCalls = new LinkedHashSet<>();
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final RetryBudget retryBudget = new RetryBudget();
+  private long nextStallCheckMs = Long.MIN_VALUE;
   private boolean stallCheckScheduled;
   private boolean topologySuspect;
   private volatile boolean closed;
@@ -58,15 +67,23 @@ final class CallDispatcher {
       ChannelPool channels,
       TopologyTracker tracker,
       ClusterClock clock,
-      long maxInFlightBytes) {
+      long maxInFlightBytes,
+      @Nullable String rack) {
     this.loop = loop;
     this.tracker = tracker;
     this.maxInFlightBytes = maxInFlightBytes;
     router =
         new CallRouter(
+            rack,
             node ->
                 new NodeConnection(
-                    node, loop, channels.getChannel(node.getGrpcAddress()), this, tracker, clock));
+                    node,
+                    loop,
+                    channels.getChannel(node.getGrpcAddress()),
+                    this,
+                    tracker,
+                    clock,
+                    hedgePolicy));
   }
 
   void submitCall(PendingCall call) {
@@ -90,6 +107,12 @@ final class CallDispatcher {
     for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); i++) {
       resumeCall(delayedCalls.iterator().next());
     }
+    if (!call.tryComplete()) {
+      return;
+    }
+    if (call.isRead()) {
+      retryBudget.recordSuccess();
+    }
     try {
       call.handler.onResponse(response, offset, length);
     } catch (RuntimeException failure) {
@@ -99,7 +122,11 @@ final class CallDispatcher {
 
   /** Ends an attempt. A retry is always dispatched by a later task of the loop. */
   void handleFailure(PendingCall call, ErrorDetail error) {
-    if (call.isWarmUpCopy()) {
+    boolean isRefusedRead = call.isRead() && error.getCode() == ErrorCode.OVERLOADED;
+    if (isRefusedRead) {
+      hedgePolicy.recordOverload();
+    }
+    if (!call.needsResult()) {
       failCall(call, error);
       return;
     }
@@ -108,6 +135,10 @@ final class CallDispatcher {
             || error.getCode() == ErrorCode.NO_QUORUM
             || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
     long delayMs = call.recordFailure(error, ClusterClock.getMonotonicMs(), delayedCalls.size());
+    if (delayMs >= 0 && isRefusedRead && !retryBudget.tryAcquireRetry()) {
+      delayMs += UNBUDGETED_RETRY_DELAY_MS;
+      delayMs = call.isRetryPeriodOver(ClusterClock.getMonotonicMs() + delayMs) ? -1 : delayMs;
+    }
     if (delayMs < 0 || closed) {
       failCall(call, call.getFinalError());
     } else if (delayMs == 0) {
@@ -126,6 +157,25 @@ final class CallDispatcher {
     int leader =
         topology.getLeader(ShardRouting.getShard(call.vertexHash, topology.getShardCount()));
     return leader != 0 && leader != call.attemptLeader && leader != call.attemptNode;
+  }
+
+  /**
+   * Repeats {@code call} on another replica, unless all are stalled. Returns false if the budget is
+   * exhausted.
+   */
+  boolean hedgeRead(PendingCall call) {
+    Topology topology = tracker.getTopology();
+    int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
+    long nowMs = ClusterClock.getMonotonicMs();
+    NodeConnection replica = router.selectReplica(topology, shard, call.attemptNode, nowMs);
+    if (replica == null || replica.readLatency.isStalled() || nowMs >= call.deadlineMs) {
+      return true;
+    }
+    if (inFlightBytes.get() > maxInFlightBytes / 2 || !hedgePolicy.tryAcquireHedges(1)) {
+      return false;
+    }
+    sendCopy(call.createHedge(nowMs), replica, topology.getLeader(shard));
+    return true;
   }
 
   void close() {
@@ -175,8 +225,10 @@ final class CallDispatcher {
     Topology topology = tracker.getTopology();
     router.updateConnections(topology);
     long nowMs = ClusterClock.getMonotonicMs();
+    long nowNs = System.nanoTime();
     PendingCall call;
     for (int i = 0; i < MAX_CALLS_PER_DISPATCH && (call = readyCalls.poll()) != null; i++) {
+      call.attemptTimeNs = nowNs;
       startAttempt(call, topology, nowMs);
     }
     router.getConnections().forEach(NodeConnection::flush);
@@ -195,17 +247,19 @@ final class CallDispatcher {
     }
     call.attemptTimeMs = nowMs;
     call.attemptLeader = topology.getLeader(shard);
+    boolean isBusy = inFlightBytes.get() >= MIN_WARM_UP_IN_FLIGHT_BYTES;
+    NodeConnection probed =
+        call.isRead()
+            ? router.selectProbedReplica(connection, topology, shard, isBusy, nowMs)
+            : null;
+    if (probed != null && (probed.hasLostLeaderships || hedgePolicy.tryAcquireHedges(1))) {
+      sendCopy(call.createProbe(), probed, call.attemptLeader);
+    }
     NodeConnection nextLeader =
-        call.attemptNode == 0 && inFlightBytes.get() >= MIN_WARM_UP_IN_FLIGHT_BYTES
+        isBusy && !call.isRead() && call.attemptNode == 0
             ? router.selectWarmUpConnection(topology, shard, nowMs)
             : null;
-    if (nextLeader != null && call.type != CallType.WRITE) {
-      PendingCall copy = call.createWarmUpCopy();
-      inFlightBytes.addAndGet(copy.getMemoryBytes());
-      copy.attemptLeader = call.attemptLeader;
-      copy.attemptNode = nextLeader.nodeId;
-      nextLeader.enqueueCall(copy);
-    } else if (nextLeader != null) {
+    if (nextLeader != null) {
       connection = nextLeader;
       // If this attempt stalls, the actual leader counts as new and gets the next one.
       call.attemptLeader = 0;
@@ -214,22 +268,42 @@ final class CallDispatcher {
     connection.enqueueCall(call);
   }
 
+  private void sendCopy(PendingCall copy, NodeConnection connection, int leader) {
+    inFlightBytes.addAndGet(copy.getMemoryBytes());
+    copy.attemptTimeNs = System.nanoTime();
+    copy.attemptLeader = leader;
+    copy.attemptNode = connection.nodeId;
+    connection.enqueueCall(copy);
+  }
+
   private void scheduleStallCheck() {
     if (!stallCheckScheduled && !closed && inFlightBytes.get() > 0) {
       stallCheckScheduled = true;
-      loop.schedule(this::checkStalledCalls, STALL_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      loop.schedule(this::checkSlowCalls, HEDGE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void checkStalledCalls() {
+  private void checkSlowCalls() {
     stallCheckScheduled = false;
+    long nowNs = System.nanoTime();
+    router
+        .getConnections()
+        .forEach(connection -> connection.hedgeSlowReads(hedgePolicy.getDelayNs(), nowNs));
+    router.getConnections().forEach(NodeConnection::flush);
+    if (ClusterClock.getMonotonicMs() >= nextStallCheckMs) {
+      checkStalledCalls();
+    }
+    scheduleStallCheck();
+  }
+
+  private void checkStalledCalls() {
     if (topologySuspect) {
       topologySuspect = false;
       tracker.refreshTopology();
     }
     long nowMs = ClusterClock.getMonotonicMs();
     router.getConnections().forEach(connection -> connection.checkStalledCalls(nowMs));
-    scheduleStallCheck();
+    nextStallCheckMs = nowMs + STALL_CHECK_INTERVAL_MS;
   }
 
   /** Thread-safe. */
@@ -242,6 +316,9 @@ final class CallDispatcher {
 
   private void failCall(PendingCall call, ErrorDetail error) {
     inFlightBytes.addAndGet(-call.getMemoryBytes());
+    if (!call.needsResult() || !call.tryComplete()) {
+      return;
+    }
     try {
       call.handler.onError(error);
     } catch (RuntimeException failure) {

@@ -1,15 +1,15 @@
 package io.raftgraph.client;
 
 import io.raftgraph.protocol.Errors;
-import io.raftgraph.protocol.v1.ClusterMap;
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,21 @@ import org.jspecify.annotations.Nullable;
 /** Selects the node for each attempt of a call. Owned by the client's loop. */
 final class CallRouter {
   private static final int MAX_WARM_UP_CALLS = 3;
+  private static final long READ_PROBE_INTERVAL_MS = 100;
+
+  // Factors of a node's score. A node with twice the best score gets no read.
+  private static final int OTHER_RACK_FACTOR = 3;
+  private static final int LOST_LEADERSHIPS_FACTOR = 6;
+  private static final int STALLED_FACTOR = 64;
+
+  private final @Nullable String rack;
 
   private final Function<NodeInfo, NodeConnection> connectionFactory;
   private final Map<Integer, NodeConnection> connections = new LinkedHashMap<>();
-  private ClusterMap clusterMap = ClusterMap.getDefaultInstance();
+  private @Nullable Topology knownTopology;
 
-  CallRouter(Function<NodeInfo, NodeConnection> connectionFactory) {
+  CallRouter(@Nullable String rack, Function<NodeInfo, NodeConnection> connectionFactory) {
+    this.rack = rack;
     this.connectionFactory = connectionFactory;
   }
 
@@ -33,10 +42,10 @@ final class CallRouter {
   /** Adds and removes connections to match the nodes of {@code topology}. */
   @SuppressWarnings("ReferenceEquality") // Skips the work for an unchanged table in constant time.
   void updateConnections(Topology topology) {
-    if (topology.routing().getClusterMap() == clusterMap) {
+    if (topology == knownTopology) {
       return;
     }
-    clusterMap = topology.routing().getClusterMap();
+    knownTopology = topology;
     Map<Integer, NodeConnection> obsolete = new HashMap<>(connections);
     connections.clear();
     for (NodeInfo node : topology.getNodes()) {
@@ -48,6 +57,7 @@ final class CallRouter {
         connections.put(node.getId(), connectionFactory.apply(node));
       }
     }
+    markLostLeaderships(topology);
     for (NodeConnection connection : obsolete.values()) {
       connection.failConnection(
           Errors.createDetail(ErrorCode.UNAVAILABLE, connection.address + " left the cluster"));
@@ -55,23 +65,23 @@ final class CallRouter {
   }
 
   /**
-   * Prefers the leader, then the shard's other replicas, then any node, which forwards the call.
-   * The node of the call's failed attempt comes last. Returns null if no node is available.
+   * Prefers the leader for a write and a fast replica for a read, then the shard's other replicas,
+   * then any node, which forwards the call. The node of the call's failed attempt comes last.
+   * Returns null if no node is available.
    */
   @Nullable NodeConnection selectConnection(
       PendingCall call, Topology topology, int shard, long nowMs) {
     int avoidedNode = call.getAvoidedNode();
-    boolean needsLeader = call.consistency == Consistency.LEADER;
     NodeConnection selected =
-        needsLeader ? findAvailable(topology.getLeader(shard), avoidedNode, nowMs) : null;
+        call.isRead()
+            ? selectReplica(topology, shard, avoidedNode, nowMs)
+            : findAvailable(topology.getLeader(shard), avoidedNode, nowMs);
     if (selected != null) {
       return selected;
     }
     List<Integer> replicas = topology.getReplicas(shard);
-    int firstIndex = needsLeader ? 0 : ThreadLocalRandom.current().nextInt(replicas.size());
     for (int i = 0; selected == null && i < replicas.size(); i++) {
-      selected =
-          findAvailable(replicas.get((firstIndex + i) % replicas.size()), avoidedNode, nowMs);
+      selected = findAvailable(replicas.get(i), avoidedNode, nowMs);
     }
     for (int i = 0; selected == null && i < topology.getNodes().size(); i++) {
       selected = findAvailable(topology.getNodes().get(i).getId(), avoidedNode, nowMs);
@@ -90,6 +100,72 @@ final class CallRouter {
     return preferred != null && preferred.getUnansweredCount() < MAX_WARM_UP_CALLS
         ? preferred
         : null;
+  }
+
+  /**
+   * Returns the replica with the lowest score after a random factor from 1 to 2. So equal replicas
+   * share the reads, and a replica's share falls gradually as it slows down.
+   */
+  @Nullable NodeConnection selectReplica(
+      Topology topology, int shard, int avoidedNode, long nowMs) {
+    NodeConnection best = null;
+    double bestScore = Double.MAX_VALUE;
+    List<Integer> replicas = topology.getReplicas(shard);
+    for (int i = 0; i < replicas.size(); i++) {
+      NodeConnection replica = findAvailable(replicas.get(i), avoidedNode, nowMs);
+      if (replica != null) {
+        double score =
+            ThreadLocalRandom.current().nextDouble(1, 2)
+                * (double) getScore(replica)
+                * (rack == null || rack.equals(replica.rack) ? 1 : OTHER_RACK_FACTOR);
+        if (score < bestScore) {
+          bestScore = score;
+          best = replica;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Returns a replica that is avoided in favor of {@code selected}, if it should get a copy of a
+   * read. Copies measure it without delaying a caller. With {@code isBusy} they are frequent, so
+   * that a restarted node compiles its read path.
+   */
+  @Nullable NodeConnection selectProbedReplica(
+      NodeConnection selected, Topology topology, int shard, boolean isBusy, long nowMs) {
+    List<Integer> replicas = topology.getReplicas(shard);
+    NodeConnection replica =
+        findAvailable(
+            replicas.get(ThreadLocalRandom.current().nextInt(replicas.size())),
+            selected.nodeId,
+            nowMs);
+    if (replica == null || 2 * getScore(replica) < 3 * getScore(selected)) {
+      return null;
+    }
+    if (nowMs < replica.nextReadProbeMs
+        && !(isBusy
+            && replica.hasLostLeaderships
+            && replica.getUnansweredCount() < MAX_WARM_UP_CALLS)) {
+      return null;
+    }
+    replica.nextReadProbeMs = nowMs + READ_PROBE_INTERVAL_MS;
+    return replica;
+  }
+
+  private static long getScore(NodeConnection node) {
+    return node.readLatency.getScoreNs()
+        * (node.readLatency.isStalled() ? STALLED_FACTOR : 1)
+        * (node.hasLostLeaderships ? LOST_LEADERSHIPS_FACTOR : 1);
+  }
+
+  private void markLostLeaderships(Topology topology) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      nodeIds.add(topology.getReplicas(shard).get(0));
+    }
+    topology.routing().getLeadersList().forEach(nodeIds::remove);
+    connections.values().forEach(node -> node.hasLostLeaderships = nodeIds.contains(node.nodeId));
   }
 
   private @Nullable NodeConnection findAvailable(int nodeId, int avoidedNode, long nowMs) {

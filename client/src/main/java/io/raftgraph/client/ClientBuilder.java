@@ -20,6 +20,7 @@ public final class ClientBuilder {
   final List<String> addresses;
   ChannelCredentials credentials = InsecureChannelCredentials.create();
   @Nullable String token;
+  @Nullable String rack;
   @Nullable ClientThreads threads;
   Executor callbackExecutor = ForkJoinPool.commonPool();
   Duration timeout = Duration.ofSeconds(10);
@@ -51,6 +52,12 @@ public final class ClientBuilder {
   /** Sets the bearer token that is sent with every call. */
   public ClientBuilder setToken(String token) {
     this.token = token;
+    return this;
+  }
+
+  /** Sends reads to the nodes whose {@code node.rack} is {@code rack}, unless they are slow. */
+  public ClientBuilder setRack(String rack) {
+    this.rack = rack;
     return this;
   }
 

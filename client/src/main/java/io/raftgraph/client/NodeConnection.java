@@ -3,12 +3,14 @@ package io.raftgraph.client;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
+import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +29,24 @@ final class NodeConnection implements BatchStream.Listener {
 
   private static final int MIN_BATCHING_CALL_COUNT = 48;
   private static final int MESSAGES_IN_FLIGHT = 4;
+
+  /** Bounds the cost of a search for slow reads. A longer queue means overload. */
+  private static final int MAX_SEARCHED_CALL_COUNT = 1024;
+
   private static final long MAX_FLUSH_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(2500);
 
   final int nodeId;
   final String address;
+  final String rack;
+  final ReadLatency readLatency;
+
+  /**
+   * Whether the cluster has moved all leaderships away, as it does from a slow or restarted node.
+   */
+  boolean hasLostLeaderships;
+
+  long nextReadProbeMs = Long.MIN_VALUE;
+
   private final EventLoop loop;
   private final ManagedChannel channel;
   private final CallDispatcher dispatcher;
@@ -69,7 +85,10 @@ final class NodeConnection implements BatchStream.Listener {
       ManagedChannel channel,
       CallDispatcher dispatcher,
       TopologyTracker tracker,
-      ClusterClock clock) {
+      ClusterClock clock,
+      HedgePolicy hedgePolicy) {
+    rack = node.getRack();
+    readLatency = new ReadLatency(hedgePolicy, System.nanoTime());
     nodeId = node.getId();
     address = node.getGrpcAddress();
     this.loop = loop;
@@ -133,6 +152,41 @@ final class NodeConnection implements BatchStream.Listener {
     }
   }
 
+  /** Hedges the reads of a stalled node early, and those of a node that lags late. */
+  void hedgeSlowReads(long delayNs, long nowNs) {
+    long lagNs = readLatency.updateLag(getOldestReadAgeNs(nowNs), nowNs);
+    if (lagNs < delayNs / 2) {
+      return;
+    }
+    long minAgeNs = readLatency.isStalled() ? delayNs / 4 : 3 * delayNs / 2;
+    int callCount = 0;
+    for (Collection<PendingCall> calls : List.of(sentCalls, unsentCalls)) {
+      for (PendingCall call : calls) {
+        if (nowNs - call.attemptTimeNs < minAgeNs || ++callCount > MAX_SEARCHED_CALL_COUNT) {
+          return;
+        }
+        if (call.isRead() && !call.isHedged && !dispatcher.hedgeRead(call)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private long getOldestReadAgeNs(long nowNs) {
+    if (getUnansweredCount() == 0) {
+      return 0;
+    }
+    int callCount = 0;
+    for (Collection<PendingCall> calls : List.of(sentCalls, unsentCalls)) {
+      for (PendingCall call : calls) {
+        if (call.isRead() || ++callCount > MAX_SEARCHED_CALL_COUNT) {
+          return nowNs - call.attemptTimeNs;
+        }
+      }
+    }
+    return 0;
+  }
+
   /** Closes the stream and fails every attempt on it with {@code error}. */
   void failConnection(ErrorDetail error) {
     closeStream();
@@ -148,6 +202,9 @@ final class NodeConnection implements BatchStream.Listener {
   public void onResponse(long callId, byte[] response, int offset, int length) {
     PendingCall call = sentCalls.removeCall(callId);
     if (call != null) {
+      if (call.isRead()) {
+        readLatency.recordResponse(call.attemptTimeNs, System.nanoTime());
+      }
       dispatcher.completeCall(call, response, offset, length);
     }
   }

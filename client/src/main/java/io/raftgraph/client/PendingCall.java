@@ -1,7 +1,6 @@
 package io.raftgraph.client;
 
 import io.raftgraph.protocol.Errors;
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.time.Duration;
@@ -16,7 +15,7 @@ final class PendingCall {
   /** Retries end before the server's default deduplication window of 5 minutes does. */
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
 
-  private static final long WARM_UP_TIMEOUT_MS = 1000;
+  private static final long PROBE_TIMEOUT_MS = 1000;
   private static final ResponseHandler DISCARDING_HANDLER =
       new ResponseHandler() {
         @Override
@@ -28,13 +27,23 @@ final class PendingCall {
 
   final CallType type;
   final long vertexHash;
-  final Consistency consistency;
+
   final byte[] request;
   final ResponseHandler handler;
   final long deadlineMs;
   private final long retryDeadlineMs;
 
   long attemptTimeMs;
+  long attemptTimeNs;
+
+  /** Whether this call has a hedge, or is a copy itself. */
+  boolean isHedged;
+
+  /** The call that this one hedges, or this one. */
+  private PendingCall original = this;
+
+  private boolean isCopy;
+  private boolean isCompleted;
 
   /** The shard's leader according to the routing table at {@link #attemptTimeMs}. */
   int attemptLeader;
@@ -50,15 +59,11 @@ final class PendingCall {
   private ErrorDetail error = ErrorDetail.getDefaultInstance();
 
   PendingCall(
-      CallType type,
-      long vertexHash,
-      Consistency consistency,
-      byte[] request,
-      long timeoutMs,
-      ResponseHandler handler) {
+      CallType type, long vertexHash, byte[] request, long timeoutMs, ResponseHandler handler) {
+
     this.type = type;
     this.vertexHash = vertexHash;
-    this.consistency = consistency;
+
     this.request = request;
     this.handler = handler;
     attemptTimeMs = ClusterClock.getMonotonicMs();
@@ -67,13 +72,39 @@ final class PendingCall {
   }
 
   /** Returns a copy of this read that is attempted once, and whose result is discarded. */
-  PendingCall createWarmUpCopy() {
-    return new PendingCall(
-        type, vertexHash, consistency, request, WARM_UP_TIMEOUT_MS, DISCARDING_HANDLER);
+  PendingCall createProbe() {
+    return createCopy(PROBE_TIMEOUT_MS, DISCARDING_HANDLER);
   }
 
-  boolean isWarmUpCopy() {
-    return handler.equals(DISCARDING_HANDLER);
+  /** Returns a copy of this read that is attempted once, and whose response completes this call. */
+  PendingCall createHedge(long nowMs) {
+    PendingCall hedge = createCopy(deadlineMs - nowMs, handler);
+    hedge.original = this;
+    isHedged = true;
+    return hedge;
+  }
+
+  private PendingCall createCopy(long timeoutMs, ResponseHandler copyHandler) {
+    PendingCall copy = new PendingCall(type, vertexHash, request, timeoutMs, copyHandler);
+    copy.isCopy = true;
+    copy.isHedged = true;
+    return copy;
+  }
+
+  boolean isRead() {
+    return type != CallType.WRITE;
+  }
+
+  /** Returns whether a failure must be retried or reported. */
+  boolean needsResult() {
+    return !isCopy && !isCompleted;
+  }
+
+  /** Returns true only the first time for a call and its hedge together. */
+  boolean tryComplete() {
+    boolean isFirst = !original.isCompleted;
+    original.isCompleted = true;
+    return isFirst;
   }
 
   int getMemoryBytes() {

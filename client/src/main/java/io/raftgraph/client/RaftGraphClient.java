@@ -6,7 +6,6 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -42,8 +41,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * A thread-safe client that routes each request to its shard's leader, batches concurrent requests,
- * and retries until the request's timeout.
+ * A thread-safe client that routes each write to its shard's leader and each read to a fast
+ * replica, batches concurrent requests, and retries until the request's timeout.
  *
  * <p>A blocking method throws {@link RaftGraphException}, and the future of an async method fails
  * with it. Cancelling a future or interrupting a thread does not cancel the request.
@@ -72,7 +71,8 @@ public final class RaftGraphClient implements AutoCloseable {
     timeoutMs = options.timeout.toMillis();
     channels = new ChannelPool(loop, options.credentials, options.token);
     tracker = new TopologyTracker(loop, channels, clock, options.addresses, timeoutMs);
-    dispatcher = new CallDispatcher(loop, channels, tracker, clock, options.maxInFlightBytes);
+    dispatcher =
+        new CallDispatcher(loop, channels, tracker, clock, options.maxInFlightBytes, options.rack);
   }
 
   /** Connects with default options to {@code addresses}: {@code HOST:PORT[,...]} of any nodes. */
@@ -182,8 +182,8 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   /**
-   * Sends an encoded request to a shard's leader, with no message objects on either path. Routing,
-   * retries and request ids are those of the other methods, and the timeout is the client's.
+   * Sends an encoded request, with no message objects on either path. Routing, retries and request
+   * ids are those of the other methods, and the timeout is the client's.
    *
    * @param vertexHash the {@link ShardRouting#hashVertex} of the request's first vertex
    * @param request is copied before this method returns
@@ -191,8 +191,7 @@ public final class RaftGraphClient implements AutoCloseable {
   public void sendEncoded(
       CallType type, long vertexHash, WireWriter request, ResponseHandler handler) {
     byte[] encoded = type == CallType.WRITE ? prependIdentity(request) : request.toByteArray();
-    dispatcher.submitCall(
-        new PendingCall(type, vertexHash, Consistency.LEADER, encoded, timeoutMs, handler));
+    dispatcher.submitCall(new PendingCall(type, vertexHash, encoded, timeoutMs, handler));
   }
 
   /** Calls any unary RPC with the client's timeout. See {@link #callAsync}. */
@@ -302,7 +301,6 @@ public final class RaftGraphClient implements AutoCloseable {
         new PendingCall(
             call.type(),
             ShardRouting.hashVertex(vertex, 0, vertex.length),
-            call.consistency(),
             call.request().toByteArray(),
             call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
             call.createHandler(result, executor)));

@@ -1,5 +1,8 @@
 package io.raftgraph.client;
 
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
@@ -69,11 +72,22 @@ final class TopologyTracker {
 
   /** Fetches the table from the node at {@code address}. */
   CompletableFuture<Void> fetchTopology(String address, long fetchTimeoutMs) {
+    ManagedChannel channel = channels.getChannel(address);
+    boolean wasConnected = channel.getState(false) == ConnectivityState.READY;
     return UnaryCalls.sendCall(
-            channels.getChannel(address),
+            channel,
             ClusterServiceGrpc.getGetRoutingMethod(),
             RoutingRequest.getDefaultInstance(),
             fetchTimeoutMs)
+        .whenComplete(
+            (routing, failure) -> {
+              if (wasConnected
+                  && failure != null
+                  && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                // A NAT may have dropped the connection, so later calls get a new one.
+                channel.enterIdle();
+              }
+            })
         .thenAccept(this::acceptRouting);
   }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -32,12 +31,7 @@ import java.util.concurrent.Executor;
  * @param timeoutMs 0 selects the client's timeout
  */
 record TypedCall<R>(
-    CallType type,
-    MessageLite request,
-    VertexId vertex,
-    Consistency consistency,
-    int timeoutMs,
-    Parser<R> parser) {
+    CallType type, MessageLite request, VertexId vertex, int timeoutMs, Parser<R> parser) {
 
   static TypedCall<WriteResponse> of(WriteRequest request) {
     VertexId vertex =
@@ -45,35 +39,20 @@ record TypedCall<R>(
             ? VertexId.getDefaultInstance()
             : Mutations.getDecidingVertex(request.getMutations(0));
     return new TypedCall<>(
-        CallType.WRITE,
-        request,
-        vertex,
-        Consistency.LEADER,
-        request.getTimeoutMs(),
-        WriteResponse.parser());
+        CallType.WRITE, request, vertex, request.getTimeoutMs(), WriteResponse.parser());
   }
 
   static TypedCall<GetResponse> of(GetRequest request) {
     VertexId vertex = request.hasEdge() ? request.getEdge().getSource() : request.getVertex();
     return new TypedCall<>(
-        CallType.GET,
-        request,
-        vertex,
-        request.getConsistency(),
-        request.getTimeoutMs(),
-        GetResponse.parser());
+        CallType.GET, request, vertex, request.getTimeoutMs(), GetResponse.parser());
   }
 
   static TypedCall<TraverseResponse> of(TraverseRequest request) {
     VertexId vertex =
         request.getStartCount() == 0 ? VertexId.getDefaultInstance() : request.getStart(0);
     return new TypedCall<>(
-        CallType.TRAVERSE,
-        request,
-        vertex,
-        request.getConsistency(),
-        request.getTimeoutMs(),
-        TraverseResponse.parser());
+        CallType.TRAVERSE, request, vertex, request.getTimeoutMs(), TraverseResponse.parser());
   }
 
   static TypedCall<FindPathsResponse> of(FindPathsRequest request) {
@@ -81,7 +60,6 @@ record TypedCall<R>(
         CallType.FIND_PATHS,
         request,
         request.getStart(),
-        request.getConsistency(),
         request.getTimeoutMs(),
         FindPathsResponse.parser());
   }
@@ -91,7 +69,6 @@ record TypedCall<R>(
         CallType.SUBGRAPH,
         request,
         request.getStart(),
-        request.getConsistency(),
         request.getTimeoutMs(),
         SubgraphResponse.parser());
   }
@@ -103,7 +80,6 @@ record TypedCall<R>(
         CallType.SCAN_VERTICES,
         request,
         vertex,
-        request.getConsistency(),
         request.getTimeoutMs(),
         ScanVerticesResponse.parser());
   }

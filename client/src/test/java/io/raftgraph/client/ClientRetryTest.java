@@ -39,7 +39,10 @@ class ClientRetryTest {
   void connectToEveryNode() throws IOException {
     nodes = new FakeNodes();
     client = nodes.connectClient(builder -> builder);
-    IntStream.range(0, 3).forEach(shard -> client.get(FakeNodes.findVertexInShard(shard)));
+    IntStream.range(0, 3)
+        .forEach(
+            shard ->
+                client.write(Mutations.putVertex(FakeNodes.findVertexInShard(shard), Map.of())));
     nodes.forEachNode(node -> node.batches.clear());
   }
 

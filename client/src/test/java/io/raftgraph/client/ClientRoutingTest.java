@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.VertexId;
@@ -13,6 +12,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 class ClientRoutingTest {
   private static final VertexId VERTEX = FakeNodes.findVertexInShard(0);
+  private static final WriteRequest WRITE =
+      Mutations.createRequest(Mutations.putVertex(VERTEX, Map.of()));
   private static final GetRequest GET = GetRequest.newBuilder().setVertex(VERTEX).build();
 
   @AutoClose private FakeNodes nodes;
@@ -34,10 +36,10 @@ class ClientRoutingTest {
   }
 
   @Test
-  void sendsEachRequestToTheLeaderOfItsShard() {
+  void sendsEachWriteToTheLeaderOfItsShard() {
     for (int shard = 0; shard < 3; shard++) {
       VertexId vertex = FakeNodes.findVertexInShard(shard);
-      assertThat(client.get(vertex).getVersion()).isEqualTo(shard + 1L);
+
       assertThat(
               client
                   .write(Mutations.deleteEdge(vertex, "paid", VERTEX, ""))
@@ -68,13 +70,20 @@ class ClientRoutingTest {
       assertThat(responses.get(index).get().getProperties(0).getStringValue())
           .isEqualTo("k" + index);
     }
-    nodes.forEachNode(node -> assertThat(node.batches).hasSizeLessThan(3));
+    nodes.forEachNode(node -> await().until(() -> !node.batches.isEmpty()));
+    // Only hedges follow the first message to each node.
+    assertThat(
+            IntStream.rangeClosed(1, 3)
+                .map(id -> nodes.getNode(id).batches.get(0).getCallsCount())
+                .sum())
+        .isGreaterThanOrEqualTo(500);
   }
 
   @Test
   void sendsSingleCallsWhileManyOthersAreUnanswered() {
     FakeNode leader = nodes.getNode(1);
-    leader.responder = call -> call.hasWrite() ? null : leader.createSuccess(call);
+    leader.responder =
+        call -> call.getWrite().getMutations(0).hasDeleteEdge() ? null : leader.createSuccess(call);
     WriteRequest write =
         WriteRequest.newBuilder()
             .addMutations(Mutations.deleteEdge(VERTEX, "paid", VERTEX, ""))
@@ -83,41 +92,42 @@ class ClientRoutingTest {
         Stream.generate(() -> client.writeAsync(write)).limit(200).toList();
     await().until(() -> leader.getCalls().size() == writes.size());
 
-    assertThat(Stream.generate(() -> client.get(VERTEX).getVersion()).limit(50)).containsOnly(1L);
+    assertThat(Stream.generate(() -> findWritingNode()).limit(50)).containsOnly(1L);
     assertThat(writes).noneMatch(CompletableFuture::isDone);
   }
 
   @Test
-  void spreadsFollowerReadsOverTheReplicas() {
-    GetRequest request = GET.toBuilder().setConsistency(Consistency.FOLLOWER).build();
-
-    assertThat(Stream.generate(() -> client.get(request).getVersion()).limit(100))
-        .contains(1L, 2L, 3L);
+  void spreadsConsistentReadsOverTheReplicas() {
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(Stream.generate(() -> client.get(GET).getVersion()).limit(100))
+                    .contains(1L, 2L, 3L));
   }
 
   @Test
   void followsALeaderChangeThatAResponseAnnounces() {
     nodes.setLeader(0, 3);
 
-    await().until(() -> client.get(VERTEX).getVersion() == 3);
+    await().until(() -> findWritingNode() == 3);
   }
 
   @Test
   void resendsToAnotherReplicaWhenTheLeaderCrashes() {
-    CompletableFuture<GetResponse> response = sendUnansweredGet();
+    CompletableFuture<WriteResponse> response = sendUnansweredWrite();
 
     nodes.getNode(1).crash();
 
-    assertThat(response.join().getVersion()).isEqualTo(2);
+    assertThat(response.join().getResults(0).getVersion()).isEqualTo(2);
   }
 
   @Test
   void resendsToTheNewLeaderWhenTheOldOneIsCutOffFromItsPeers() {
-    CompletableFuture<GetResponse> response = sendUnansweredGet();
+    CompletableFuture<WriteResponse> response = sendUnansweredWrite();
 
     nodes.setLeader(0, 3);
 
-    assertThat(response.join().getVersion()).isEqualTo(3);
+    assertThat(response.join().getResults(0).getVersion()).isEqualTo(3);
   }
 
   @Test
@@ -125,10 +135,10 @@ class ClientRoutingTest {
     client.get(VERTEX);
 
     nodes.getNode(1).paused = true;
-    assertThat(client.get(VERTEX).getVersion()).isEqualTo(2);
+    assertThat(findWritingNode()).isEqualTo(2);
 
     nodes.getNode(1).paused = false;
-    await().atMost(Duration.ofSeconds(30)).until(() -> client.get(VERTEX).getVersion() == 1);
+    await().atMost(Duration.ofSeconds(30)).until(() -> findWritingNode() == 1);
   }
 
   @Test
@@ -152,7 +162,12 @@ class ClientRoutingTest {
   void sendsTheTokenAndReportsItsRefusal() {
     nodes.forEachNode(node -> node.requiredAuthorization = "Bearer secret");
 
-    assertThat(nodes.connectClient(builder -> builder.setToken("secret")).get(VERTEX).getVersion())
+    assertThat(
+            nodes
+                .connectClient(builder -> builder.setToken("secret"))
+                .write(WRITE)
+                .getResults(0)
+                .getVersion())
         .isEqualTo(1);
     assertThatThrownBy(() -> nodes.connectClient(builder -> builder.setToken("other")))
         .hasMessageStartingWith("UNAUTHENTICATED");
@@ -165,9 +180,13 @@ class ClientRoutingTest {
         .hasCauseInstanceOf(IllegalStateException.class);
   }
 
-  private CompletableFuture<GetResponse> sendUnansweredGet() {
+  private long findWritingNode() {
+    return client.write(WRITE).getResults(0).getVersion();
+  }
+
+  private CompletableFuture<WriteResponse> sendUnansweredWrite() {
     nodes.getNode(1).responder = call -> null;
-    CompletableFuture<GetResponse> response = client.getAsync(GET);
+    CompletableFuture<WriteResponse> response = client.writeAsync(WRITE);
     await().until(() -> !nodes.getCalls().isEmpty());
     return response;
   }

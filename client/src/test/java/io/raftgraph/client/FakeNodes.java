@@ -31,7 +31,11 @@ final class FakeNodes implements AutoCloseable {
       initial
           .addLeaders(id)
           .getClusterMapBuilder()
-          .addNodes(NodeInfo.newBuilder().setId(id).setGrpcAddress(getNode(id).getAddress()))
+          .addNodes(
+              NodeInfo.newBuilder()
+                  .setId(id)
+                  .setRack("rack" + id)
+                  .setGrpcAddress(getNode(id).getAddress()))
           .addShards(ShardPlacement.newBuilder().addAllNodes(List.of(1, 2, 3)));
     }
     routing.set(initial.build());

@@ -2,7 +2,6 @@ package io.raftgraph.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,7 @@ class SentCallsTest {
     for (int step = 0; step < 300; step++) {
       for (int count = random.nextInt(200); count > 0; count--) {
         PendingCall call =
-            new PendingCall(
-                CallType.WRITE, random.nextInt(100), Consistency.LEADER, new byte[0], 1, HANDLER);
+            new PendingCall(CallType.WRITE, random.nextInt(100), new byte[0], 1, HANDLER);
         assertThat(actual.addCall(call)).isEqualTo(++lastId);
         expected.put(lastId, call);
       }

@@ -17,15 +17,17 @@ public final class HedgePolicy {
   /** A full bucket covers the reads in flight to one node that stalls. */
   private static final int MAX_TOKEN_COUNT = 256 * TOKENS_PER_HEDGE;
 
-  /** Each sample moves the estimate of the median by this fraction. */
+  /** Each sample moves the estimate of the median by this fraction, and the first ones by more. */
   private static final int MEDIAN_STEP_DIVISOR = 128;
 
   private long medianNs = MIN_DELAY_NS;
-  private int tokenCount = MAX_TOKEN_COUNT;
+  private int stepDivisor = 2;
+  private int tokenCount = MAX_TOKEN_COUNT / 16;
 
   /** Records the latency of {@code readCount} reads that ran in parallel. */
   public void recordLatency(long latencyNs, int readCount) {
-    long stepNs = medianNs / MEDIAN_STEP_DIVISOR;
+    long stepNs = medianNs / stepDivisor;
+    stepDivisor = Math.min(stepDivisor + 1, MEDIAN_STEP_DIVISOR);
     medianNs += latencyNs > medianNs ? stepNs + 1 : -stepNs;
     tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + readCount);
   }

@@ -42,6 +42,9 @@ final class NodeReadHandler {
 
   private static final int BATCH_ITEM_COUNT = 48;
 
+  /** No request keeps a larger buffer, whose unused part its budget would not include. */
+  static final int MAX_RETAINED_REPLY_BYTES = 64 << 10;
+
   /** The coordinator's end of a call, on this loop or on another node. */
   interface Client {
     /** Returns false if the reply is no longer needed. */
@@ -155,7 +158,10 @@ final class NodeReadHandler {
       int length = batchReader.readInt();
       request.wrap(batch.array(), batchReader.skip(length), length);
       writeReply(read);
-      reply = read.client.deliverReply(reply) ? reply.clear() : new WireWriter();
+      reply =
+          read.client.deliverReply(reply) && reply.array().length <= MAX_RETAINED_REPLY_BYTES
+              ? reply.clear()
+              : new WireWriter();
     }
     batch = batch.size() > ScratchBuffers.MAX_BYTES ? new WireWriter() : batch.clear();
     isBatchScheduled = !readyReads.isEmpty();

@@ -67,7 +67,9 @@ final class NodeScatter implements Runnable {
     /** Continues the request at once, without copying {@code buffer}, if it is the only reply. */
     @Override
     public boolean deliverReply(WireWriter buffer) {
-      if (pendingCallCount > 1 || attemptCount > 1) {
+      if (pendingCallCount > 1
+          || attemptCount > 1
+          || buffer.array().length > NodeReadHandler.MAX_RETAINED_REPLY_BYTES) {
         endCall(buffer.toByteArray());
         return true;
       }

@@ -1,0 +1,77 @@
+package io.raftgraph.client;
+
+import io.raftgraph.protocol.HedgePolicy;
+import java.util.concurrent.TimeUnit;
+
+/** How fast one node answers this client's reads. Owned by the client's loop. */
+final class ReadLatency {
+  private static final int SMOOTHING_DIVISOR = 16;
+
+  /** A sample after this long without one has half of the weight. */
+  private static final long SPARSE_SAMPLE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Smaller differences between nodes do not matter. */
+  private static final long BASE_SCORE_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** A sample counts as at most this many hedge delays, so that one large read changes little. */
+  private static final int MAX_SAMPLE_DELAY_COUNT = 4;
+
+  private final HedgePolicy policy;
+
+  /** 0 before the first sample. */
+  private long averageNs;
+
+  private long sampleTimeNs;
+
+  /** When the newest read that has been answered was sent. */
+  private long answeredAttemptNs;
+
+  private boolean isStalled;
+
+  ReadLatency(HedgePolicy policy, long nowNs) {
+    this.policy = policy;
+    this.sampleTimeNs = nowNs;
+    this.answeredAttemptNs = nowNs;
+  }
+
+  void recordResponse(long attemptNs, long nowNs) {
+    policy.recordLatency(nowNs - attemptNs, 1);
+    long sampleNs = Math.min(nowNs - attemptNs, getMaxSampleNs());
+    if (averageNs == 0) {
+      // The first read includes the time to connect.
+      averageNs = Math.min(sampleNs, policy.getMedianNs());
+    } else {
+      averageNs +=
+          (sampleNs - averageNs)
+              / (nowNs - sampleTimeNs > SPARSE_SAMPLE_GAP_NS ? 2 : SMOOTHING_DIVISOR);
+    }
+    sampleTimeNs = nowNs;
+    answeredAttemptNs += Math.max(0, attemptNs - answeredAttemptNs);
+    isStalled = false;
+  }
+
+  /**
+   * Returns for how long the node has answered no newer read, and updates {@link #isStalled}. A
+   * node that works on one large read answers later ones, and so has no lag.
+   *
+   * @param oldestAgeNs the age of the oldest unanswered read, or 0
+   */
+  long updateLag(long oldestAgeNs, long nowNs) {
+    long lagNs = Math.min(oldestAgeNs, nowNs - answeredAttemptNs);
+    isStalled = lagNs >= Math.max(HedgePolicy.MIN_DELAY_NS, policy.getDelayNs() * 3 / 4);
+    return lagNs;
+  }
+
+  boolean isStalled() {
+    return isStalled;
+  }
+
+  /** Returns a positive number that is proportional to the expected cost of a read. */
+  long getScoreNs() {
+    return BASE_SCORE_NS + (averageNs == 0 ? policy.getMedianNs() : averageNs);
+  }
+
+  private long getMaxSampleNs() {
+    return MAX_SAMPLE_DELAY_COUNT * policy.getDelayNs();
+  }
+}
