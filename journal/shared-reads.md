@@ -36,3 +36,14 @@ race for some time. Widening the checker's window then showed that each answer w
 Two followers can commit an entry before the leader's own fsync, and the leader applies only what it has synced. It still announced the
 commit, so a follower's stream delivered a change that the leader's graph lacked. Calls per shard had waited in that state. Now the
 leader announces only what it has applied. With that bug planted again, 64 of 1,000 simulator seeds fail.
+
+## Writer preference, and one owner of the lock
+
+`StampedLock.tryReadLock` succeeds while a writer waits, so overlapping readers could keep the owning loop out. Readers now test a flag first. That makes the read
+lock non-reentrant, so a batch of prefetches takes each shard's lock once, and releases its locks before it waits for an update.
+
+The lock used to be taken by the leader's view, so a copied range bypassed it. Putting it in `AppliedState` would have left freezes and installs to remember it too.
+`GraphStore.runUpdate` now takes it for every change, and a shared store refuses a mutation outside an update.
+
+`SharedReadRaceTest` failed with each of three planted bugs: an install without the lock, a read during a repair's backlog, and a read of a closed store.
+Its first version missed the last one, because it published the new store before it closed the old.
