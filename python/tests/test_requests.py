@@ -141,6 +141,21 @@ def test_concurrent_requests_share_messages_and_get_their_own_answers(cluster, m
     assert max(len(message.calls) for message in messages if message) >= 100
 
 
+def test_unanswered_read_is_repeated_on_another_node(client, monkeypatch):
+    addresses = []
+    submit_attempt = BatchStream.submit_attempt
+
+    def drop_first_attempt(stream, attempt):
+        addresses.append(stream.address)
+        if len(addresses) > 1:
+            submit_attempt(stream, attempt)
+
+    client.write(mutations=[put_vertex(vertex=("hedged", "a"))])
+    monkeypatch.setattr(BatchStream, "submit_attempt", drop_first_attempt)
+    assert client.get(vertex=("hedged", "a"))["found"]
+    assert len(set(addresses)) == 2
+
+
 def test_closed_client_refuses_requests(client):
     client.close()
     with pytest.raises(RaftGraphError, match="the client is closed"):

@@ -4,6 +4,8 @@ import asyncio
 import secrets
 import time
 from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from raftgraph import _schema
@@ -11,6 +13,7 @@ from raftgraph._batching import Attempt, BatchStream
 from raftgraph._channels import Channels, ClientOptions, TransportError
 from raftgraph._decoding import decode_message
 from raftgraph._errors import IncompleteWriteError, RaftGraphError
+from raftgraph._hedging import Hedger
 from raftgraph._retries import RetryState
 from raftgraph._routing import Router
 from raftgraph._tasks import TaskSet
@@ -37,6 +40,7 @@ class Dispatcher:
         self.channels = Channels(options)
         self.router = Router(addresses, self.channels, self.timeout_s)
         self._streams: dict[str, BatchStream] = {}
+        self._hedger = Hedger()
         self._tasks = TaskSet()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._delayed_count = 0
@@ -127,7 +131,7 @@ class Dispatcher:
                 known_leaders = (0, node, self.router.get_leader(shard))
                 attempt = Attempt(kind, request, byte_count, deadline, shard, known_leaders)
                 stream.submit_attempt(attempt)
-                outcome = await attempt.outcome
+                outcome = await self._wait_for_outcome(attempt, node)
             if not isinstance(outcome, RaftGraphError):
                 return outcome
             if outcome.code in ("UNAVAILABLE", "NO_QUORUM", "OUTCOME_UNKNOWN"):
@@ -138,6 +142,23 @@ class Dispatcher:
             delay_s = retries.record_failure(outcome, self._delayed_count)
             if delay_s is None or not await self._wait_for_retry(delay_s, retry_deadline):
                 raise retries.get_final_error()
+
+    async def _wait_for_outcome(self, attempt: Attempt, node: int) -> Any:
+        if attempt.kind == "write":
+            return await attempt.outcome
+        return await self._hedger.wait_for_outcome(
+            attempt, partial(self._start_hedge, attempt, node)
+        )
+
+    def _start_hedge(self, attempt: Attempt, slow_node: int) -> Attempt | None:
+        node, stream = (
+            (0, None) if self._is_closed else self._select_stream(attempt.shard, slow_node)
+        )
+        if stream is None or node == slow_node:
+            return None
+        hedge = replace(attempt, start_time=time.monotonic(), outcome=asyncio.Future())
+        stream.submit_attempt(hedge)
+        return hedge
 
     async def _wait_for_retry(self, delay_s: float, deadline: float) -> bool:
         """Returns whether another attempt may start."""
