@@ -4,6 +4,7 @@ import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.VerifyReplicasRequest;
@@ -24,12 +25,8 @@ final class DigestMismatchTest {
       String expected = digests.getFirst();
       assertThat(digests).containsExactly(expected, expected, expected);
 
-      cluster
-          .getReplica(2, 0)
-          .getState()
-          .getGraph()
-          .getMutations()
-          .deleteVertex(Slice.of(vertex.toByteArray()));
+      GraphStore graph = cluster.getReplica(2, 0).getState().getGraph();
+      graph.runUpdate(() -> graph.getMutations().deleteVertex(Slice.of(vertex.toByteArray())));
 
       digests = computeDigests(cluster);
       assertThat(digests).doesNotContain("");
