@@ -79,7 +79,7 @@ public final class PaymentRun {
             MAX_CLOCK_SKEW,
             session.getHistory());
     growHeap(
-        schedule.getRate() * HEAP_BYTES_PER_RATE
+        session.getOptions().generator().getSize(schedule.getRate()) * HEAP_BYTES_PER_RATE
             + (session.getOptions().variant().isProduction()
                 ? session.getOptions().generator().getSize(schedule.getOperationCount())
                     * ACCOUNT_BYTES_PER_PAYMENT
