@@ -5,13 +5,13 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.shard.LogReport;
-import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -67,7 +67,7 @@ final class BarrierProbes {
   private static final long QUEUED = Long.MAX_VALUE;
 
   private final EngineLoop loop;
-  private final ReplicaViews views;
+  private final ObjIntConsumer<LogReport> reportSampler;
   private final PeerHealth health;
   private final Runnable onReport;
 
@@ -81,9 +81,9 @@ final class BarrierProbes {
   private long nextRound = 1;
   private boolean isSendScheduled;
 
-  BarrierProbes(EngineLoop loop, ReplicaViews views, Runnable onReport) {
+  BarrierProbes(EngineLoop loop, ObjIntConsumer<LogReport> reportSampler, Runnable onReport) {
     this.loop = loop;
-    this.views = views;
+    this.reportSampler = reportSampler;
     this.health = loop.getNode().getPeerHealth();
     this.onReport = onReport;
     this.incarnation = loop.getRandom().nextLong();
@@ -167,7 +167,7 @@ final class BarrierProbes {
     reports.writeLong(probe.readLong()).writeVarint(probe.readVarint());
     while (probe.hasRemaining()) {
       int shard = probe.readVarint32();
-      views.sampleReport(shard, scratchReport);
+      reportSampler.accept(scratchReport, shard);
       scratchReport.writeTo(reports.writeVarint(shard));
     }
   }

@@ -64,7 +64,7 @@ final class ReadBarrier {
     this.views = views;
     this.coordinatorId = loop.getRandom().nextLong();
     this.barriersByShard = new ShardBarrier[loop.getTopology().getShardCount()];
-    this.probes = new BarrierProbes(loop, views, this::scheduleCheck);
+    this.probes = new BarrierProbes(loop, views::sampleReport, this::scheduleCheck);
   }
 
   /** Returns a timeout that leaves most of {@code remainingNs} for other replicas. */

@@ -42,7 +42,7 @@ public final class ReplicaViews {
   }
 
   /** Sets {@code report} to this node's answer to a probe for {@code shard}. */
-  public void sampleReport(int shard, LogReport report) {
+  public void sampleReport(LogReport report, int shard) {
     PublishedLog log = logs.get(shard);
     if (log == null) {
       report.clear();

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A platform with a manual clock and no disk, which records the batches that a node sends. */
-final class RecordingPlatform implements Platform {
+public final class RecordingPlatform implements Platform {
   @SuppressWarnings("ArrayRecordComponent")
   record SentBatch(int nodeId, byte[] bytes) {}
 
@@ -23,7 +23,7 @@ final class RecordingPlatform implements Platform {
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
 
   /** Returns the loops of node 1 of a cluster with default settings. */
-  List<EngineLoop> createLoops(int nodeCount, int loopCount) {
+  public List<EngineLoop> createLoops(int nodeCount, int loopCount) {
     List<NodeInfo> nodes =
         IntStream.rangeClosed(1, nodeCount)
             .mapToObj(id -> NodeInfo.newBuilder().setId(id).build())
