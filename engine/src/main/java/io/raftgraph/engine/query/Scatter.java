@@ -168,9 +168,7 @@ final class Scatter {
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {
-    if (execution.getBudget().needsPermit((long) items.size() * LocalRead.ITEM_COST)) {
-      execution.runAsLargeRead(() -> start(fixedShard));
-    } else if (fixedShard == SHARD_OF_ITEM
+    if (fixedShard == SHARD_OF_ITEM
         && execution.getOptions().consistency() == Consistency.LEADER
         && items.size() <= NodeScatter.MAX_ITEM_COUNT) {
       new NodeScatter(this, execution, items).start();
