@@ -14,6 +14,8 @@ import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.api.ApiMethod;
@@ -52,6 +54,7 @@ class RandomRequestsIT {
   private static final long SEED = Long.getLong("seed", 1);
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 30);
   private static final int GRAPH_REQUESTS_PER_ROUND = 50;
+  private static final int REQUESTS_PER_FIELD = 8;
   private static final int OTHER_REQUESTS_PER_ROUND = 4;
 
   /** A round's outcomes are awaited this many rounds later, because some requests never end. */
@@ -139,6 +142,15 @@ class RandomRequestsIT {
                   properties));
       generator.recordSuccess(request, cluster.getClient().write(request));
     }
+    // Paging needs a combination of five fields, which mutations rarely reach.
+    TraverseRequest page =
+        TraverseRequest.newBuilder()
+            .addStart(createVertexId("a", "a"))
+            .addSteps(Step.getDefaultInstance())
+            .setResult(TraverseRequest.Result.EDGES)
+            .setPageSize(2)
+            .build();
+    generator.recordSuccess(page, cluster.getClient().traverse(page));
   }
 
   private List<CompletableFuture<Outcome>> sendRound(boolean includeAdmin) {
@@ -147,7 +159,13 @@ class RandomRequestsIT {
       if (method.role() == AccessRole.ROLE_ADMIN && !includeAdmin) {
         continue;
       }
-      for (int count = isGraphMethod(method) ? GRAPH_REQUESTS_PER_ROUND : OTHER_REQUESTS_PER_ROUND;
+      for (int count =
+              isGraphMethod(method)
+                  ? Math.max(
+                      GRAPH_REQUESTS_PER_ROUND,
+                      REQUESTS_PER_FIELD
+                          * method.requestPrototype().getDescriptorForType().getFields().size())
+                  : OTHER_REQUESTS_PER_ROUND;
           count > 0;
           count--) {
         Message request = generator.generateRequest(method.requestPrototype());

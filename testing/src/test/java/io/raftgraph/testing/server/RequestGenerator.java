@@ -1,12 +1,15 @@
 package io.raftgraph.testing.server;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -17,7 +20,7 @@ final class RequestGenerator {
   private static final int MAX_DEPTH = 6;
   private static final int MAX_ELEMENT_COUNT = 300;
   private static final int MAX_SAMPLE_COUNT = 200;
-  private static final int MAX_SAMPLE_BYTES = 4096;
+  private static final int MAX_SAMPLE_BYTES = 512;
   private static final List<String> COMMON_STRINGS = List.of("a", "b", "c");
   private static final List<String> RARE_STRINGS =
       List.of(
@@ -79,6 +82,12 @@ final class RequestGenerator {
   private final Map<Object, List<Object>> samples = new HashMap<>();
 
   /**
+   * By request type: the fields of its responses. {@link #samples} has the requests that returned
+   * each.
+   */
+  private final Map<Descriptor, Set<FieldDescriptor>> responseFields = new HashMap<>();
+
+  /**
    * Creates a generator that sets every address field to {@code address}, because nodes dial them.
    */
   RequestGenerator(SplittableRandom random, String address) {
@@ -88,7 +97,15 @@ final class RequestGenerator {
 
   Message generateRequest(Message prototype) {
     Message.Builder request = prototype.newBuilderForType();
-    fillMessage(request, 0);
+    // Requests with a rare response field, such as a page token, stay as frequent as the others.
+    List<FieldDescriptor> fields =
+        List.copyOf(responseFields.getOrDefault(prototype.getDescriptorForType(), Set.of()));
+    if (!fields.isEmpty() && random.nextInt(4) > 0) {
+      request.mergeFrom(
+          (Message) choose(samples.get(List.of(prototype.getDescriptorForType(), choose(fields)))));
+    } else {
+      fillMessage(request, 0);
+    }
     for (int count = random.nextInt(4); count > 0; count--) {
       mutateMessage(request, 0);
     }
@@ -99,12 +116,7 @@ final class RequestGenerator {
    * Records an accepted request, also with the tokens of its {@code response}, as for a next page.
    */
   void recordSuccess(Message request, Message response) {
-    // Most mutations make a read match nothing, and such requests would displace the others.
-    if (response.getAllFields().size() < 2
-        && samples.containsKey(request.getDescriptorForType())
-        && random.nextInt(10) > 0) {
-      return;
-    }
+
     Message.Builder continuation = request.toBuilder();
     response
         .getAllFields()
@@ -121,6 +133,15 @@ final class RequestGenerator {
                 continuation.setField(target, value);
               }
             });
+    for (FieldDescriptor field : response.getAllFields().keySet()) {
+      responseFields
+          .computeIfAbsent(request.getDescriptorForType(), _ -> new LinkedHashSet<>())
+          .add(field);
+      Object key = List.of(request.getDescriptorForType(), field);
+      if (request.getSerializedSize() <= MAX_SAMPLE_BYTES || !samples.containsKey(key)) {
+        addSample(key, continuation.build());
+      }
+    }
     recordMessage(continuation.build());
     recordMessage(response);
   }
@@ -176,7 +197,7 @@ final class RequestGenerator {
         message.getAllFields().keySet().stream()
             .filter(field -> field.getType() == FieldDescriptor.Type.MESSAGE && !field.isMapField())
             .toList();
-    if (!nestedFields.isEmpty() && random.nextInt(3) > 0) {
+    if (!nestedFields.isEmpty() && random.nextBoolean()) {
       FieldDescriptor field = choose(nestedFields);
       mutateMessage(
           field.isRepeated()
@@ -184,8 +205,14 @@ final class RequestGenerator {
                   field, random.nextInt(message.getRepeatedFieldCount(field)))
               : message.getFieldBuilder(field),
           depth + 1);
-    } else if (!fields.isEmpty() && random.nextInt(4) == 0) {
-      message.clearField(choose(fields));
+    } else if (!message.getAllFields().isEmpty() && random.nextInt(3) == 0) {
+      // Without this, requests would only grow, and few would have one start or one step.
+      FieldDescriptor field = choose(List.copyOf(message.getAllFields().keySet()));
+      if (message.getField(field) instanceof List<?> elements && elements.size() > 1) {
+        message.setField(field, List.of(choose(elements)));
+      } else {
+        message.clearField(field);
+      }
     } else if (!fields.isEmpty()) {
       setField(message, choose(fields), depth);
     }
@@ -197,7 +224,7 @@ final class RequestGenerator {
       return;
     }
     int count = depth == 0 && random.nextInt(20) == 0 ? random.nextInt(MAX_ELEMENT_COUNT) : 1;
-    for (; count > 0 || random.nextInt(3) == 0; count--) {
+    for (; count > 0 || random.nextInt(5) == 0; count--) {
       message.addRepeatedField(field, generateValue(message, field, depth));
     }
   }
@@ -223,7 +250,7 @@ final class RequestGenerator {
       case BYTE_STRING -> ByteString.copyFromUtf8(text);
       case ENUM ->
           random.nextInt(10) == 0
-              ? field.getEnumType().findValueByNumberCreatingIfUnknown((int) integer)
+              ? field.getEnumType().findValueByNumberCreatingIfUnknown(Integer.MAX_VALUE)
               : choose(field.getEnumType().getValues());
       case MESSAGE -> {
         Message.Builder nested = parent.newBuilderForField(field);
