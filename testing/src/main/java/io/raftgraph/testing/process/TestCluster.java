@@ -1,6 +1,7 @@
 package io.raftgraph.testing.process;
 
 import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
@@ -8,6 +9,7 @@ import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.cluster.NodeLayout;
 import io.raftgraph.cli.cluster.PortRange;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.ShardStatus;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +100,18 @@ public final class TestCluster implements AutoCloseable {
     return client;
   }
 
-  /** Returns the current leader of {@code shard}, or 0. */
-  public int getLeader(int shard) {
-    return getClient().getStatus().getShards(shard).getLeader();
+  /** Waits until {@code shard} has a leader, and returns its node id. */
+  public int awaitLeader(int shard) {
+    return awaitShardStatus(shard, status -> status.getLeader() != 0).getLeader();
+  }
+
+  /**
+   * Waits until the replica that the cluster map prefers leads {@code shard}, and returns its node
+   * id. Any other leader is about to transfer its leadership.
+   */
+  public int awaitPreferredLeader(int shard) {
+    return awaitShardStatus(shard, status -> status.getLeader() == status.getReplicas(0).getNode())
+        .getLeader();
   }
 
   /** Sends SIGKILL, and waits until the processes have ended. */
@@ -180,6 +192,13 @@ public final class TestCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private ShardStatus awaitShardStatus(int shard, Predicate<ShardStatus> condition) {
+    return await("the leader of shard " + shard)
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> getClient().getStatus().getShards(shard), condition);
   }
 
   /** Returns the settings that make other nodes reach {@code nodeId} through the proxy, if any. */

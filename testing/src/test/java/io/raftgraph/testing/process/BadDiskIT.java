@@ -116,7 +116,7 @@ class BadDiskIT {
     try (RepairFixture fixture =
         new RepairFixture(directory, "checkpoint.log.size=256KiB", "scrub.interval=1h")) {
       fixture.writeVertices(140);
-      int leader = fixture.cluster.getLeader(0);
+      int leader = fixture.cluster.awaitPreferredLeader(0);
       fixture.awaitCounter(leader, "checkpoints");
       waitUntil(
           "a read finds the truncation",
@@ -316,7 +316,7 @@ class BadDiskIT {
   void followerBelowItsReserveRefusesPutsUntilItStops() {
     try (RepairFixture fixture = new RepairFixture(directory)) {
       TestCluster cluster = fixture.cluster;
-      int leader = cluster.getLeader(0);
+      int leader = cluster.awaitPreferredLeader(0);
       int follower = leader % 3 + 1;
       cluster.killNodes(follower);
       cluster.getLauncher().updateSettings(follower, Map.of("disk.reserve", "100000TiB"));

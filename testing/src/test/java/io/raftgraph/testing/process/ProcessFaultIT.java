@@ -2,7 +2,6 @@ package io.raftgraph.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
@@ -97,11 +96,7 @@ class ProcessFaultIT {
         CheckedLoad load = new CheckedLoad(cluster, 1)) {
       load.awaitProgress();
       for (ProcessFault fault : faults) {
-        int leader =
-            await()
-                .atMost(TestCluster.TIMEOUT)
-                .until(() -> cluster.getLeader(0), nodeId -> nodeId != 0);
-        fault.injectAndHeal(cluster, load, leader);
+        fault.injectAndHeal(cluster, load, cluster.awaitLeader(0));
       }
       assertThat(load.stopAndCheck()).isGreaterThan(1000);
     }

@@ -17,7 +17,7 @@ class RepairIT {
   void laggingReplicaCopiesSegmentsMostlyFromTheFollowerUnderLoad() {
     try (RepairFixture fixture = new RepairFixture(directory, "repair.chunk.size=1KiB");
         CheckedLoad load = new CheckedLoad(fixture.cluster, 11)) {
-      int leader = fixture.cluster.getLeader(0);
+      int leader = fixture.cluster.awaitPreferredLeader(0);
       int receiver = leader % 3 + 1;
       fixture.cluster.killNodes(receiver);
       load.awaitProgress();
@@ -59,7 +59,7 @@ class RepairIT {
     try (RepairFixture fixture =
         new RepairFixture(directory, "repair.rate=1MiB", "log.retention.time=1s")) {
       TestCluster cluster = fixture.cluster;
-      int leader = cluster.getLeader(0);
+      int leader = cluster.awaitPreferredLeader(0);
       int follower = leader % 3 + 1;
       int receiver = follower % 3 + 1;
       cluster.killNodes(receiver);
@@ -85,9 +85,14 @@ class RepairIT {
       fixture.writeVertices(40);
       awaitTransferProgress(fixture, receiver);
       // The former leader is now the main source.
+      waitUntil(
+          "the former leader is a source",
+          () -> fixture.getReplica(receiver).getRepair().getSourcesList().contains(leader));
       cluster.killNodes(leader);
-      fixture.awaitCounter(receiver, "repair.source.failures");
+      double sentBytes = fixture.getCounter(follower, "repair.sent.bytes");
+      assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
       fixture.awaitCounter(receiver, "repair.snapshots");
+      assertThat(fixture.getCounter(follower, "repair.sent.bytes")).isGreaterThan(sentBytes);
       fixture.writeVertices(4);
 
       cluster.startNodes(leader);
@@ -99,7 +104,7 @@ class RepairIT {
   void segmentTransferSurvivesTheReceiverAndTheLeader() {
     try (RepairFixture fixture = new RepairFixture(directory, "repair.rate=1MiB")) {
       TestCluster cluster = fixture.cluster;
-      int leader = cluster.getLeader(0);
+      int leader = cluster.awaitPreferredLeader(0);
       int receiver = leader % 3 + 1;
       cluster.killNodes(receiver);
       fixture.writeVertices(2000);

@@ -111,7 +111,7 @@ class ConsumerFailoverIT {
     consumers.forEach(consumer -> consumer.getStarted().join());
     List<VertexId> vertices = createVertexIds("isolated", 0, 4);
     List<String> keys = vertices.stream().map(VertexId::getKey).toList();
-    int leader = cluster.getLeader(0);
+    int leader = cluster.awaitPreferredLeader(0);
     assertThat(putOverHttp(leader, vertices.get(0), 30_000).statusCode()).isEqualTo(200);
 
     cluster.getNetwork().isolate(leader);

@@ -47,7 +47,11 @@ class LifecycleIT extends SharedClusterBase {
     graph.putStar(hub, "owns", 10);
     client.write(Mutations.putEdge(hub, "session", createAccount("recent"), "", Map.of()));
 
-    cluster.runCommand("admin", "ttl", "set", "session", "1h").requireSuccess();
+    assertThat(cluster.runCommand("admin", "ttl", "set", "session", "1h").errorOutput())
+        .contains("would delete 2000 stored edges");
+    cluster
+        .runCommand("admin", "ttl", "set", "session", "1h", "--confirm-deletes")
+        .requireSuccess();
 
     await()
         .atMost(TestCluster.TIMEOUT)
@@ -92,7 +96,7 @@ class LifecycleIT extends SharedClusterBase {
         PutVertex.newBuilder()
             .setVertex(counter)
             .addIncrements(Elements.createProperty("count", 1));
-    int leader = cluster.getLeader(0);
+    int leader = cluster.awaitPreferredLeader(0);
 
     var response =
         client.writeAsync(
@@ -146,7 +150,7 @@ class LifecycleIT extends SharedClusterBase {
       try {
         await().atMost(TestCluster.TIMEOUT).until(() -> writeCount.get() > 500);
         graph.verifyCluster();
-        int leader = cluster.getLeader(0);
+        int leader = cluster.awaitLeader(0);
         cluster.pauseNode(leader);
         client.write(Mutations.putVertex(graph.findAccount("after-failover", 0), Map.of()));
         cluster.resumeNode(leader);

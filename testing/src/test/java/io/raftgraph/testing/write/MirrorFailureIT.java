@@ -37,8 +37,8 @@ class MirrorFailureIT {
       GraphFixture graph = new GraphFixture(cluster);
       VertexId source = graph.findAccount("a", 0);
       VertexId target = graph.findAccount("a", 1);
-      int sourceNode = cluster.getLeader(0);
-      int targetNode = cluster.getLeader(1);
+      int sourceNode = cluster.awaitPreferredLeader(0);
+      int targetNode = cluster.awaitPreferredLeader(1);
       BiFunction<String, VertexId, HttpResult> putEdge =
           (id, vertex) -> {
             var request =
