@@ -19,6 +19,19 @@ time together.
   memory. It now returns to 4 whenever no large read runs.
 - Refusing every read that had waited half of its timeout also refused the last one in the queue, which displaced nothing.
 
+## Result
+
+Successes per second of the same traversal at `4f4e60a3`, for 10 s per cell. Six nodes of one loop shared four cores of a busy machine, so
+the figures are noisy, and the first round includes compilation.
+
+| Round | Concurrency 16 | 32 | 300 | 1,200 |
+|--:|--:|--:|--:|--:|
+| 1 | 121 | 116 | 179 | 278 |
+| 2 | 180 | 208 | 277 | 242 |
+| 3 | 214 | 191 | 220 | 178 |
+
+No read failed up to 300. At 1,200, 4 to 13% ended as `OVERLOADED`, and about 0.1% timed out.
+
 ## Cost
 
 A read of a few thousand edges waits if four long reads hold its loop's permits. Before, it shared the loop with them.
