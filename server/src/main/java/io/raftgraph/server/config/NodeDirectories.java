@@ -116,7 +116,7 @@ public final class NodeDirectories implements Closeable {
     expected.setProperty(ServerSettings.CLUSTER_NAME.key(), config.getClusterName());
     expected.setProperty(ServerSettings.NODE_ID.key(), Integer.toString(config.getNodeId()));
     // Without the file, the engine still checks the node id, and the peers check the cluster id.
-    byte[] content = readIntactFile(fileSystem, IDENTITY_FILE);
+    byte[] content = readIntactFile(fileSystem, IDENTITY_FILE, "identity");
     if (content == null) {
       var output = new ByteArrayOutputStream();
       expected.store(output, null);
@@ -143,7 +143,7 @@ public final class NodeDirectories implements Closeable {
    * matching a copy of this disk. Peers refuse it too, but not if they are restored with it.
    */
   private static void deletePreviousWitness(FileSystem dataFiles, Path witnessDirectory) {
-    byte[] content = readIntactFile(dataFiles, WITNESS_LOCATION_FILE);
+    byte[] content = readIntactFile(dataFiles, WITNESS_LOCATION_FILE, "witness location");
     Path previous = content == null ? null : Path.of(new String(content, UTF_8));
     if (witnessDirectory.equals(previous)) {
       return;
@@ -159,11 +159,12 @@ public final class NodeDirectories implements Closeable {
   }
 
   /** Returns null if the file is missing or damaged. */
-  private static byte @Nullable [] readIntactFile(FileSystem fileSystem, String path) {
+  private static byte @Nullable [] readIntactFile(
+      FileSystem fileSystem, String path, String description) {
     try {
       return SmallFiles.read(fileSystem, path);
     } catch (CorruptFileException e) {
-      LOG.warn("Replacing {}", e.getMessage());
+      LOG.warn("Replacing a damaged {} file: {}", description, e.getMessage());
       return null;
     }
   }
