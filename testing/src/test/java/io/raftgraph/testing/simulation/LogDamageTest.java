@@ -3,6 +3,8 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import java.util.Map;
@@ -53,11 +55,22 @@ class LogDamageTest {
   @Test
   void uncommittedTailOfFormerLeaderRestoresDamagedEntries() {
     long committedIndex = shard.getReplica(damagedLeader).getAppliedIndex();
+    tearSegmentTail(formerLeader);
     shard.startNode(formerLeader);
     assertThat(shard.getReplica(formerLeader).getAppliedIndex()).isLessThan(committedIndex);
 
     shard.runUntil(() -> shard.sumCounters("raftgraph.repair.replaced.segments") == 1);
 
     assertThat(shard.getFloorIndex(damagedLeader)).isEqualTo(1);
+  }
+
+  /** Leaves the last committed entry only in the WAL, even if a checkpoint has just written it. */
+  private static void tearSegmentTail(Machine machine) {
+    String path = "shards/0/00000000000000000001.segment";
+    if (machine.disk.exists(path)) {
+      try (StorageFile file = machine.disk.open(path, FileSystem.OpenMode.WRITE)) {
+        file.truncate(file.getSize() - 1);
+      }
+    }
   }
 }
