@@ -28,7 +28,11 @@ final class CatchUpTimeline {
 
   CatchUpTimeline(List<Integer> nodeIds, StatusResponse statusBeforeFailure) {
     this.nodeIds = nodeIds;
-    this.normalLeadershipCount = countLeaderships(statusBeforeFailure);
+    // A node that its peers measured as slow just before the failure led less than its share.
+    long evenShare =
+        (long) nodeIds.size()
+            * (statusBeforeFailure.getShardsCount() / statusBeforeFailure.getNodesCount());
+    this.normalLeadershipCount = Math.max(evenShare, countLeaderships(statusBeforeFailure));
   }
 
   /**

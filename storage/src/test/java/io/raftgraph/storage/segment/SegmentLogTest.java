@@ -205,6 +205,16 @@ class SegmentLogTest {
     }
   }
 
+  @Test
+  void unreadableQuarantinedSegmentIsNotRestored() {
+    appendThrough(replica, 100);
+    replica.sync();
+    disk.markUnreadable(replica.getPath(replica.getSegmentRanges().getLast()), 0);
+    replica.reset(replica.getEnd());
+
+    assertThat(replica.restoreQuarantinedSegment()).isFalse();
+  }
+
   private boolean copyRange(long afterIndex, long lastIndex) {
     try (SegmentCopy copy =
         replica.createCopy(source.findPosition(position -> position.index() <= afterIndex))) {
