@@ -101,6 +101,7 @@ final class SourceSet {
       loop.runNextCycle(request.onUnavailable());
       return;
     }
+    sources.forEach(this::backOffIfDown);
     requestsSinceLeaderRequest++;
     Source source = Collections.min(candidates, Comparator.comparingInt(this::getRank));
     if (isLeader(source)) {
@@ -138,6 +139,18 @@ final class SourceSet {
                     tryOtherSource.accept(FAILURE_BACKOFF_NS);
                   }
                 }));
+  }
+
+  /** Handles the failure of a source without waiting for a request to it to time out. */
+  private void backOffIfDown(Source source) {
+    if (source.backoffUntilNs <= loop.getNowNs() && getHealth(source) == PeerHealth.State.DOWN) {
+      loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
+      source.backoffUntilNs = loop.getNowNs() + FAILURE_BACKOFF_NS;
+    }
+  }
+
+  private PeerHealth.State getHealth(Source source) {
+    return loop.getNode().getPeerHealth().getState(source.nodeId);
   }
 
   private <T> void acceptReply(
@@ -189,7 +202,7 @@ final class SourceSet {
       return Integer.MAX_VALUE;
     }
     // Ranges are applied in order, so one slow source would delay all others.
-    if (loop.getNode().getPeerHealth().getState(source.nodeId) != PeerHealth.State.HEALTHY) {
+    if (getHealth(source) == PeerHealth.State.SLOW) {
       return Integer.MAX_VALUE - (isLeader(source) ? 1 : 2);
     }
     if (!isLeader(source)) {
