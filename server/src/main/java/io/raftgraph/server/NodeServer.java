@@ -115,6 +115,9 @@ public final class NodeServer {
    * @throws ConfigurationException if an address cannot be bound
    */
   public void start() {
+    if (starter.isRestart()) {
+      platform.startWarmUp();
+    }
     grpcServer.start();
     HttpServer.start(
         api,

@@ -57,6 +57,7 @@ final class ServerPlatform implements Platform {
 
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
+  private volatile @Nullable Thread engineWarmUp;
   private volatile @Nullable PeerTransport transport;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
@@ -219,5 +220,15 @@ final class ServerPlatform implements Platform {
         engine.onPeerDisconnected(nodeId);
       }
     };
+  }
+
+  void startWarmUp() {
+    engineWarmUp = EngineWarmUp.start();
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    Thread thread = engineWarmUp;
+    return thread != null && thread.isAlive();
   }
 }
