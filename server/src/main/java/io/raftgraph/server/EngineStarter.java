@@ -40,7 +40,6 @@ final class EngineStarter {
   private final ServerConfig config;
   private final NodeConfig nodeConfig;
   private final Platform platform;
-  private final boolean isRestart;
   private final long initNonce = new SecureRandom().nextLong();
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
@@ -51,8 +50,7 @@ final class EngineStarter {
     this.config = config;
     this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
     this.platform = platform;
-    isRestart = Engine.loadClusterMap(nodeConfig, platform).isPresent();
-    if (isRestart) {
+    if (Engine.loadClusterMap(nodeConfig, platform).isPresent()) {
       decision.complete(() -> Engine.open(nodeConfig, platform));
     }
   }
@@ -88,11 +86,6 @@ final class EngineStarter {
       decision.thenRun(() -> polling.cancel(false));
     }
     return decision.join().get();
-  }
-
-  /** Returns whether the data directory already belonged to a cluster. */
-  boolean isRestart() {
-    return isRestart;
   }
 
   /** Returns whether this process took part in creating the cluster. */

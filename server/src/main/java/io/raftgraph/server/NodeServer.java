@@ -115,9 +115,6 @@ public final class NodeServer {
    * @throws ConfigurationException if an address cannot be bound
    */
   public void start() {
-    if (starter.isRestart()) {
-      platform.startWarmUp();
-    }
     grpcServer.start();
     HttpServer.start(
         api,

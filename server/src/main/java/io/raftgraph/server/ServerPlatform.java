@@ -57,7 +57,6 @@ final class ServerPlatform implements Platform {
 
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
-  private volatile @Nullable Thread engineWarmUp;
   private volatile @Nullable PeerTransport transport;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
@@ -220,15 +219,5 @@ final class ServerPlatform implements Platform {
         engine.onPeerDisconnected(nodeId);
       }
     };
-  }
-
-  void startWarmUp() {
-    engineWarmUp = EngineWarmUp.start();
-  }
-
-  @Override
-  public boolean isWarmingUp() {
-    Thread thread = engineWarmUp;
-    return thread != null && thread.isAlive();
   }
 }

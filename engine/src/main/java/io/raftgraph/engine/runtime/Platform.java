@@ -33,11 +33,6 @@ public interface Platform {
   /** Returns whether the node serves so many requests that throughput matters more than latency. */
   boolean isBusy();
 
-  /** Returns whether the process is still preparing the code that a leader runs. */
-  default boolean isWarmingUp() {
-    return false;
-  }
-
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 

@@ -133,9 +133,7 @@ public final class LeaderBalancer {
   }
 
   private void requestLeadership() {
-    if (replicas.isCatchingUp()
-        || loop.getNode().getPlatform().isWarmingUp()
-        || !health.canTakeLoad(loop.getNodeId())) {
+    if (replicas.isCatchingUp() || !health.canTakeLoad(loop.getNodeId())) {
       return;
     }
     List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
