@@ -23,7 +23,7 @@ form a majority without P after that stop, even with a valid witness.
 The holder stores nothing new on disk. It remembers the order of X's incarnations, and confirms only the one that directly follows the
 record's. A restarted holder, or a changed configuration, confirms nothing.
 
-The first form also wrote records while an operator stopped all nodes in turn, after which one of the three possible majorities could
+The first design would also have written records while an operator stopped all nodes in turn, after which one of the three possible majorities could
 not have resumed. So a stopping node announces itself, and a voter that has done so does not count as failed.
 
 ## Costs and limits
