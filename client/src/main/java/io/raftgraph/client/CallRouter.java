@@ -20,7 +20,7 @@ final class CallRouter {
   private static final long READ_PROBE_INTERVAL_MS = 100;
 
   // Factors of a node's score. A node with twice the best score gets no read.
-  private static final int OTHER_RACK_FACTOR = 3;
+  private static final int NOT_PREFERRED_FACTOR = 3;
   private static final int LOST_LEADERSHIPS_FACTOR = 6;
   private static final int STALLED_FACTOR = 64;
 
@@ -103,8 +103,9 @@ final class CallRouter {
   }
 
   /**
-   * Returns the replica with the lowest score after a random factor from 1 to 2. So equal replicas
-   * share the reads, and a replica's share falls gradually as it slows down.
+   * Returns the replica with the lowest score after a random factor from 1 to 2. The leader, or the
+   * replica in the client's rack, gets all reads at equal latency, and gradually fewer as it slows
+   * down.
    */
   @Nullable NodeConnection selectReplica(
       Topology topology, int shard, int avoidedNode, long nowMs) {
@@ -114,10 +115,12 @@ final class CallRouter {
     for (int i = 0; i < replicas.size(); i++) {
       NodeConnection replica = findAvailable(replicas.get(i), avoidedNode, nowMs);
       if (replica != null) {
+        boolean isPreferred =
+            rack == null ? replica.nodeId == topology.getLeader(shard) : rack.equals(replica.rack);
         double score =
             ThreadLocalRandom.current().nextDouble(1, 2)
                 * (double) getScore(replica)
-                * (rack == null || rack.equals(replica.rack) ? 1 : OTHER_RACK_FACTOR);
+                * (isPreferred ? 1 : NOT_PREFERRED_FACTOR);
         if (score < bestScore) {
           bestScore = score;
           best = replica;

@@ -97,12 +97,14 @@ class ClientRoutingTest {
   }
 
   @Test
-  void spreadsConsistentReadsOverTheReplicas() {
+  void sendsConsistentReadsToAHealthyLeader() {
+    nodes.setLeader(0, 2);
+
     await()
         .untilAsserted(
             () ->
                 assertThat(Stream.generate(() -> client.get(GET).getVersion()).limit(100))
-                    .contains(1L, 2L, 3L));
+                    .containsOnly(2L));
   }
 
   @Test

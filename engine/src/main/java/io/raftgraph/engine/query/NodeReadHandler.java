@@ -37,6 +37,9 @@ final class NodeReadHandler {
   /** The item exceeds two slices or the size limit, or its operator failed. */
   static final int TOO_LARGE = 3;
 
+  /** Followed by a claim for {@link LeaderClaims}, and then by one of the statuses above. */
+  static final int CLAIMED = 4;
+
   /** A call starts no further item after this many slices of work. */
   private static final int MAX_SLICE_COUNT = 4;
 
@@ -60,8 +63,9 @@ final class NodeReadHandler {
   private final class NodeRead extends PendingRead {
     final Client client;
 
-    NodeRead(Client client, long[] vertexHashes, long round) {
+    NodeRead(Client client, long[] vertexHashes, long round, boolean acceptsClaims) {
       super(vertexHashes, round);
+      this.claimedTerms = acceptsClaims ? new long[vertexHashes.length] : null;
       this.client = client;
     }
 
@@ -130,13 +134,18 @@ final class NodeReadHandler {
   }
 
   /** Answers {@code client} after this call has returned. */
-  void addLocalRead(Client client, long[] vertexHashes, long round, long timeoutNs) {
-    barrier.addRead(new NodeRead(client, vertexHashes, round), timeoutNs);
+  void addLocalRead(
+      Client client, long[] vertexHashes, long round, boolean acceptsClaims, long timeoutNs) {
+    barrier.addRead(new NodeRead(client, vertexHashes, round, acceptsClaims), timeoutNs);
   }
 
-  /** A call is the request's start, the barrier's timeout, the item count and the operation. */
+  /**
+   * A call is the request's start, whether it accepts claims, the barrier's timeout, the item count
+   * and the operation.
+   */
   private void onCall(Caller caller, WireReader call) {
     long round = barrier.readRound(call);
+    boolean acceptsClaims = call.readBoolean();
     long timeoutNs = call.readVarint();
     long[] vertexHashes = new long[call.readVarint32()];
     byte[] operation = call.readRaw(call.remaining());
@@ -147,7 +156,8 @@ final class NodeReadHandler {
       vertexHashes[index] = itemHash;
     }
     barrier.addRead(
-        new NodeRead(new RemoteClient(caller, operation), vertexHashes, round), timeoutNs);
+        new NodeRead(new RemoteClient(caller, operation), vertexHashes, round, acceptsClaims),
+        timeoutNs);
   }
 
   private void runBatch() {
@@ -207,6 +217,10 @@ final class NodeReadHandler {
         } else if (view == null) {
           reply.writeByte(LAGGING);
         } else {
+          if (read.claimedTerms != null && read.claimedTerms[index] > 0) {
+            LeaderClaims.writeClaim(
+                read.claimedTerms[index], view.getConfiguration(), reply.writeByte(CLAIMED));
+          }
           remainingCost -= answerItem(view, argument, maxReplySize);
         }
         completeSize = reply.size();

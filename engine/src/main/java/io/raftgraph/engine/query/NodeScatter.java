@@ -84,6 +84,7 @@ final class NodeScatter implements Runnable {
     @Override
     protected void writeRequest(WireWriter output) {
       resources.barrier.writeRequestStart(execution.getStart(), output);
+      output.writeBoolean(execution.acceptsClaims());
       writeOperation(output.writeVarint(getTimeoutNs()).writeVarint(itemCount));
     }
 
@@ -114,7 +115,8 @@ final class NodeScatter implements Runnable {
           hashes[index++] = vertexHashes[item];
         }
       }
-      resources.nodeReads.addLocalRead(this, hashes, execution.getStart().round(), getTimeoutNs());
+      resources.nodeReads.addLocalRead(
+          this, hashes, execution.getStart().round(), execution.acceptsClaims(), getTimeoutNs());
     }
 
     /**
@@ -252,7 +254,7 @@ final class NodeScatter implements Runnable {
       if (itemNodes[item] == TOO_LARGE || scatter.hasRecord(item)) {
         continue;
       }
-      int node = resources.replicaSelector.selectNode(getShard(item), itemNodes[item]);
+      int node = execution.selectNode(getShard(item), itemNodes[item]);
       if (node != Topology.NO_NODE
           && (!isHedge || loop.getNode().getPeerHealth().canTakeLoad(node))) {
         itemNodes[item] = node;
@@ -294,6 +296,17 @@ final class NodeScatter implements Runnable {
   private void readReply(Part part, WireReader reply) {
     for (int item = part.firstItem; reply.hasRemaining(); item = part.nextItems[item]) {
       int status = reply.readByte();
+      if (status == NodeReadHandler.CLAIMED) {
+        LeaderClaims.Claim claim =
+            resources
+                .barrier
+                .getClaims()
+                .readClaim(getShard(item), part.node, execution.getStart().round(), reply);
+        status = reply.readByte();
+        if (claim != null && status == NodeReadHandler.ANSWERED && !scatter.hasRecord(item)) {
+          execution.addOpenClaim(claim);
+        }
+      }
       if (status == NodeReadHandler.ANSWERED) {
         readRecord(item, reply);
       } else if (status == NodeReadHandler.TOO_LARGE) {

@@ -26,6 +26,12 @@ abstract class PendingRead {
   /** The number of items that {@link ReadBarrier} has decided. */
   int decidedCount;
 
+  /**
+   * By item: the term that its leader claims instead of waiting, or 0. Null if the coordinator
+   * accepts no claim; see {@link LeaderClaims}.
+   */
+  long @Nullable [] claimedTerms;
+
   /** The first target of the next item, which it keeps so that later writes cannot starve it. */
   @Nullable LogReport target;
 

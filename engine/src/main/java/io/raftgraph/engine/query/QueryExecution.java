@@ -14,6 +14,8 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +54,13 @@ final class QueryExecution {
   private final @Nullable QueryProfiler profiler;
 
   private final ReadBarrier.RequestStart start;
+  private final Consumer<QueryExecution> plan;
+
+  /** The claims that were not confirmed when they arrived. */
+  private final List<LeaderClaims.Claim> openClaims = new ArrayList<>();
+
+  private boolean acceptsClaims;
+  private boolean hasSelectedNode;
   private long messageCount;
   private long lastRunNs;
   private long longestWaitNs;
@@ -64,7 +73,11 @@ final class QueryExecution {
       ReadOptions options,
       RequestContext context,
       long deadlineNs,
-      ReadBarrier.RequestStart start) {
+      ReadBarrier.RequestStart start,
+      Consumer<QueryExecution> plan,
+      boolean acceptsClaims) {
+    this.plan = plan;
+    this.acceptsClaims = acceptsClaims;
     this.resources = resources;
     this.context = context;
     this.options = options;
@@ -77,7 +90,7 @@ final class QueryExecution {
     this.profiler = options.profile() ? new QueryProfiler(resources.loop) : null;
   }
 
-  /** Runs {@code plan}, which ends by calling {@link #respond}. */
+  /** Runs {@code plan}, which ends by calling {@link #respond}. It may run a second time. */
   static void start(
       QueryResources resources,
       ReadOptions options,
@@ -89,8 +102,10 @@ final class QueryExecution {
             options,
             context,
             resources.loop.getNowNs() + timeoutNs,
-            resources.barrier.getRequestStart())
-        .runPlan(plan);
+            resources.barrier.getRequestStart(),
+            plan,
+            true)
+        .runPlan();
   }
 
   private static long getTimeoutNs(QueryResources resources, ReadOptions options) {
@@ -101,6 +116,33 @@ final class QueryExecution {
 
   ReadBarrier.RequestStart getStart() {
     return start;
+  }
+
+  boolean acceptsClaims() {
+    return acceptsClaims;
+  }
+
+  void addOpenClaim(LeaderClaims.Claim claim) {
+    openClaims.add(claim);
+  }
+
+  /**
+   * Returns the node that should answer for {@code shard}, or {@link Topology#NO_NODE}. Healthy
+   * leaders save a round trip. But a request that was sent to a follower of its first shard, as a
+   * hedge or by a client in this rack, stays in this rack.
+   */
+  int selectNode(int shard, int excludedNode) {
+    ReplicaSelector selector = resources.replicaSelector;
+    if (!hasSelectedNode) {
+      hasSelectedNode = true;
+      acceptsClaims &= !selector.isFollower(shard);
+    }
+    int leaderId = acceptsClaims ? selector.findHealthyLeader(shard) : Topology.NO_NODE;
+    if (leaderId == Topology.NO_NODE || leaderId == excludedNode) {
+      return selector.selectNode(shard, excludedNode);
+    }
+    resources.barrier.getClaims().prepareClaim(shard, start.round());
+    return leaderId;
   }
 
   QueryResources getResources() {
@@ -310,15 +352,46 @@ final class QueryExecution {
           .writeMessage(profiler.createProfile());
     }
     isFinished = true;
-    context.respond(response.array(), 0, response.size());
+    if (openClaims.isEmpty()) {
+      sendResponse(response.array(), response.size());
+    } else if (response.size() > NodeReadHandler.MAX_RETAINED_REPLY_BYTES) {
+      awaitClaims(() -> sendResponse(response.array(), response.size()));
+    } else {
+      // The next request reuses the buffers while they are in the processor's cache.
+      byte[] copy = response.toByteArray();
+      budget.releaseAll();
+      awaitClaims(() -> context.respond(copy, 0, copy.length));
+    }
+  }
+
+  private void sendResponse(byte[] response, int length) {
+    context.respond(response, 0, length);
     budget.releaseAll();
+  }
+
+  /** Runs {@code onConfirmed}, or repeats the request behind barriers if a claim may be stale. */
+  private void awaitClaims(Runnable onConfirmed) {
+    long timeoutNs = ReadBarrier.getTimeoutNs(deadlineNs - resources.loop.getNowNs());
+    resources
+        .barrier
+        .getClaims()
+        .awaitConfirmation(
+            openClaims,
+            start.round(),
+            timeoutNs,
+            onConfirmed,
+            () -> {
+              acceptsClaims = false;
+              restartWithPlan(plan);
+            });
   }
 
   /** Discards what the request has read, and answers it with {@code nextPlan}. */
   void restartWithPlan(Consumer<QueryExecution> nextPlan) {
     isFinished = true;
     budget.releaseAll();
-    new QueryExecution(resources, options, context, deadlineNs, start).runPlan(nextPlan);
+    new QueryExecution(resources, options, context, deadlineNs, start, nextPlan, acceptsClaims)
+        .runPlan();
   }
 
   void fail(ErrorDetail error) {
@@ -327,7 +400,12 @@ final class QueryExecution {
     }
     isFinished = true;
     budget.releaseAll();
-    context.fail(error.equals(TIMEOUT) && hasTimedOutWorking() ? createTimeLimitError() : error);
+    if (error.getCode() == ErrorCode.INVALID_ARGUMENT && !openClaims.isEmpty()) {
+      // The value that an aggregate refused may come from a deposed leader.
+      awaitClaims(() -> context.fail(error));
+    } else {
+      context.fail(error.equals(TIMEOUT) && hasTimedOutWorking() ? createTimeLimitError() : error);
+    }
   }
 
   /**
@@ -347,7 +425,7 @@ final class QueryExecution {
             + " edges and did not finish within timeout_ms; raise it, or narrow the request");
   }
 
-  private void runPlan(Consumer<QueryExecution> plan) {
+  private void runPlan() {
     run(plan, this);
   }
 }

@@ -43,6 +43,7 @@ final class ReadBarrier {
   private final EngineLoop loop;
   private final ReplicaViews views;
   private final BarrierProbes probes;
+  private final LeaderClaims claims;
 
   private final ChangedVertices decoder = new ChangedVertices();
   private final @Nullable ShardBarrier[] barriersByShard;
@@ -65,6 +66,11 @@ final class ReadBarrier {
     this.coordinatorId = loop.getRandom().nextLong();
     this.barriersByShard = new ShardBarrier[loop.getTopology().getShardCount()];
     this.probes = new BarrierProbes(loop, views::sampleReport, this::scheduleCheck);
+    this.claims = new LeaderClaims(loop, views::sampleReport, probes);
+  }
+
+  LeaderClaims getClaims() {
+    return claims;
   }
 
   /** Returns a timeout that leaves most of {@code remainingNs} for other replicas. */
@@ -98,7 +104,7 @@ final class ReadBarrier {
     read.deadlineNs = read.arrivalNs + timeoutNs;
     for (int item = 0; item < read.views.length; item++) {
       ShardBarrier barrier = findBarrier(read, item);
-      if (barrier != null) {
+      if (barrier != null && (read.claimedTerms == null || barrier.findLeaderTerm() < 0)) {
         barrier.readTimeNs = read.arrivalNs;
         barrier.requestReports(read.round);
       }
@@ -173,6 +179,12 @@ final class ReadBarrier {
       read.views[item] = barrier.getView();
       read.target = null;
     }
+    if (read.claimedTerms != null) {
+      read.claimedTerms[item] = Math.max(0, barrier.findLeaderTerm());
+      if (read.claimedTerms[item] > 0) {
+        return true;
+      }
+    }
     LogReport latestTarget = barrier.findTarget(read.round);
     if (latestTarget == null) {
       barrier.requestReports(read.round);
@@ -198,7 +210,7 @@ final class ReadBarrier {
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled && !waitingReads.isEmpty()) {
+    if (!isCheckScheduled && (!waitingReads.isEmpty() || claims.hasWaiters())) {
       isCheckScheduled = true;
       loop.runAtCycleEnd(checkTask);
     }
@@ -206,6 +218,7 @@ final class ReadBarrier {
 
   private void checkReads() {
     isCheckScheduled = false;
+    claims.checkWaiters();
     for (int count = waitingReads.size(); count > 0; count--) {
       PendingRead read = waitingReads.remove();
       if (tryDecide(read)) {

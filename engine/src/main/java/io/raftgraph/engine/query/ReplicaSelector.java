@@ -89,6 +89,24 @@ final class ReplicaSelector implements Topology.Listener {
     return bestNode;
   }
 
+  /** Returns whether this node holds a replica of {@code shard} and is not its known leader. */
+  boolean isFollower(int shard) {
+    return candidates[shard][0].node.nodeId == ownNodeId && topology.getLeader(shard) != ownNodeId;
+  }
+
+  /**
+   * Returns the leader of {@code shard} if nothing speaks against it, or {@link Topology#NO_NODE}.
+   */
+  int findHealthyLeader(int shard) {
+    int leaderId = topology.getLeader(shard);
+    for (Candidate candidate : candidates[shard]) {
+      if (candidate.node.nodeId == leaderId && getPenalty(candidate) == Penalty.NONE) {
+        return leaderId;
+      }
+    }
+    return Topology.NO_NODE;
+  }
+
   void recordReply(int nodeId) {
     NodeState node = getNode(nodeId);
     node.replyTimeNs = loop.getNowNs();

@@ -83,6 +83,16 @@ final class ShardBarrier {
     return view;
   }
 
+  /** Returns the term in which the view leads with its configuration as the latest, or -1. */
+  long findLeaderTerm() {
+    log.sampleReport(ownReport);
+    return isVoter
+            && ownReport.isLeader()
+            && log.getLastEntry().getConfigurationIndex() == configurationIndex
+        ? ownReport.getTerm()
+        : -1;
+  }
+
   /** Asks all other voters, so that the fastest majority decides a read of {@code round}. */
   void requestReports(long round) {
     for (RemoteReplica voter : otherVoters) {

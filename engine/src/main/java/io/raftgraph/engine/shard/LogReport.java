@@ -18,6 +18,10 @@ public final class LogReport {
     return term >= 0;
   }
 
+  public boolean isLeader() {
+    return isLeader;
+  }
+
   public long getTerm() {
     return term;
   }

@@ -7,11 +7,15 @@ import io.raftgraph.engine.runtime.RecordingPlatform;
 import io.raftgraph.engine.shard.FakeReplica;
 import io.raftgraph.engine.shard.LogReport;
 import io.raftgraph.graph.log.ChangedVertices;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test is a case in which a weaker barrier on node 1 would miss a saved write. */
 class ShardBarrierTest {
@@ -63,6 +67,29 @@ class ShardBarrierTest {
 
     receiveReport(2, READ_ROUND + 1, 1, 1, false);
     assertThat(canAnswer()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 5, true",
+    "3, 0, 4, true",
+    "3, 0, 6, false",
+    "3, -1, 5, false",
+    "2, 0, 5, false",
+    "5, 0, 5, false"
+  })
+  void claimNeedsALaterReportOfAnotherVoterWithoutALaterTerm(
+      int reporterId, int roundOffset, long reportedTerm, boolean expectsConfirmation) {
+    int leaderId = 2;
+    LeaderClaims claims = new LeaderClaims(loop, (report, _) -> report.set(5, 1, false), probes);
+    WireWriter claim = new WireWriter();
+    LeaderClaims.writeClaim(5, Configuration.ofVoters(List.of(leaderId, 3, 4)), claim);
+
+    receiveReport(reporterId, READ_ROUND + roundOffset, reportedTerm, 9, false);
+
+    assertThat(
+            claims.readClaim(0, leaderId, READ_ROUND, new WireReader(claim.toByteArray())) == null)
+        .isEqualTo(expectsConfirmation);
   }
 
   @Test
