@@ -20,8 +20,9 @@ public final class LoadMonitor {
   private final Runnable onThreadCountChanged;
   private final ThreadCountPolicy policy;
   private final long[] workTimesNs;
+  private final long[] cpuTimesNs;
   private long sampleTimeNs = System.nanoTime();
-  private long sampleCpuTimeNs;
+
   private volatile double utilization;
   private volatile int threadCount;
 
@@ -31,6 +32,7 @@ public final class LoadMonitor {
     this.onThreadCountChanged = onThreadCountChanged;
     this.policy = new ThreadCountPolicy(threads.size());
     this.workTimesNs = new long[threads.size()];
+    this.cpuTimesNs = new long[threads.size()];
     this.threadCount = threads.size();
   }
 
@@ -47,20 +49,25 @@ public final class LoadMonitor {
   public void takeSample() {
     long elapsedNs = Math.max(1, System.nanoTime() - sampleTimeNs);
     sampleTimeNs += elapsedNs;
-    long cpuTimeNs = 0;
+    double sample = 0;
     double[] workShares = new double[threads.size()];
     for (int index = 0; index < workShares.length; index++) {
       LoopRunner thread = threads.get(index);
-      cpuTimeNs += THREADS.getThreadCpuTime(thread.threadId());
+      long cpuTimeNs = THREADS.getThreadCpuTime(thread.threadId());
       long workTimeNs = thread.getWorkTimeNs();
-      workShares[index] = (double) (workTimeNs - workTimesNs[index]) / elapsedNs;
+      double cpuShare = (double) (cpuTimeNs - cpuTimesNs[index]) / elapsedNs;
+      workShares[index] =
+          ThreadCountPolicy.computeWorkShare(
+              cpuShare, (double) (workTimeNs - workTimesNs[index]) / elapsedNs);
+      sample += cpuShare / threads.size();
+      cpuTimesNs[index] = cpuTimeNs;
       workTimesNs[index] = workTimeNs;
     }
-    double sample = (double) (cpuTimeNs - sampleCpuTimeNs) / threads.size() / elapsedNs;
+
     double previous = utilization;
     utilization =
         previous + (sample - previous) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
-    sampleCpuTimeNs = cpuTimeNs;
+
     setThreadCount(policy.addSample(elapsedNs, pacer.isBusy(sampleTimeNs), workShares));
   }
 

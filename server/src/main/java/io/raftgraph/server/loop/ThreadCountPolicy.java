@@ -15,6 +15,7 @@ final class ThreadCountPolicy {
   /** Threads are merged if their shares add up to less. Merging also saves work. */
   private static final double MERGED_WORK_SHARE = 0.75;
 
+  private static final double SATURATED_AWAKE_SHARE = 0.9;
   private static final long SMOOTHING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MERGE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long NOT_BUSY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -27,6 +28,15 @@ final class ThreadCountPolicy {
   ThreadCountPolicy(int loopCount) {
     workShares = new double[loopCount];
     threadCount = loopCount;
+  }
+
+  /**
+   * Returns a thread's share of work. Time in which it lacks a CPU counts only if it hardly sleeps,
+   * because on a contended machine more threads mostly add wake-ups.
+   */
+  static double computeWorkShare(double cpuShare, double awakeShare) {
+    return cpuShare
+        + 2 * Math.clamp(awakeShare - SATURATED_AWAKE_SHARE, 0, 1 - SATURATED_AWAKE_SHARE);
   }
 
   /** Returns the thread count, given each thread's share of work in the last {@code elapsedNs}. */
