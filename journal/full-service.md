@@ -39,6 +39,9 @@ A replica now opens later, because it applies its own log first. **The targets o
 Of the replica's 5.7 s, 2.9 s are the start and 2.8 s the repair, against about 0.3 to 0.8 s for moving its bytes. The ratio for six replicas probably
 comes from leaderships that return to code which is not yet compiled; that was not profiled.
 
+Against replay, two rounds with three replicas that missed 60,000 writes each, at 300 payments/s on a busy machine, gave full service after 5.0 and
+4.8 s against 6.7 and 6.1 s: 1.3 times, and most of that in the start. A full-size replica, node or rack was not measured.
+
 ## A warm-up cluster in memory (removed)
 
 The commit "Warm up a restarting node with a cluster in memory" ran writes and traversals through three scratch engines on a thread of low
