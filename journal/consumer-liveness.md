@@ -34,3 +34,9 @@ gRPC's keepalive cannot go below 10 s in Java. Now a call that times out replace
 Removal alone is not enough: the member's heartbeat thread would join again and take a share. A removed member must first report that it has
 applied the present generation, which a blocked handler prevents. A hand-written member that echoes generations without stopping its
 shards defeats this, and is then removed again after each timeout.
+
+## A dead member outlived its coordinators
+
+Sessions restarted with each leader of the metadata group. In a fault run with a restart or an outage every 5 to 15 s, a live member got nothing from
+one shard for 59 s, after another had closed during an outage. Retrying `LeaveGroup` would not cover a crashed member, so the coordinator now logs a silence
+of more than two heartbeat intervals, and its successor continues to count.

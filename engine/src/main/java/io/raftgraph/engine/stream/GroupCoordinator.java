@@ -24,13 +24,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Manages consumer groups on the leader of the metadata group. Assignments are replicated; sessions
- * are only in memory and restart with each leader, so a member's heartbeat writes nothing.
+ * are in memory, so a timely heartbeat writes nothing. Only a longer silence is logged, so that it
+ * adds up over leaders that each last less than the session timeout.
  */
 final class GroupCoordinator {
   private static final String KEY_PREFIX = "group/";
 
   /** Separate from the group's state, which every heartbeat decodes and every rebalance logs. */
   private static final String START_TOKENS_KEY_PREFIX = "group-start/";
+
+  /** Holds how long a member with overdue heartbeats has been silent, for the next leader. */
+  private static final String SILENCE_KEY_PREFIX = "group-silence/";
+
+  private static final int OVERDUE_HEARTBEAT_COUNT = 2;
 
   /** Holds the highest generation of a deleted group, so that a group's epochs never repeat. */
   private static final String DELETED_GENERATION_KEY = "group-generation";
@@ -114,6 +120,7 @@ final class GroupCoordinator {
     getSessions(replica)
         .computeIfAbsent(request.getGroup(), _ -> new TreeMap<>())
         .put(request.getMemberId(), loop.getNowNs());
+    clearSilence(replica, request.getGroup(), request.getMemberId());
     reply.writeRaw(
         createJoinResponse(state, request.getMemberId(), state.isRebalancing()).toByteArray());
   }
@@ -151,6 +158,7 @@ final class GroupCoordinator {
     GroupState state = findGroup(replica, group);
     if (state != null && state.getMembers().contains(member)) {
       requireNonNull(getSessions(replica).get(group)).remove(member);
+      clearSilence(replica, group, member);
       state.removeMember(member);
       saveGroup(replica, group, state);
     }
@@ -209,15 +217,40 @@ final class GroupCoordinator {
   }
 
   private void removeSilentMembers(Replica replica) {
-    long oldestValidNs = loop.getNowNs() - sessionTimeout.toNanos();
     getSessions(replica)
         .forEach(
             (group, members) ->
-                members.entrySet().stream()
-                    .filter(session -> session.getValue() < oldestValidNs)
-                    .map(Map.Entry::getKey)
-                    .toList()
-                    .forEach(member -> removeMember(replica, group, member)));
+                new TreeMap<>(members)
+                    .forEach(
+                        (member, callTimeNs) ->
+                            checkSilence(replica, group, member, loop.getNowNs() - callTimeNs)));
+  }
+
+  private void checkSilence(Replica replica, String group, String member, long silenceNs) {
+    if (silenceNs > sessionTimeout.toNanos()) {
+      removeMember(replica, group, member);
+    } else if (silenceNs
+        > OVERDUE_HEARTBEAT_COUNT * TimeUnit.MILLISECONDS.toNanos(getHeartbeatIntervalMs())) {
+      replica
+          .getEvaluator()
+          .setSystemValue(
+              createSilenceKey(group, member), new WireWriter().writeLong(silenceNs).toByteArray());
+    }
+  }
+
+  private static long getLoggedSilenceNs(Replica replica, String group, String member) {
+    SystemValue value = replica.getEvaluator().getSystemValue(createSilenceKey(group, member));
+    return value == null ? 0 : new WireReader(value.bytes()).readLong();
+  }
+
+  private static void clearSilence(Replica replica, String group, String member) {
+    if (getLoggedSilenceNs(replica, group, member) > 0) {
+      replica.getEvaluator().setSystemValue(createSilenceKey(group, member), null);
+    }
+  }
+
+  private static String createSilenceKey(String group, String member) {
+    return SILENCE_KEY_PREFIX + group + "/" + member;
   }
 
   /**
@@ -232,11 +265,16 @@ final class GroupCoordinator {
           .listSystemValues(KEY_PREFIX)
           .forEach(
               (key, value) -> {
+                String group = key.substring(KEY_PREFIX.length());
                 Map<String, Long> members = new TreeMap<>();
                 GroupState.decode(value.bytes())
                     .getMembers()
-                    .forEach(member -> members.put(member, loop.getNowNs()));
-                lastCallTimesNs.put(key.substring(KEY_PREFIX.length()), members);
+                    .forEach(
+                        member ->
+                            members.put(
+                                member,
+                                loop.getNowNs() - getLoggedSilenceNs(replica, group, member)));
+                lastCallTimesNs.put(group, members);
               });
     }
     return lastCallTimesNs;

@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -19,6 +20,7 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -387,6 +389,37 @@ class StreamFailureTest {
         .containsExactly("unacknowledged");
     runUntil(() -> formerOwner.isClosed);
     assertThat(formerOwner.error.getCode()).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void silenceOfAGroupMemberAddsUpOverShortLivedCoordinators() throws IOException {
+    JoinGroupRequest.Builder join =
+        JoinGroupRequest.newBuilder().setGroup("risk").setFrom(From.EARLIEST);
+    callNode(follower, join.setMemberId("silent").build());
+    join.setMemberId("active");
+    for (int leaderCount = 0; leaderCount < 5; leaderCount++) {
+      Machine coordinator =
+          cluster.getMachines().stream()
+              .filter(machine -> machine.process.findReplica(1).isLeader())
+              .findFirst()
+              .orElseThrow();
+      Runnable heal = cluster.network.isolateMachine(coordinator);
+      runUntil(
+          () ->
+              cluster.getOtherMachines(coordinator).stream()
+                  .anyMatch(machine -> machine.process.findReplica(1).isLeader()));
+      heal.run();
+      for (int second = 0; second < 4; second++) {
+        scheduler.runFor(SECOND_NS);
+        callNode(follower, join.build());
+      }
+    }
+
+    JoinGroupResponse response =
+        JoinGroupResponse.parseFrom(callNode(follower, join.build()).toByteString());
+    assertThat(response.getAssignmentsList()).hasSize(1);
+    // The generations were: first join, second join, session timeout.
+    assertThat(response.getGeneration()).isEqualTo(3);
   }
 
   private RecordingSubscriber subscribe(Machine machine, From from) {
