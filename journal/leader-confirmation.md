@@ -1,5 +1,7 @@
 # ReadIndex at the leader, or confirmation by the coordinator
 
+Barrier reads replaced both designs (`barrier-reads.md`).
+
 With ReadIndex every hop waits for a round trip from its leader to a follower. The alternative lets leaders answer at once,
 while the coordinator collects the voters' terms (docs/internals/queries.md). Both are built: `query.leader_confirmation`.
 

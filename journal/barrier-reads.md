@@ -1,0 +1,57 @@
+# Consistent reads from any replica
+
+## Problem
+
+A risk check reads about 21 edge lists. With leader reads it touched half of a 30-machine fleet, in which some machines are always
+slow, and it had no second replica to ask. At 50,000 payments/s only 31 to 50% of the checks took under 50 ms.
+
+`c392e067` is the last commit with leader reads, and `2ad0ee2a` replaces them. docs/internals/queries.md has the rules.
+
+## Options
+
+Only the last was built. The others were compared by counting round trips for a local and a remote hop.
+
+| Option | Round trips | Verdict |
+|---|---|---|
+| Leaders answer at once, and the coordinator confirms their terms | 1 | The earlier design. It depends on every leader |
+| A follower asks its leader for a ReadIndex | 3 | Still depends on every leader |
+| A replica answers at once, and the coordinator checks its position against a majority | 1, or 2 after a failed check | A report is sampled later than the read, so it is often ahead of it. One of 21 lists would fail in most checks |
+| The coordinator collects targets for all shards first | 2 | Each round reaches two thirds of the fleet |
+| The answering node runs the barrier | 2 under load, 3 when idle | Chosen: probes go only to nodes that share a shard |
+
+## Decisions
+
+- **A leader reports its applied index, not its last.** With its last index, a read of a hot vertex would wait for an fsync and a commit,
+  even on the leader. This is safe because a leader applies an entry before it reveals the commit, and only while its latest
+  configuration is applied. Otherwise it could have appended two further configurations that its report does not show.
+- **Unapplied entries are an immutable linked list**, whose vertex hashes the first reader decodes. A table of last changes by hash would
+  be shared mutable state and cost every import. With 512 slots and ten pending changes it would also block a third of the checks by collision (computed).
+- **Followers no longer postpone applies** (`spare-time.md`). A delay of 150 ms would put most active vertices in an unapplied entry.
+- **One call per traversal and node.** Calls of several traversals were joined, but one blocked vertex would now delay them all.
+- **ReadIndex remains as the last resort.** It gives `NO_QUORUM`, and works when a round trip exceeds the barrier's timeout.
+
+## What failed
+
+- The first version probed only the shards that a waiting read needed, and a follower asked only its leader. I expected load to keep
+  probes in flight for all shards, so that later hops would find a report. On 30 machines at 50,000/s (one run each), check p50/p99 was
+  45/95 ms, against 32/78 ms with leader reads: a call needs one of a node's six shards, so a remote hop usually paid for its own barrier.
+  Now each arriving read starts a round for all recently read shards, to all other voters. That also removed the hedging of probes.
+- Lists too long for one slice first went to the leader by ReadIndex. Each continuation then cost another round trip, cancelled reads held their
+  admission permits longer, and `QueryLimitsTest` saw refusals. They now use the barrier too.
+- A request kept the loop's reply buffer after it had grown for a 1 MiB vertex, outside any budget. Large buffers are now copied and dropped.
+
+## Planted faults
+
+Each was planted alone. The simulator ran seeds 1 to 200, with `--focus MEMBERSHIP` for the two membership faults.
+
+| Weaker barrier | Scripted test that fails | Seeds that fail |
+|---|---|--:|
+| A report from before the read counts | `ShardBarrierTest.reportFromBeforeTheReadDoesNotCount` | 102 |
+| Unapplied entries are ignored | `BarrierReadTest.unappliedEntryDelaysOnlyTheVerticesThatItChanges` | 64 |
+| A learner counts itself | `ShardBarrierTest.learnerDoesNotCountItself` | 5 |
+| The highest index instead of the highest term | `ShardBarrierTest.laterTermOutranksALongerLog` | 0 |
+| A later configuration, appended or in a snapshot, is ignored | `appendedConfigurationBlocksReadsUntilItIsTruncated`, `configurationInASnapshotInvalidatesTheReports` | 0 |
+| A report from before the configuration counts | `reportFromBeforeTheConfigurationDoesNotCount` | not run |
+
+Two faults cannot be planted. Only applied configurations are probed, so none is truncated under a read. The store no longer has a backlog;
+`repairLeavesNoOutdatedListHead` covers the cache across a repair.
