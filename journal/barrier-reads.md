@@ -55,3 +55,21 @@ Each was planted alone. The simulator ran seeds 1 to 200, with `--focus MEMBERSH
 
 Two faults cannot be planted. Only applied configurations are probed, so none is truncated under a read. The store no longer has a backlog;
 `repairLeavesNoOutdatedListHead` covers the cache across a repair.
+
+## Measurements
+
+`bench payments --profile box --rate 60000 --scenario steady --scale 0.005 --warm-up 24s --duration 10s` on 32 AMD EPYC cores, in three
+alternating runs without a violation. `39d7942b` includes the client's hedging and drops the collector's timer slack; these were not measured apart.
+
+| | Leader reads, `c392e067` | Barrier reads, `39d7942b` |
+|---|---|---|
+| Server CPU per payment, µs | 283, 272, 273 | 287, 272, 258 |
+| Network writes per payment | 2.66, 2.72, 2.72 | 2.32, 2.37, 2.42 |
+| Check p50, ms | 6.2, 6.0, 6.0 | 8.9, 8.6, 8.4 |
+| Check p99, ms | 13.0, 11.3, 10.9 | 14.3, 13.4, 13.2 |
+| Check p99.9, ms | 27.5, 17.0, 15.8 | 20.4, 17.7, 18.2 |
+| Write p99, ms | 17.4, 15.7, 15.7 | 17.0, 16.4, 15.7 |
+
+CPU is equal, and the barrier's round trip adds 2.6 ms to the median. On 30 machines, where a message took about 4 ms, that round trip
+outweighed the gains: at 50,000/s check p50/p99 was 45/90 ms with 65% on time, against 33/90 ms and 85% for leader reads that avoid slow
+nodes (one run each). So a barrier before every read is the wrong default there.
