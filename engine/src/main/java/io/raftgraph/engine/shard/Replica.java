@@ -307,7 +307,7 @@ public final class Replica {
    * Runs {@code task}, which uses the graph. Returns false if it found damage and the replica was
    * quarantined.
    */
-  public boolean runOrQuarantine(Runnable task) {
+  boolean runOrQuarantine(Runnable task) {
     try {
       task.run();
       return true;
