@@ -20,3 +20,17 @@ These were reasoned, not measured one by one. gRPC's hedging (grpc.io/docs/guide
 | A retry beyond its budget | Failing at once would end an export at the first burst of refusals | It waits a second longer, and fails only if its timeout does not allow that |
 
 The bucket starts with 16 hedges. With a full one, a new client would send each of its first 256 large reads twice.
+
+## Measurements
+
+`bench payments --profile smoke --scale 0.0001 --rate 500 --warm-up 10s --duration 15s --consumers 10 --scenario slow-node --faults FAULT`,
+with barrier reads, on three nodes of a busy machine. One run each, without a violation.
+
+| Fault | Late checks of 7,500 | Slowest check, ms | Slowest write, ms |
+|---|--:|--:|--:|
+| `pauses` | 0 | 18 | 72 |
+| `delay` | 24 | 199 | 209 |
+| `bandwidth` | 68 | 520 | 466 |
+
+All of these late checks were in the fault's first second. An earlier 36 s run with `bandwidth` had 218 of 18,000. The probable cause, which was
+not traced: a check reads the vertices of its own payment, and once that entry is in the followers' logs, only the slow leader can tell whether it committed.
