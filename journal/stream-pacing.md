@@ -126,3 +126,19 @@ CPU. It is now 1 ms up to 45% and grows geometrically to 100 ms at 75%. Three tr
 | p99, ms | 4.1; 4.3; 4.1 | 5.3; 4.9; 4.5 |
 
 Half of etcd's earlier 9.3 ms is 4.65 ms, so two of the three miss it. etcd was not run again. Most of what remains is the write itself.
+
+## Reconnect storm at a high rate
+
+At 50,000 payments/s, 300 consumers of all shards need about 28M deliveries a second. By the figures above that is 10 server cores, and more than the
+generator of `box` has. `bench reconnect --operations PUT_VERTEX` keeps the 19,200 subscriptions at a volume that should fit. Neither form was run on `box` for this entry.
+
+A model with the same subscriptions and changes per loop ran on a shared machine, once per build: `bench reconnect --nodes 3 --cores 0
+--set node.event_loops=1 --shards 6 --rate 4700 --scale 0.001 --warm-up 12s --duration 30s`. Neither run had a violation. Their live p99 was mostly noise.
+
+| | Silence after the crash, ms | Resume in the storm, ms | All caught up, ms |
+|---|--:|--:|--:|
+| The rate limits every byte | 469 | 622 | Not within the run's last 6,000 |
+| The rate limits only the backlog, and starts go first | 357 | 522 | 4,044 |
+
+New changes arrived at several times the first catch-up rate, so resumed consumers fell further behind until the rate had grown. The two changes were not
+measured separately. With 64 shards, the consumers' random start delay adds up to 0.9 s to the resume.
