@@ -13,6 +13,8 @@ import io.raftgraph.cli.bench.DemoCommand;
 import io.raftgraph.cli.bulk.ExportCommand;
 import io.raftgraph.cli.bulk.ImportCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.maintenance.VerifyCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;

@@ -1,6 +1,7 @@
 package io.raftgraph.testing;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -67,6 +68,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(toPackages(MODULES.stream().filter(other -> !allowed.contains(other))))
         .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoDependencyCycle() {
+    slices().matching("io.raftgraph.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.raftgraph.cli.admin;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.ClusterOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.raftgraph.cli.admin;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.backup;
 
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.raftgraph.cli.backup;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.CommandException;
-import io.raftgraph.cli.OutputOptions;
-import io.raftgraph.cli.ParallelTasks;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.OutputOptions;
+import io.raftgraph.cli.common.ParallelTasks;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;

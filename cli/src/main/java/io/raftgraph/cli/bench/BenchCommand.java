@@ -1,6 +1,5 @@
 package io.raftgraph.cli.bench;
 
-import io.raftgraph.cli.bench.operations.OperationsCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the benchmarks. */

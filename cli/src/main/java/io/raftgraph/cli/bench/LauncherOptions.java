@@ -2,12 +2,12 @@ package io.raftgraph.cli.bench;
 
 import io.raftgraph.bench.cluster.ClusterControl;
 import io.raftgraph.bench.cluster.ClusterShape;
-import io.raftgraph.cli.ClientCredentials;
 import io.raftgraph.cli.bench.fault.NetworkFaultExtension;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.cluster.NodeProgram;
 import io.raftgraph.cli.cluster.PortRange;
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.cli.security.LoopbackSecurity;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;

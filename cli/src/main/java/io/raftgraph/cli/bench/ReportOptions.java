@@ -3,7 +3,7 @@ package io.raftgraph.cli.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import java.io.PrintWriter;
 import java.util.Set;
 import java.util.function.Supplier;

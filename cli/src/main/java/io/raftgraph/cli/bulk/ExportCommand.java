@@ -2,9 +2,9 @@ package io.raftgraph.cli.bulk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.CommandException;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.StartPosition;

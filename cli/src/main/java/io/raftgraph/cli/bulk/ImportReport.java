@@ -2,7 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package io.raftgraph.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;

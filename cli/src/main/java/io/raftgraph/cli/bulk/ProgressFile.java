@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.hash.Hashing;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;

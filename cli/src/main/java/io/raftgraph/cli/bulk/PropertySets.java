@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.v1.ValueList;

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.bulk;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.BufferedOutputStream;

@@ -2,7 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.bulk;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

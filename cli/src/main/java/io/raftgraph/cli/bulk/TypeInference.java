@@ -4,7 +4,7 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;

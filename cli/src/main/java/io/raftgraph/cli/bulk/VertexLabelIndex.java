@@ -3,7 +3,7 @@ package io.raftgraph.cli.bulk;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.v1.VertexId;
 import java.io.Closeable;
 import java.io.IOException;

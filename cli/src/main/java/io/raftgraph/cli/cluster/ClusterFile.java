@@ -2,7 +2,7 @@ package io.raftgraph.cli.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.protocol.v1.ClusterMap;

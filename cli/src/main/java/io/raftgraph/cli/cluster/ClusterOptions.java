@@ -1,6 +1,6 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.cli.common.ClientCredentials;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.CredentialOptions;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.CredentialOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.engine.metadata.Placement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.ClientCredentials;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.cli.common.OutputOptions;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.ClientCredentials;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.protocol.v1.NodeInfo;

@@ -1,7 +1,7 @@
 package io.raftgraph.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.server.config.ServerSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

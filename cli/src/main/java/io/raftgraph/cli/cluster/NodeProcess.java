@@ -1,6 +1,6 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.server.config.NodeDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.raftgraph.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

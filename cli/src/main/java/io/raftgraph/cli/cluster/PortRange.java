@@ -1,6 +1,6 @@
 package io.raftgraph.cli.cluster;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,10 +1,10 @@
 package io.raftgraph.cli.membership;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.CommandException;
-import io.raftgraph.cli.OutputOptions;
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.Polling;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.engine.metadata.Placement;
 import io.raftgraph.protocol.Errors;

@@ -1,9 +1,9 @@
 package io.raftgraph.cli.request;
 
 import com.google.protobuf.Message;
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.MessageMethods;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.MessageMethods;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.MultiReadRequest;
 import io.raftgraph.protocol.v1.MultiReadResponse;

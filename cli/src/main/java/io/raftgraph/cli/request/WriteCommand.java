@@ -1,7 +1,7 @@
 package io.raftgraph.cli.request;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.IncompleteWriteException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.WriteRequest;

@@ -2,7 +2,7 @@ package io.raftgraph.cli.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;

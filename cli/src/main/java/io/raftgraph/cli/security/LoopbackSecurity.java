@@ -1,6 +1,6 @@
 package io.raftgraph.cli.security;
 
-import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.security.AccessTokens;
 import java.io.IOException;

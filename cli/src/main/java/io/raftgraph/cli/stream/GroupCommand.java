@@ -1,7 +1,7 @@
 package io.raftgraph.cli.stream;
 
-import io.raftgraph.cli.ClientOptions;
-import io.raftgraph.cli.OutputOptions;
+import io.raftgraph.cli.common.ClientOptions;
+import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;

@@ -2,7 +2,7 @@ package io.raftgraph.cli.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.protocol.v1.SnapshotRow;

@@ -3,7 +3,7 @@ package io.raftgraph.cli.stream;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.raftgraph.cli.CommandException;
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.security.TlsContexts;
 import io.raftgraph.testing.process.CommandResult;

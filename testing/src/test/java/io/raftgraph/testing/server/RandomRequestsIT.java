@@ -9,7 +9,7 @@ import io.grpc.ClientCall;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.raftgraph.cli.MessageMethods;
+import io.raftgraph.cli.common.MessageMethods;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorDetail;

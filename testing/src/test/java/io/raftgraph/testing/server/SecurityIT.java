@@ -9,7 +9,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.raftgraph.cli.ClientCredentials;
+import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.BatchCall;

@@ -4,7 +4,7 @@ import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
-import io.raftgraph.cli.MessageMethods;
+import io.raftgraph.cli.common.MessageMethods;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ChangeEvent;
@@ -39,8 +39,8 @@ import java.util.Locale;
 /**
  * Sends a request through one of the four interfaces. All but the Java client use the first node.
  */
-final class ClientInterfaces implements AutoCloseable {
-  enum Kind {
+public final class ClientInterfaces implements AutoCloseable {
+  public enum Kind {
     JAVA,
     GRPC,
     HTTP,
@@ -53,14 +53,14 @@ final class ClientInterfaces implements AutoCloseable {
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  ClientInterfaces(RaftGraphClient client, Path executable) {
+  public ClientInterfaces(RaftGraphClient client, Path executable) {
     this.client = client;
     this.executable = executable;
     node = client.getTopology().getNodes().getFirst();
   }
 
   /** Returns after the whole response was received, and throws if the request failed. */
-  void sendRequest(Kind kind, Message request) throws IOException, InterruptedException {
+  public void sendRequest(Kind kind, Message request) throws IOException, InterruptedException {
     switch (kind) {
       case JAVA -> sendThroughJavaClient(request);
       case GRPC -> sendThroughGrpc(request);

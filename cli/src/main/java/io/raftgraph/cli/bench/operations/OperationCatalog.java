@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The timed operations. Each maps a number that is never repeated to a request. */
-final class OperationCatalog {
+public final class OperationCatalog {
   /** Above the number of any timed payment. */
   private static final int FIRST_SUPERNODE_EDGE_ID = 1 << 30;
 
@@ -54,7 +54,7 @@ final class OperationCatalog {
   private final int accountCount;
   private final int supernodeDegree;
 
-  OperationCatalog(Workload workload, int supernodeDegree) {
+  public OperationCatalog(Workload workload, int supernodeDegree) {
     this.workload = workload;
     this.supernodeDegree = supernodeDegree;
     dataSet = workload.getDataSet();
@@ -62,7 +62,7 @@ final class OperationCatalog {
     accountCount = dataSet.getVertexCount(VertexLabel.ACCOUNT);
   }
 
-  Map<String, IntFunction<Message>> listDataSetOperations() {
+  public Map<String, IntFunction<Message>> listDataSetOperations() {
     Map<String, IntFunction<Message>> operations = new LinkedHashMap<>();
     Step transfers =
         RequestEncoder.createStep(Direction.OUT, EdgeLabel.TRANSFER, RiskQuery.TRANSFER_LIMIT);
@@ -144,7 +144,7 @@ final class OperationCatalog {
   /**
    * Returns three ways to send a payment: its write, followed by the requests of its risk check.
    */
-  Map<String, IntFunction<List<Message>>> listPaymentOperations() {
+  public Map<String, IntFunction<List<Message>>> listPaymentOperations() {
     IntFunction<Message> write =
         n -> createWrite(request -> encoder.writePayment(request, n, workload.getWrite(n)));
     return Map.of(
@@ -156,12 +156,12 @@ final class OperationCatalog {
   }
 
   /** Gives one more account {@code supernodeDegree} outgoing transfers, one per millisecond. */
-  void loadSupernode(BulkLoader loader) {
+  public void loadSupernode(BulkLoader loader) {
     loader.loadItems(
         supernodeDegree, (request, item) -> encoder.writeNewEdge(request, getSupernodeEdge(item)));
   }
 
-  Map<String, IntFunction<Message>> listSupernodeOperations() {
+  public Map<String, IntFunction<Message>> listSupernodeOperations() {
     Map<String, IntFunction<Message>> operations = new LinkedHashMap<>();
     VertexId supernode = getAccount(accountCount);
     Step newest = RequestEncoder.createStep(Direction.OUT, EdgeLabel.TRANSFER, 20);

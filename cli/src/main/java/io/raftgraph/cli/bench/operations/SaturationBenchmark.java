@@ -8,8 +8,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.raftgraph.bench.cluster.NodeCounters;
 import io.raftgraph.bench.payments.BenchmarkSession;
-import io.raftgraph.cli.CommandException;
-import io.raftgraph.cli.MessageMethods;
+import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.MessageMethods;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
@@ -41,9 +41,9 @@ import java.util.stream.Stream;
  * Measures the servers' CPU time per payment with a fixed number of payments in flight. The Java
  * client routes each request; each gRPC or HTTP caller uses one node, as behind a load balancer.
  */
-final class SaturationBenchmark implements AutoCloseable {
+public final class SaturationBenchmark implements AutoCloseable {
   /** A failed payment counts only in {@code failureCount}. */
-  record Result(
+  public record Result(
       String operation,
       ClientInterfaces.Kind client,
       double paymentsPerSecond,
@@ -69,7 +69,7 @@ final class SaturationBenchmark implements AutoCloseable {
   private final LongAdder responseBytes = new LongAdder();
   private volatile boolean isRunning;
 
-  SaturationBenchmark(BenchmarkSession session, int concurrency) {
+  public SaturationBenchmark(BenchmarkSession session, int concurrency) {
     this.session = session;
     this.concurrency = concurrency;
     httpThreads =
@@ -78,7 +78,7 @@ final class SaturationBenchmark implements AutoCloseable {
   }
 
   /** Sends payments for {@code duration}, after a warm-up of half that time. */
-  Result measureOperation(
+  public Result measureOperation(
       ClientInterfaces.Kind kind,
       String name,
       IntFunction<List<Message>> operation,

@@ -1,4 +1,4 @@
-package io.raftgraph.cli.bench.operations;
+package io.raftgraph.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,8 +6,9 @@ import com.google.protobuf.Message;
 import io.raftgraph.bench.load.LatencySummary;
 import io.raftgraph.bench.payments.BenchmarkSession;
 import io.raftgraph.bench.payments.SessionOptions;
-import io.raftgraph.cli.bench.ProfileOptions;
-import io.raftgraph.cli.bench.ReportOptions;
+import io.raftgraph.cli.bench.operations.ClientInterfaces;
+import io.raftgraph.cli.bench.operations.OperationCatalog;
+import io.raftgraph.cli.bench.operations.SaturationBenchmark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.cli.common;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;

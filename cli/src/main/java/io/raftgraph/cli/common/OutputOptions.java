@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.cli.common;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.Message;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Spec;
 
 /** The {@code --format} option, and the output of the command that includes it. */
 public final class OutputOptions {
-  enum Format {
+  public enum Format {
     TEXT,
     JSON
   }

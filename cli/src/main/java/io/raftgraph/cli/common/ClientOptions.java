@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.cli.common;
 
 import io.grpc.MethodDescriptor;
 import io.raftgraph.client.ClientBuilder;

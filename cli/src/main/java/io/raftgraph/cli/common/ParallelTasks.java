@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.cli.common;
 
 import java.util.List;
 import java.util.concurrent.CompletionService;

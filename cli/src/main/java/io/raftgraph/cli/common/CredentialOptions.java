@@ -1,4 +1,4 @@
-package io.raftgraph.cli;
+package io.raftgraph.cli.common;
 
 import io.raftgraph.server.config.FileErrors;
 import java.io.IOException;
