@@ -18,7 +18,7 @@ import io.raftgraph.protocol.v1.PrepareInitResponse;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.peer.PeerSockets;
 import java.security.SecureRandom;
 import java.util.List;
@@ -126,7 +126,7 @@ final class EngineStarter {
     decision.complete(() -> Engine.create(nodeConfig, platform, request.getClusterMap()));
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
-        LoopThread.getCurrent().getIoLoop());
+        ServerLoop.getCurrent().getIoLoop());
   }
 
   private void requireUndecided() {

@@ -17,8 +17,8 @@ import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.grpc.GrpcServer;
 import io.raftgraph.server.http.HttpServer;
-import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.metrics.ProcessMetrics;
 import io.raftgraph.server.metrics.ReplicaMetrics;
@@ -78,8 +78,8 @@ public final class NodeServer {
     Settings settings = config.settings();
     directories = NodeDirectories.open(config);
     TlsContexts tls = TlsContexts.load(config);
-    LoopThreads loops =
-        new LoopThreads(
+    ServerLoops loops =
+        new ServerLoops(
             settings.get(ServerSettings.EVENT_LOOPS),
             new Pacer(settings.get(ServerSettings.CYCLE_INTERVAL)));
     platform = new ServerPlatform(loops, directories, registry);

@@ -13,8 +13,8 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.loop.LoadMonitor;
-import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.MemoryThread;
+import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.loop.ThreadScheduling;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
@@ -50,7 +50,7 @@ final class ServerPlatform implements Platform {
   private final long originNs = System.nanoTime() - Instant.now().get(ChronoField.NANO_OF_SECOND);
 
   private final SecureRandom seedSource = new SecureRandom();
-  private final LoopThreads loops;
+  private final ServerLoops loops;
   private final FileSystem dataFiles;
   private final FileSystem witnessFiles;
   private final MeterRegistry registry;
@@ -60,7 +60,7 @@ final class ServerPlatform implements Platform {
   private volatile @Nullable PeerTransport transport;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
-  ServerPlatform(LoopThreads loops, NodeDirectories directories, MeterRegistry registry) {
+  ServerPlatform(ServerLoops loops, NodeDirectories directories, MeterRegistry registry) {
     this.loops = loops;
     this.dataFiles = new LocalFileSystem(directories.getDataDirectory());
     this.witnessFiles = new LocalFileSystem(directories.getWitnessDirectory());

@@ -1,8 +1,8 @@
 package io.raftgraph.server.api;
 
 import io.raftgraph.engine.runtime.Settings;
-import io.raftgraph.server.loop.LoopThread;
-import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.ServerLoop;
+import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.TlsContexts;
 import java.util.List;
@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 /** What the gRPC and HTTP servers of a node share. */
 public record ApiContext(
     Settings settings,
-    LoopThreads loops,
+    ServerLoops loops,
     List<RequestDispatcher> dispatchers,
     Authenticator authenticator,
     ReceiveBudget receiveBudget,
     SendBudget sendBudget,
     @Nullable TlsContexts tls) {
 
-  /** Returns the dispatcher of the calling loop thread. */
+  /** Returns the dispatcher of the calling loop. */
   public RequestDispatcher getCurrentDispatcher() {
-    return dispatchers.get(LoopThread.getCurrent().getIndex());
+    return dispatchers.get(ServerLoop.getCurrent().getIndex());
   }
 }

@@ -16,8 +16,8 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.json.FieldSelection;
-import io.raftgraph.server.loop.LoopThread;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ServerLoop;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class RequestDispatcher {
 
   private record QueuedCall(ApiCall call, byte[] request) {}
 
-  private final LoopThread thread;
+  private final ServerLoop loop;
   private final Endpoints nodeEndpoints;
   private final AdmissionControl admission;
   private final ActiveLimit activeLimit;
@@ -76,14 +76,14 @@ public final class RequestDispatcher {
   private boolean isEngineClockCurrent;
 
   /**
-   * Creates the dispatcher of {@code thread}.
+   * Creates the dispatcher of {@code loop}.
    *
    * @param nodeEndpoints the thread-safe handlers of {@code NodeService}, which need no engine
    */
   public RequestDispatcher(
-      LoopThread thread, Settings settings, Endpoints nodeEndpoints, RequestMetrics metrics) {
-    this.thread = thread;
-    this.pacer = thread.getPacer();
+      ServerLoop loop, Settings settings, Endpoints nodeEndpoints, RequestMetrics metrics) {
+    this.loop = loop;
+    this.pacer = loop.getPacer();
     this.nodeEndpoints = nodeEndpoints;
     long heapShare =
         Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / settings.get(ServerSettings.EVENT_LOOPS);
@@ -108,7 +108,7 @@ public final class RequestDispatcher {
   public void beginRequests() {
     nowNs = System.nanoTime();
     isEngineClockCurrent = false;
-    pacer.reportConcurrency(nowNs, thread.getIndex(), admission.getPendingCount());
+    pacer.reportConcurrency(nowNs, loop.getIndex(), admission.getPendingCount());
   }
 
   /** Starts a {@code call} that arrived alone. */
@@ -180,7 +180,7 @@ public final class RequestDispatcher {
   private void requestDrain() {
     if (!isDrainRequested && !queue.isEmpty()) {
       isDrainRequested = true;
-      thread.getIoLoop().execute(drainTask);
+      loop.getIoLoop().execute(drainTask);
     }
   }
 
@@ -205,7 +205,7 @@ public final class RequestDispatcher {
     // Stalled requests leave the active limit without completing.
     if (!queue.isEmpty() && !isDrainTimerScheduled) {
       isDrainTimerScheduled = true;
-      thread.getIoLoop().schedule(drainTimerTask, ActiveLimit.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
+      loop.getIoLoop().schedule(drainTimerTask, ActiveLimit.EPOCH_NS / 4, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -260,13 +260,13 @@ public final class RequestDispatcher {
     if (method.isNodeMethod()) {
       return nodeEndpoints;
     }
-    EngineLoop loop = thread.getEngineLoop();
+    EngineLoop engineLoop = loop.getEngineLoop();
     if (!isEngineClockCurrent) {
       isEngineClockCurrent = true;
-      loop.refreshClock();
+      engineLoop.refreshClock();
     }
-    loop.markActive();
-    return loop.getEndpoints();
+    engineLoop.markActive();
+    return engineLoop.getEndpoints();
   }
 
   void onCompleted(ApiCall call, @Nullable ErrorDetail error) {

@@ -12,7 +12,7 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.SendBudget;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +39,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   private final ApiContext api;
   private final ServerCall<byte[], Slice> stream;
-  private final LoopThread thread = LoopThread.getCurrent();
+  private final ServerLoop loop = ServerLoop.getCurrent();
   private final SendBudget budget;
   private final int maxMessageBytes;
   private final BatchWorker[] workers;
@@ -69,9 +69,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     this.readOffsetsByLoop = new IntArrayList[workers.length];
     this.balancer =
         new LoopBalancer(
-            workers.length,
-            thread.getIndex(),
-            loopIndex -> api.loops().get(loopIndex).getSpareNs());
+            workers.length, loop.getIndex(), loopIndex -> api.loops().get(loopIndex).getSpareNs());
     Arrays.setAll(workers, this::createWorker);
     Arrays.setAll(writeOffsetsByLoop, _ -> new IntArrayList());
     Arrays.setAll(readOffsetsByLoop, _ -> new IntArrayList());
@@ -82,7 +80,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
    * has not started.
    */
   BatchListener open() {
-    thread.getEngineLoop();
+    loop.getEngineLoop();
     stream.setOnReadyThreshold(MAX_UNSENT_BYTES);
     stream.sendHeaders(new Metadata());
     sendResponse();
@@ -103,7 +101,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     }
     // This loop is last, so that the others work in parallel with it.
     for (int step = 1; step <= workers.length; step++) {
-      int loopIndex = (thread.getIndex() + step) % workers.length;
+      int loopIndex = (loop.getIndex() + step) % workers.length;
       startCalls(
           loopIndex,
           batch,
@@ -138,7 +136,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   private BatchWorker createWorker(int loopIndex) {
     BatchWorker.ResultSink sink =
-        loopIndex == thread.getIndex() ? this::addResults : this::forwardResults;
+        loopIndex == loop.getIndex() ? this::addResults : this::forwardResults;
     return new BatchWorker(
         api.loops().get(loopIndex),
         api.dispatchers().get(loopIndex),
@@ -149,8 +147,8 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void assignCalls(byte[] batch) {
-    EngineLoop loop = thread.getEngineLoop();
-    int shardCount = loop.getTopology().getShardCount();
+    EngineLoop engineLoop = loop.getEngineLoop();
+    int shardCount = engineLoop.getTopology().getShardCount();
     BatchCallReader reader = new BatchCallReader();
     balancer.update(System.nanoTime());
     reader.seek(batch, 0);
@@ -163,7 +161,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
       if (reader.isWrite()) {
         int shard = reader.findShard(shardCount);
         EngineLoop target =
-            shard == BatchMethods.NO_SHARD ? loop : loop.getNode().getShardLoop(shard);
+            shard == BatchMethods.NO_SHARD ? engineLoop : engineLoop.getNode().getShardLoop(shard);
         writeOffsetsByLoop[target.getIndex()].addInt(reader.callOffset);
       } else {
         if (readCount++ % READS_PER_GROUP == 0) {
@@ -191,7 +189,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         () ->
             worker.startCalls(
                 batch, writeOffsets, readOffsets, () -> queuedBytes.addAndGet(-batch.length));
-    if (loopIndex == thread.getIndex()) {
+    if (loopIndex == loop.getIndex()) {
       task.run();
     } else {
       api.loops().get(loopIndex).getIoLoop().execute(task);
@@ -203,7 +201,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
       return;
     }
     if (queuedBytes.get() > MAX_QUEUED_BYTES) {
-      thread.getIoLoop().schedule(this::requestMessage, QUEUE_POLL_MS, TimeUnit.MILLISECONDS);
+      loop.getIoLoop().schedule(this::requestMessage, QUEUE_POLL_MS, TimeUnit.MILLISECONDS);
       return;
     }
     isMessageRequested = true;
@@ -214,8 +212,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private void forwardResults(byte[] buffer, int length, int resultCount) {
     byte[] results = Arrays.copyOf(buffer, length);
     int queuedResultBytes = budget.reserve(results.length);
-    thread
-        .getIoLoop()
+    loop.getIoLoop()
         .execute(
             () -> {
               addResults(results, length, resultCount);
@@ -245,12 +242,12 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   }
 
   private void sendResponse() {
-    EngineLoop loop = thread.getEngineLoop();
+    EngineLoop engineLoop = loop.getEngineLoop();
     response.writeVarintField(
         BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER,
-        loop.getServices().get(ClusterClock.class).getSynchronizedTimeMs());
+        engineLoop.getServices().get(ClusterClock.class).getSynchronizedTimeMs());
     response.writeVarintField(
-        BatchResponse.ROUTING_VERSION_FIELD_NUMBER, loop.getTopology().getRoutingVersion());
+        BatchResponse.ROUTING_VERSION_FIELD_NUMBER, engineLoop.getTopology().getRoutingVersion());
     Slice encoded = new Slice().wrap(response);
     response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {

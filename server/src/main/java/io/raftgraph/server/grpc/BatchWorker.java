@@ -13,7 +13,7 @@ import io.raftgraph.server.api.ApiCall;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class BatchWorker {
   /** With retries, a saturated node sends more refusals than answers. */
   private static final byte[] ENCODED_OVERLOADED = RequestDispatcher.OVERLOADED.toByteArray();
 
-  private final LoopThread thread;
+  private final ServerLoop loop;
   private final RequestDispatcher dispatcher;
   private final ServerCall<?, ?> stream;
   private final Principal principal;
@@ -57,13 +57,13 @@ final class BatchWorker {
   private int resultCount;
 
   BatchWorker(
-      LoopThread thread,
+      ServerLoop loop,
       RequestDispatcher dispatcher,
       ServerCall<?, ?> stream,
       SendBudget budget,
       int maxMessageBytes,
       ResultSink sink) {
-    this.thread = thread;
+    this.loop = loop;
     this.dispatcher = dispatcher;
     this.stream = stream;
     this.principal = GuardedCall.getPrincipal(stream);
@@ -84,7 +84,7 @@ final class BatchWorker {
       onStarted.run();
       return;
     }
-    thread.runAfterOutput(
+    loop.runAfterOutput(
         () -> {
           startCalls(batch, readOffsets);
           onStarted.run();
@@ -128,7 +128,7 @@ final class BatchWorker {
     results.writeVarintField(BatchResult.ID_FIELD_NUMBER, id);
     results.writeDelimitedTag(fieldNumber).writeVarint(length).writeRaw(bytes, offset, length);
     if (resultCount++ == 0) {
-      thread.runAfterCycle(flushTask);
+      loop.runAfterCycle(flushTask);
     }
     if (results.size() >= FLUSH_BYTES) {
       flushResults();

@@ -1,6 +1,6 @@
 package io.raftgraph.server.grpc;
 
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 
 /**
  * Runs the flush of one connection or stream at the end of a cycle. A socket write costs about 30
@@ -9,7 +9,7 @@ import io.raftgraph.server.loop.LoopThread;
 final class PacedFlusher {
   private static final int MIN_BUSY_CYCLE_COUNT = 2;
 
-  private final LoopThread thread = LoopThread.getCurrent();
+  private final ServerLoop loop = ServerLoop.getCurrent();
   private final Runnable flush;
   private final Runnable cycleEndTask = this::onCycleEnd;
   private long lastFlushCycle;
@@ -22,16 +22,16 @@ final class PacedFlusher {
   void requestFlush() {
     if (!isRequested) {
       isRequested = true;
-      thread.runAfterCycle(cycleEndTask);
+      loop.runAfterCycle(cycleEndTask);
     }
   }
 
   private void onCycleEnd() {
-    if (thread.isBusy() && thread.getCycleCount() - lastFlushCycle < MIN_BUSY_CYCLE_COUNT) {
-      thread.runAfterNextCycle(cycleEndTask);
+    if (loop.isBusy() && loop.getCycleCount() - lastFlushCycle < MIN_BUSY_CYCLE_COUNT) {
+      loop.runAfterNextCycle(cycleEndTask);
       return;
     }
-    lastFlushCycle = thread.getCycleCount();
+    lastFlushCycle = loop.getCycleCount();
     isRequested = false;
     flush.run();
   }

@@ -17,16 +17,16 @@ final class LoopRunner extends FastThreadLocalThread {
   private static final long TIME_SLICE_US = 700;
 
   private final int index;
-  private final LoopThreads allLoops;
+  private final ServerLoops allLoops;
   private final Pacer pacer;
-  private final List<LoopThread> loops = new ArrayList<>();
+  private final List<ServerLoop> loops = new ArrayList<>();
   private final AtomicLong workTimeNs = new AtomicLong();
-  private LoopThread currentLoop;
+  private ServerLoop currentLoop;
 
   /** The number of active threads for which this one holds exactly its loops, or 0. */
   private int threadCount;
 
-  LoopRunner(int index, LoopThreads allLoops, Pacer pacer) {
+  LoopRunner(int index, ServerLoops allLoops, Pacer pacer) {
     super("loop-" + index);
     this.index = index;
     this.allLoops = allLoops;
@@ -35,11 +35,11 @@ final class LoopRunner extends FastThreadLocalThread {
     setDaemon(true);
   }
 
-  LoopThread getCurrentLoop() {
+  ServerLoop getCurrentLoop() {
     return currentLoop;
   }
 
-  LoopThread getFirstLoop() {
+  ServerLoop getFirstLoop() {
     return loops.getFirst();
   }
 
@@ -68,7 +68,7 @@ final class LoopRunner extends FastThreadLocalThread {
         long endNs = System.nanoTime();
         int intervalCount = delayNs == 0 ? 0 : 1;
         workTimeNs.setRelease(workTimeNs.getPlain() + endNs - startNs);
-        for (LoopThread loop : loops) {
+        for (ServerLoop loop : loops) {
           loop.addSpareNs(pacer.getSpareNs(startNs, endNs, intervalCount));
         }
         pacer.sleep(startNs, intervalCount);
@@ -78,10 +78,10 @@ final class LoopRunner extends FastThreadLocalThread {
 
   /** Returns the time until the next round is due, like {@link EngineLoop#runCycle}. */
   private long runRound(long startNs, boolean isPaced, long maxBlockingNs) {
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       selectLoop(loop).pollSockets(isPaced, maxBlockingNs);
     }
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       selectLoop(loop).beginCycle();
     }
     if (loops.size() == 1) {
@@ -90,18 +90,18 @@ final class LoopRunner extends FastThreadLocalThread {
     } else {
       deliverLocalMessages();
     }
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       selectLoop(loop).runReads();
     }
     if (loops.size() > 1) {
       // A node with spare CPU sends the results of reads in the same round.
       deliverLocalMessages();
-      for (LoopThread loop : loops) {
+      for (ServerLoop loop : loops) {
         selectLoop(loop).writeToPeers();
       }
     }
     long delayNs = Long.MAX_VALUE;
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       delayNs = Math.min(delayNs, selectLoop(loop).endCycle(startNs));
     }
     return delayNs;
@@ -109,12 +109,12 @@ final class LoopRunner extends FastThreadLocalThread {
 
   /** Lets the loops handle what they have sent each other, which would otherwise wait a round. */
   private void deliverLocalMessages() {
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       selectLoop(loop).repeatBeginIfNeeded();
     }
   }
 
-  private LoopThread selectLoop(LoopThread loop) {
+  private ServerLoop selectLoop(ServerLoop loop) {
     currentLoop = loop;
     return loop;
   }
@@ -122,10 +122,10 @@ final class LoopRunner extends FastThreadLocalThread {
   /** Releases the loops of other threads, and takes those of its own that have been released. */
   private void exchangeLoops(int newThreadCount) {
     threadCount = newThreadCount;
-    List<LoopThread> previousLoops = List.copyOf(loops);
+    List<ServerLoop> previousLoops = List.copyOf(loops);
     loops.clear();
     for (int loopIndex = 0; loopIndex < allLoops.size(); loopIndex++) {
-      LoopThread loop = allLoops.get(loopIndex);
+      ServerLoop loop = allLoops.get(loopIndex);
       boolean isHeld = previousLoops.contains(loop);
       if (loopIndex % newThreadCount != index) {
         if (isHeld) {

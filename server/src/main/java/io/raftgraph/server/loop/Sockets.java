@@ -55,7 +55,7 @@ public final class Sockets {
    * Listens on the address of {@code listener}, and passes each connection to {@code initializer}.
    */
   public static Channel listen(
-      LoopThreads loops,
+      ServerLoops loops,
       Settings settings,
       ListenerSettings listener,
       ConnectionLimiter limiter,

@@ -1,7 +1,7 @@
 package io.raftgraph.server.peer;
 
 import io.raftgraph.server.config.HostPort;
-import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.ServerLoops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +25,7 @@ final class Peer {
       int nodeId,
       HostPort address,
       long clusterId,
-      LoopThreads loops,
+      ServerLoops loops,
       PeerSockets sockets,
       PeerTransport.Listener listener) {
     this.nodeId = nodeId;

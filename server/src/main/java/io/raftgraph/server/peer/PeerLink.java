@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +36,7 @@ final class PeerLink {
   PeerLink(
       Peer peer,
       PeerSockets sockets,
-      LoopThread owner,
+      ServerLoop owner,
       PeerHello hello,
       FrameCodec.Receiver receiver) {
     this.peer = peer;

@@ -1,7 +1,7 @@
 package io.raftgraph.server.peer;
 
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * sent one since the last, so frames grow with the round trip, whether the network or the peer is
  * slow. Any thread adds batches, and the connection's loop writes. See journal/loop-threads.md.
  */
-final class PeerSender implements LoopThread.Output {
+final class PeerSender implements ServerLoop.Output {
   /** Some frames need no answer. */
   static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
 

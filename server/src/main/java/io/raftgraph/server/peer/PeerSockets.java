@@ -14,7 +14,7 @@ import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
-import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +133,7 @@ public final class PeerSockets {
   }
 
   /** Accepts connections, and passes each one's first frame to {@code onHello}. */
-  void listen(LoopThreads loops, BiConsumer<Channel, PeerHello> onHello) {
+  void listen(ServerLoops loops, BiConsumer<Channel, PeerHello> onHello) {
     Sockets.listen(
         loops,
         config.settings(),

@@ -5,8 +5,8 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
-import io.raftgraph.server.loop.LoopThread;
-import io.raftgraph.server.loop.LoopThreads;
+import io.raftgraph.server.loop.ServerLoop;
+import io.raftgraph.server.loop.ServerLoops;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +33,7 @@ public final class PeerTransport {
 
   private static final int MAX_PEERS_WITH_OWN_LINKS = 7;
 
-  private final LoopThreads loops;
+  private final ServerLoops loops;
   private final PeerSockets sockets;
   private final Listener listener;
   private final int nodeId;
@@ -44,7 +44,7 @@ public final class PeerTransport {
   private volatile Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
 
   public PeerTransport(
-      LoopThreads loops, PeerSockets sockets, ClusterMap clusterMap, Listener listener) {
+      ServerLoops loops, PeerSockets sockets, ClusterMap clusterMap, Listener listener) {
     this.loops = loops;
     this.sockets = sockets;
     this.listener = listener;
@@ -95,7 +95,7 @@ public final class PeerTransport {
     // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
     return peers.size() > MAX_PEERS_WITH_OWN_LINKS
         ? (nodeId + targetNode) % loops.size()
-        : LoopThread.getSendingLoop().getIndex();
+        : ServerLoop.getSendingLoop().getIndex();
   }
 
   private void connectMember(NodeInfo node) {

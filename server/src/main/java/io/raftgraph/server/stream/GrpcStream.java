@@ -9,7 +9,7 @@ import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import org.jspecify.annotations.Nullable;
 
 /** The sending side of a call of {@code ChangeStreams}. Confined to the loop of its connection. */
@@ -28,7 +28,7 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
 
   /** Throws {@code UNAVAILABLE} until the engine has started. */
   static StreamService getStreamService() {
-    return LoopThread.getCurrent().getEngineLoop().getServices().get(StreamService.class);
+    return ServerLoop.getCurrent().getEngineLoop().getServices().get(StreamService.class);
   }
 
   @Override

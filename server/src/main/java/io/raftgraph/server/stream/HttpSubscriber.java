@@ -28,7 +28,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.server.http.HttpResponses;
-import io.raftgraph.server.loop.LoopThread;
+import io.raftgraph.server.loop.ServerLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +71,7 @@ public final class HttpSubscriber implements StreamSubscriber {
   public static void openStream(Channel channel, QueryStringDecoder uri) {
     SubscribeRequest request = StreamQuery.parseRequest(uri);
     HttpSubscriber subscriber = new HttpSubscriber(channel, request.getShard());
-    EngineLoop loop = LoopThread.getCurrent().getEngineLoop();
+    EngineLoop loop = ServerLoop.getCurrent().getEngineLoop();
     Subscription subscription =
         loop.getServices().get(StreamService.class).subscribe(request, subscriber);
     subscriber.subscription = subscription;

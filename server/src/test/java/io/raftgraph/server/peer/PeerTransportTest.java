@@ -8,9 +8,9 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
-import io.raftgraph.server.loop.LoopThread;
-import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ServerLoop;
+import io.raftgraph.server.loop.ServerLoops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -41,7 +41,7 @@ class PeerTransportTest {
   private final class TestNode implements PeerTransport.Listener {
     final List<String> events = new CopyOnWriteArrayList<>();
     final List<byte[]> batches = new CopyOnWriteArrayList<>();
-    final LoopThreads loops;
+    final ServerLoops loops;
     final PeerSockets sockets;
     final PeerTransport transport;
 
@@ -64,7 +64,7 @@ class PeerTransportTest {
       ClusterMap.Builder map = ClusterMap.newBuilder().setClusterId(CLUSTER_ID);
       addresses.forEach(
           (id, address) -> map.addNodes(NodeInfo.newBuilder().setId(id).setPeerAddress(address)));
-      loops = new LoopThreads(loopCount, new Pacer(Duration.ZERO));
+      loops = new ServerLoops(loopCount, new Pacer(Duration.ZERO));
       sockets = new PeerSockets(config, null);
       transport = new PeerTransport(loops, sockets, map.build(), this);
       nodes.add(this);
@@ -94,7 +94,7 @@ class PeerTransportTest {
 
     @Override
     public void onBatch(int loopIndex, int senderNode, byte[] batch, int length) {
-      if (LoopThread.getCurrent().getIndex() == loopIndex) {
+      if (ServerLoop.getCurrent().getIndex() == loopIndex) {
         batches.add(Arrays.copyOf(batch, length));
       }
     }

@@ -29,8 +29,8 @@ import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
-import io.raftgraph.server.loop.LoopThreads;
 import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.TlsContexts;
@@ -331,7 +331,7 @@ class SecurityIT {
 
   @Test
   void peerWithACertificateOfAnotherAuthorityIsRefused() {
-    try (LoopThreads loops = new LoopThreads(1, new Pacer(Duration.ZERO))) {
+    try (ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
       CompletableFuture<ClusterMap> foreignResult =
           fetchClusterMap(loops, createSecrets("foreign"));
       CompletableFuture<ClusterMap> trustedResult = fetchClusterMap(loops, secrets);
@@ -348,7 +348,7 @@ class SecurityIT {
   }
 
   private static CompletableFuture<ClusterMap> fetchClusterMap(
-      LoopThreads loops, Path certificateDirectory) {
+      ServerLoops loops, Path certificateDirectory) {
     Map<String, String> settings = ConfigFile.read(cluster.getLauncher().getConfigFile(2));
     settings.putAll(createSecuritySettings(certificateDirectory));
     ServerConfig config = ServerConfig.create(settings, directory, false);

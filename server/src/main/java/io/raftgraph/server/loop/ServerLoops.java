@@ -12,18 +12,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** The event loops of a node, and the threads that run them. */
-public final class LoopThreads implements AutoCloseable {
+public final class ServerLoops implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
-  private final List<LoopThread> loops;
+  private final List<ServerLoop> loops;
   private final List<LoopRunner> threads;
   private volatile boolean isClosed;
   private final Thread policyMonitor;
   private final LoadMonitor load;
 
   /** Starts {@code count} threads. */
-  public LoopThreads(int count, Pacer pacer) {
-    loops = IntStream.range(0, count).mapToObj(index -> new LoopThread(index, pacer)).toList();
+  public ServerLoops(int count, Pacer pacer) {
+    loops = IntStream.range(0, count).mapToObj(index -> new ServerLoop(index, pacer)).toList();
     threads =
         IntStream.range(0, count).mapToObj(index -> new LoopRunner(index, this, pacer)).toList();
     load = new LoadMonitor(threads, pacer, this::wakeThreads);
@@ -39,13 +39,13 @@ public final class LoopThreads implements AutoCloseable {
     return loops.size();
   }
 
-  public LoopThread get(int index) {
+  public ServerLoop get(int index) {
     return loops.get(index);
   }
 
-  /** Returns a Netty group that assigns connections to these threads in its own round robin. */
+  /** Returns a Netty group that assigns connections to these loops in its own round robin. */
   public EventLoopGroup createGroup() {
-    Iterator<LoopThread> remaining = loops.iterator();
+    Iterator<ServerLoop> remaining = loops.iterator();
     return new MultiThreadIoEventLoopGroup(threads.size(), Sockets.createIoHandlerFactory()) {
       @Override
       protected IoEventLoop newChild(
@@ -59,10 +59,10 @@ public final class LoopThreads implements AutoCloseable {
   @Override
   public void close() {
     policyMonitor.interrupt();
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       loop.getIoLoop().shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
-    for (LoopThread loop : loops) {
+    for (ServerLoop loop : loops) {
       loop.getIoLoop()
           .terminationFuture()
           .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -76,7 +76,7 @@ public final class LoopThreads implements AutoCloseable {
   }
 
   void wakeThreads() {
-    loops.forEach(LoopThread::wake);
+    loops.forEach(ServerLoop::wake);
     threads.forEach(LockSupport::unpark);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * One event loop: its sockets and its engine loop. One {@link LoopRunner} at a time runs it, which
  * the methods below call "this thread".
  */
-public final class LoopThread {
+public final class ServerLoop {
   /** Data that waits to be written to a peer. */
   public interface Output {
     /** Returns false if the data is to be offered again in the next cycle. */
@@ -46,7 +46,7 @@ public final class LoopThread {
   private volatile boolean wakeRequested;
   private @Nullable EngineLoop engineLoop;
 
-  LoopThread(int index, Pacer pacer) {
+  ServerLoop(int index, Pacer pacer) {
     this.pacer = pacer;
     this.index = index;
 
@@ -62,12 +62,12 @@ public final class LoopThread {
   }
 
   /** Returns the loop that the calling thread is running. */
-  public static LoopThread getCurrent() {
+  public static ServerLoop getCurrent() {
     return ((LoopRunner) Thread.currentThread()).getCurrentLoop();
   }
 
   /** Returns the loop whose peer connections all loops of the calling thread share. */
-  public static LoopThread getSendingLoop() {
+  public static ServerLoop getSendingLoop() {
     return ((LoopRunner) Thread.currentThread()).getFirstLoop();
   }
 
@@ -106,13 +106,13 @@ public final class LoopThread {
     return index;
   }
 
-  /** Returns the Netty view of this thread. Its tasks run before the next engine cycle. */
+  /** Returns the Netty view of this loop. Its tasks run before the next engine cycle. */
   public EventLoop getIoLoop() {
     return ioLoop;
   }
 
   /**
-   * Returns the engine loop of this thread.
+   * Returns the engine loop of this loop.
    *
    * @throws RaftGraphException {@code UNAVAILABLE} until the engine has started
    */
