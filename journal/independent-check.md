@@ -164,7 +164,7 @@ tests and checkers keep them as strict as before, and those of deletes and overr
 
 - The simulator draws one more setting, so each seed names a different run than before.
 - `RandomizedClusterTest` and the other Raft tests with small options now always run with a quiescence delay of 0.
-- The simulator never calls `SpareTimeTasks.runNextTask`, so a postponed task there always waits for its deadline.
+- The simulator never calls `DeferredTasks.runNextTask`, so a postponed task there always waits for its deadline.
 
 ## Fixed findings
 

@@ -2,7 +2,7 @@ package io.raftgraph.raft;
 
 /**
  * Detects a disk that is much slower than those of the other replicas. It lags while it lacks an
- * entry that had committed a whole tick earlier, so disks that are all slow accuse none of them.
+ * entry that had committed a whole tick earlier, so no disk lags if all are equally slow.
  */
 final class DiskLagMonitor {
   /** The score rises if the disk lags for more than about one part in this many of the time. */

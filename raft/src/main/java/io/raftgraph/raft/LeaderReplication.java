@@ -130,9 +130,9 @@ final class LeaderReplication {
   }
 
   /**
-   * A learner learns of its promotion only once a majority of the earlier voters holds it for good.
-   * Otherwise it could collect the vote of a replica that then loses its disk, and whose term query
-   * finds no configuration that names the candidate.
+   * A learner learns of its promotion only once a majority of the earlier voters holds it
+   * irrevocably. Otherwise it could collect the vote of a replica that then loses its disk, and
+   * whose term query finds no configuration that names the candidate.
    */
   private boolean isPromotionWithheld(FollowerProgress member) {
     long index = state.configuration().index();

@@ -65,7 +65,7 @@ public final class FraudDemo {
       runPhase();
       output.accept("Resuming the consumer from its tokens");
       try (ChangeConsumer _ = detector.startConsumer()) {
-        return checkDelivery(traffic.finish()) && flagged;
+        return checkDelivery(traffic.stopAndCountFailures()) && flagged;
       }
     }
   }

@@ -51,7 +51,7 @@ final class TransferTraffic implements AutoCloseable {
   }
 
   /** Stops sending, waits for the outstanding writes, and returns how many writes failed. */
-  long finish() {
+  long stopAndCountFailures() {
     close();
     return writes.stream()
         .filter(write -> write.handle((_, failure) -> failure != null).join())

@@ -86,7 +86,7 @@ final class ConsumerFleet {
   }
 
   /** Stops the consumers and compares the sets. */
-  void finish() {
+  void stopAndCheck() {
     for (ChangeConsumer consumer : consumers) {
       if (consumer.getCompletion().isCompletedExceptionally()) {
         violations.addViolation("a consumer stopped: " + consumer.getCompletion().exceptionNow());

@@ -91,7 +91,7 @@ public final class PaymentRun {
             .toList();
     Duration delay = startTime == null ? Duration.ZERO : Duration.between(Instant.now(), startTime);
     if (delay.isNegative()) {
-      consumers.finish();
+      consumers.stopAndCheck();
       throw new IOException(
           "the start time "
               + startTime
@@ -177,7 +177,7 @@ public final class PaymentRun {
   }
 
   /** Waits for the end of the load and of the streams, and checks all that was recorded. */
-  public Result finish() throws IOException, InterruptedException {
+  public Result awaitResult() throws IOException, InterruptedException {
     waitUntil(schedule.getDuration());
     load.getDriver().awaitCompletion();
     Duration measuredTime = schedule.getMeasuredTime();
@@ -185,7 +185,7 @@ public final class PaymentRun {
     sampleStatus();
     Map<String, Double> nodeCounters = new TreeMap<>(counters.getTotals());
     drainStreams();
-    consumers.finish();
+    consumers.stopAndCheck();
     session.getCpuPlan().unpinGenerator();
     session.reportProgress("Checking answers and streams");
     new WriteChecker(session.getWorkload(), session.getHistory(), violations).checkWrites();

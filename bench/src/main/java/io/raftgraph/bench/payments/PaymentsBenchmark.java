@@ -161,7 +161,7 @@ public final class PaymentsBenchmark {
             : List.of();
     RackRestart restart =
         scenario instanceof Scenario.RackOutage ? RackRestart.runScenario(session, run) : null;
-    PaymentRun.Result result = run.finish();
+    PaymentRun.Result result = run.awaitResult();
     if (plan.historyFile() != null) {
       session.getHistory().saveFile(plan.historyFile());
     }

@@ -87,7 +87,7 @@ public final class ReconnectBenchmark {
         stopConsumers(validConsumers);
       }
       runStorm(run, stormClients);
-      PaymentRun.Result result = run.finish();
+      PaymentRun.Result result = run.awaitResult();
       checkConsumers(result.violations());
       return createReport(result);
     }

@@ -130,7 +130,7 @@ final class RepairTrials {
     int endSecond = (int) schedule.getMeasuredTime().toSeconds() + 1;
     run.waitUntil(Duration.ofSeconds(endSecond));
     run.stopLoad();
-    PaymentRun.Result result = run.finish();
+    PaymentRun.Result result = run.awaitResult();
 
     int restartSecond = (int) plan.steadyTime().toSeconds();
     PaymentsReport.Period before =

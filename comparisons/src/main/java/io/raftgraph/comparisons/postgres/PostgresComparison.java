@@ -99,7 +99,7 @@ public final class PostgresComparison implements Callable<Integer> {
           schedule -> {
             PaymentRun run = session.startRun(schedule);
             run.enableStopOnFailure();
-            PaymentRun.Result result = run.finish();
+            PaymentRun.Result result = run.awaitResult();
             if (result.violations().getCount() > 0) {
               throw new IllegalStateException(
                   "raftgraph violated its promises: " + result.violations().getExamples());

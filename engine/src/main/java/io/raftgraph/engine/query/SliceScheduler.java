@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * work leaves first.
  */
 final class SliceScheduler {
-  /** A loop that comes around within this time has handled nothing else. */
+  /** A loop that starts its next cycle within this time has handled nothing else. */
   private static final long MAX_EMPTY_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(10);
 
   private static final long MAX_DEFERRAL_NS = TimeUnit.MICROSECONDS.toNanos(400);

@@ -29,7 +29,7 @@ final class ManifestQuery {
     EngineLoop loop = receiver.loop();
     ManifestQuery query = new ManifestQuery(peers.size(), onResult);
     if (peers.isEmpty()) {
-      loop.runNextCycle(query::finish);
+      loop.runNextCycle(query::deliverManifests);
     }
     for (int peer : peers) {
       loop.getCalls()
@@ -43,7 +43,7 @@ final class ManifestQuery {
                   reply -> {
                     query.manifests.add(Manifest.read(reply));
                     if (query.manifests.getLast().isLeader()) {
-                      loop.schedule(LATE_REPLY_TIMEOUT_NS, query::finish);
+                      loop.schedule(LATE_REPLY_TIMEOUT_NS, query::deliverManifests);
                     }
                     query.countAnswer();
                   },
@@ -53,11 +53,11 @@ final class ManifestQuery {
 
   private void countAnswer() {
     if (--pendingCount == 0) {
-      finish();
+      deliverManifests();
     }
   }
 
-  private void finish() {
+  private void deliverManifests() {
     if (!isFinished) {
       isFinished = true;
       onResult.accept(List.copyOf(manifests));

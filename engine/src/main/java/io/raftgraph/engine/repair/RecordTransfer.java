@@ -87,7 +87,7 @@ final class RecordTransfer<T> {
       replySizeEstimate = (int) Math.min(chunkSize, expectedBytes);
       recordSizeEstimate = Math.max(1, expectedBytes / (lastIndex - nextIndex + 1));
     }
-    advance();
+    continueTransfer();
   }
 
   private void abort() {
@@ -97,10 +97,10 @@ final class RecordTransfer<T> {
 
   private void finishConsuming() {
     isConsuming = false;
-    advance();
+    continueTransfer();
   }
 
-  private void advance() {
+  private void continueTransfer() {
     if (isFinished) {
       return;
     }
@@ -153,7 +153,7 @@ final class RecordTransfer<T> {
             reply -> onReply(toIndex, reply),
             () -> {
               hasFailed = true;
-              advance();
+              continueTransfer();
             }));
   }
 
@@ -168,6 +168,6 @@ final class RecordTransfer<T> {
     }
     inFlightCount--;
     receivedByFirstIndex.put(records.getFirstIndex(), reply);
-    advance();
+    continueTransfer();
   }
 }

@@ -178,18 +178,18 @@ final class RepairSession {
    */
   private void syncAndFinish() {
     if (replica.isClosed() || replica.getAppliedIndex() == replica.getRaft().appliedIndex()) {
-      finish();
+      completeRepair();
     } else {
       replica
           .getFileTasks()
           .execute(
               replica.getLog()::sync,
-              this::finish,
+              this::completeRepair,
               _ -> loop.schedule(RETRY_DELAY_NS, this::syncAndFinish));
     }
   }
 
-  private void finish() {
+  private void completeRepair() {
     AppliedState applied = replica.getAppliedState();
     if (!replica.isClosed() && applied.getIndex() > replica.getRaft().appliedIndex()) {
       LOG.info(

@@ -72,12 +72,12 @@ final class SnapshotTransfer {
               onResumed.accept(
                   snapshot.table().getContentLength()
                       - chunks.stream().mapToLong(SnapshotChunk::length).sum());
-              advance();
+              continueTransfer();
             },
             this::fail);
   }
 
-  private void advance() {
+  private void continueTransfer() {
     while (!hasFailed && !missingChunks.isEmpty() && pendingCount < SourceSet.WINDOW_SIZE) {
       pendingCount++;
       copyChunk(missingChunks.remove());
@@ -90,7 +90,10 @@ final class SnapshotTransfer {
     } else {
       int shardCount = receiver.loop().getTopology().getShardCount();
       afterCheckpoint.execute(
-          () -> receiver.tasks().run(() -> installFiles(shardCount), this::finish, this::fail));
+          () ->
+              receiver
+                  .tasks()
+                  .run(() -> installFiles(shardCount), this::completeTransfer, this::fail));
     }
   }
 
@@ -121,7 +124,7 @@ final class SnapshotTransfer {
   private void finishChunk(boolean isWritten) {
     pendingCount--;
     hasFailed |= !isWritten;
-    advance();
+    continueTransfer();
   }
 
   private AppliedState installFiles(int shardCount) {
@@ -149,7 +152,7 @@ final class SnapshotTransfer {
     return state;
   }
 
-  private void finish(AppliedState state) {
+  private void completeTransfer(AppliedState state) {
     LOG.info(
         "Installed a snapshot of shard {}: {} bytes in {} ms",
         receiver.shard(),

@@ -63,7 +63,7 @@ final class FloorAdvancer {
    * Expires the entries that are older than {@code retentionMs} at the expiry time {@code timeMs},
    * or not in the last {@code sizeBytes}.
    */
-  void advance(long timeMs, long nowMs, long retentionMs, long sizeBytes) {
+  void advanceFloor(long timeMs, long nowMs, long retentionMs, long sizeBytes) {
     if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) {
       return;
     }

@@ -91,7 +91,7 @@ public final class RetentionService implements ReplicaListener {
       if (replica.isLeader() && policies.isLoaded()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
-        retention.advancer().advance(timeMs, clock.getTimeMs(), policy.getTimeMs(), sizeBytes);
+        retention.advancer().advanceFloor(timeMs, clock.getTimeMs(), policy.getTimeMs(), sizeBytes);
       }
       retention
           .cleaner()

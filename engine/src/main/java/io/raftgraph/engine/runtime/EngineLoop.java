@@ -57,7 +57,7 @@ public final class EngineLoop implements Executor {
   private final ArrayDeque<Runnable> nextCycleTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> afterOutputTasks = new ArrayDeque<>();
-  private final SpareTimeTasks spareTimeTasks = new SpareTimeTasks(this);
+  private final DeferredTasks deferredTasks = new DeferredTasks(this);
   private final Messenger messenger;
   private final ShardCalls calls;
   private long nowNs;
@@ -117,8 +117,8 @@ public final class EngineLoop implements Executor {
     return messenger;
   }
 
-  public SpareTimeTasks getSpareTimeTasks() {
-    return spareTimeTasks;
+  public DeferredTasks getDeferredTasks() {
+    return deferredTasks;
   }
 
   public ShardCalls getCalls() {
@@ -263,7 +263,7 @@ public final class EngineLoop implements Executor {
         nextCycleTasks.remove().run();
       }
       runSubmittedTasks();
-      spareTimeTasks.runOverdueTasks();
+      deferredTasks.runOverdueTasks();
       timers.runExpired(nowNs);
       if (getRepeatingDeadlineNs() <= nowNs) {
         repeatingTimers.runExpired(nowNs);
@@ -293,7 +293,7 @@ public final class EngineLoop implements Executor {
     }
     long deadlineNs = Math.min(timers.getNextDeadlineNs(), getRepeatingDeadlineNs());
     return Math.clamp(
-        Math.min(deadlineNs, spareTimeTasks.getNextDeadlineNs()) - nowNs, 0, MAX_IDLE_NS);
+        Math.min(deadlineNs, deferredTasks.getNextDeadlineNs()) - nowNs, 0, MAX_IDLE_NS);
   }
 
   private long getRepeatingDeadlineNs() {

@@ -54,13 +54,13 @@ final class MessageBatch {
   }
 
   WireWriter beginMessage(int header) {
-    openMessageOffset = finish().reserve(PREFIX_BYTES);
+    openMessageOffset = completeBatch().reserve(PREFIX_BYTES);
     writer.setInt(openMessageOffset + Integer.BYTES, header);
     return writer;
   }
 
   /** Completes the last message and returns the batch's bytes. */
-  WireWriter finish() {
+  WireWriter completeBatch() {
     if (openMessageOffset >= 0) {
       writer.setInt(openMessageOffset, writer.size() - openMessageOffset - PREFIX_BYTES);
       openMessageOffset = -1;
@@ -69,7 +69,7 @@ final class MessageBatch {
   }
 
   byte[] takeBytes() {
-    byte[] bytes = finish().toByteArray();
+    byte[] bytes = completeBatch().toByteArray();
     clear();
     return bytes;
   }

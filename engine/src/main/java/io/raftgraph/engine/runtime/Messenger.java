@@ -199,7 +199,7 @@ public final class Messenger {
     if (batch.loopIndex >= 0) {
       node.getLoops().get(batch.loopIndex).getMessenger().enqueue(batch.nodeId, batch.takeBytes());
     } else {
-      WireWriter bytes = batch.finish();
+      WireWriter bytes = batch.completeBatch();
       byteCounter.increment(bytes.size());
       node.getRoutes().send(loopIndex, batch.nodeId, batch.isBulk, bytes.array(), bytes.size());
       batch.clear();

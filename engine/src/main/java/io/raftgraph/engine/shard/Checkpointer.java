@@ -180,7 +180,7 @@ final class Checkpointer {
     boolean canWrite = !replica.isClosed() && !replica.getRaft().isRepairing();
     Checkpoint checkpoint = canWrite ? takeCheckpoint() : null;
     if (checkpoint == null) {
-      finish();
+      endCheckpoint();
       return;
     }
     AtomicBoolean isCancelled = new AtomicBoolean();
@@ -203,7 +203,7 @@ final class Checkpointer {
           }
           snapshot.ifPresent(Snapshot::release);
           platform.freeInBackground(checkpoint.frozenState()::close);
-          finish();
+          endCheckpoint();
         },
         failure -> {
           failedCheckpoint = checkpoint;
@@ -216,9 +216,9 @@ final class Checkpointer {
                 replica.getShard(),
                 failure.getMessage());
             retryAtNs = loop.getNowNs() + RETRY_DELAY_NS;
-            finish();
+            endCheckpoint();
           } else if (failure instanceof CorruptFileException corruption) {
-            finish();
+            endCheckpoint();
             loop.getServices().get(Replicas.class).quarantine(replica, corruption);
           } else {
             platform.halt(failure);
@@ -259,7 +259,7 @@ final class Checkpointer {
     return Optional.of(snapshot);
   }
 
-  private void finish() {
+  private void endCheckpoint() {
     isQueued = false;
     runningCancellation = null;
     queue.release();

@@ -37,7 +37,7 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
   List<LogEntry> decodeEntries(Run run) {
     List<LogEntry> entries = new ArrayList<>();
     EncodedRecords.Cursor cursor = records.openCursor(run.startOffset());
-    while (cursor.getEndOffset() < run.endOffset() && cursor.advance()) {
+    while (cursor.getEndOffset() < run.endOffset() && cursor.nextRecord()) {
       entries.add(cursor.decodeRecord().entry());
     }
     return entries;
@@ -47,7 +47,7 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
     EncodedRecords.Cursor cursor = records.openCursor(startOffset);
     int lastOffset = startOffset;
     boolean canContinue = true;
-    while (canContinue && cursor.advance() && cursor.getType() == Entry.COMMAND) {
+    while (canContinue && cursor.nextRecord() && cursor.getType() == Entry.COMMAND) {
       lastOffset = cursor.getOffset();
       int payloadOffset = cursor.getPayloadOffset();
       canContinue =
@@ -56,7 +56,7 @@ public record PreparedRange(EncodedRecords records, List<Run> runs) {
                   .wrap(records.getBytes(), payloadOffset, cursor.getEndOffset() - payloadOffset));
     }
     EncodedRecords.Cursor last = records.openCursor(lastOffset);
-    last.advance();
+    last.nextRecord();
     return new Run(
         startOffset,
         last.getEndOffset(),

@@ -46,7 +46,7 @@ final class LingerTimer {
 
   private void onTimer() {
     if (loop.getNode().getPlatform().isBusy()) {
-      loop.getSpareTimeTasks().addTask(task);
+      loop.getDeferredTasks().addTask(task);
     } else {
       runSubscriptions();
     }

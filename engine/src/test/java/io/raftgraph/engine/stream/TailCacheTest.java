@@ -68,7 +68,7 @@ class TailCacheTest {
               .toByteArray());
       EntryWriter entry = new EntryWriter().begin(0, index);
       entry.appendChange(change);
-      cache.appendEntry(TERM, true, entry.finish(), CAPACITY_BYTES);
+      cache.appendEntry(TERM, true, entry.buildPayload(), CAPACITY_BYTES);
     }
   }
 

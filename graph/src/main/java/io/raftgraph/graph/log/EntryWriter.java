@@ -92,7 +92,7 @@ public final class EntryWriter {
   }
 
   /** Closes the entry and returns its payload. */
-  public byte[] finish() {
+  public byte[] buildPayload() {
     output.setInt(EntryFormat.CHANGE_COUNT_OFFSET, changeCount());
     byte[] payload = output.toByteArray();
     output = payload.length > MAX_RETAINED_BUFFER_BYTES ? new WireWriter() : output.clear();

@@ -65,7 +65,7 @@ final class PackedRecords {
         output.endRecord();
       }
     }
-    return output.finish();
+    return output.buildPayload();
   }
 
   /** Positions this cursor before the first record of {@code body}. */

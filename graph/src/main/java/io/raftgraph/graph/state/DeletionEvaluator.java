@@ -120,7 +120,7 @@ final class DeletionEvaluator {
     stagedBytes = 0;
   }
 
-  void finish(String key) {
+  void finishDeletion(String key) {
     byte[] encoded = requireNonNull(evaluator.getSystemValue(key), key).bytes();
     Deletion deletion = Deletion.decode(encoded);
     runningBytes -= encoded.length;

@@ -102,7 +102,7 @@ public final class Evaluator {
         entry.size() >= MIN_BULK_ENTRY_BYTES
             && entry.changeCount() >= MIN_BULK_CHANGES_PER_CALL * Math.max(1, callCount);
     callCount = 0;
-    byte[] payload = entry.finish();
+    byte[] payload = entry.buildPayload();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
     if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) {
@@ -226,7 +226,7 @@ public final class Evaluator {
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
   public void finishDeletion(String key) {
-    deletions.finish(key);
+    deletions.finishDeletion(key);
   }
 
   /** Returns the encoded length of all unfinished deletions. */

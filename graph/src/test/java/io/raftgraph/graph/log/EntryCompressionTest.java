@@ -60,7 +60,7 @@ class EntryCompressionTest {
     EntryWriter entry = new EntryWriter().begin(1_000, 1);
     entry.beginRecord(HiddenRecord.SYSTEM_VALUE).writeRaw(value);
     entry.endRecord();
-    byte[] plain = entry.finish();
+    byte[] plain = entry.buildPayload();
 
     assertThat(EntryCompression.compress(plain)).isSameAs(plain);
     assertThat(EntryCompression.pack(plain)).isSameAs(plain);
@@ -94,6 +94,6 @@ class EntryCompressionTest {
           VertexId.newBuilder().setLabel("account").setKey("a" + index).build().toByteArray());
       entry.appendChange(change);
     }
-    return entry.finish();
+    return entry.buildPayload();
   }
 }

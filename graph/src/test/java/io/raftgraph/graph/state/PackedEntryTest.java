@@ -64,7 +64,7 @@ class PackedEntryTest {
         entry.endRecord();
       }
     }
-    return entry.finish();
+    return entry.buildPayload();
   }
 
   private ChangeView createChange(long sequence) {

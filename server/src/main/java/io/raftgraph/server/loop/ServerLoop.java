@@ -222,7 +222,7 @@ public final class ServerLoop {
     while (engine != null
         && delayNs > 0
         && (!isBusy || pacer.getSpareNs(startNs, System.nanoTime(), 1) >= 0)
-        && engine.getSpareTimeTasks().runNextTask()) {
+        && engine.getDeferredTasks().runNextTask()) {
       delayNs = 1;
     }
     if (!isBusy) {

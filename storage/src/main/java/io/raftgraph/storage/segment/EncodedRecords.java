@@ -26,7 +26,7 @@ public final class EncodedRecords {
     }
 
     /** Moves to the next record, or returns false at the end. */
-    public boolean advance() {
+    public boolean nextRecord() {
       if (endOffset == sizeBytes) {
         return false;
       }

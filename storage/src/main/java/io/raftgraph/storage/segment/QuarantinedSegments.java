@@ -92,7 +92,7 @@ final class QuarantinedSegments {
     SegmentCursor cursor = new SegmentCursor(segment, file, segment.getStart(), file.getSize());
     boolean hasRecord = true;
     while (hasRecord && cursor.getPosition().index() < index) {
-      hasRecord = cursor.advance();
+      hasRecord = cursor.nextRecord();
     }
     segment.setEnd(cursor.getPosition());
     return segment;

@@ -44,7 +44,7 @@ final class SegmentCursor {
    *
    * @throws CorruptFileException if the record is damaged; the position is then unchanged
    */
-  boolean advance() {
+  boolean nextRecord() {
     long availableBytes = fileLimit - fileOffset;
     if (availableBytes <= 0) {
       return false;
@@ -79,7 +79,7 @@ final class SegmentCursor {
   void advanceToEnd() {
     boolean hasRecord = true;
     while (hasRecord) {
-      hasRecord = advance();
+      hasRecord = nextRecord();
     }
   }
 
@@ -111,7 +111,7 @@ final class SegmentCursor {
 
   private int visitRecords(long fromIndex, long toIndex, int maxBytes, Runnable onRecord) {
     int length = 0;
-    while (length < maxBytes && index < toIndex && advance()) {
+    while (length < maxBytes && index < toIndex && nextRecord()) {
       if (index >= fromIndex) {
         onRecord.run();
         length += recordSize;

@@ -97,7 +97,7 @@ final class SegmentFiles {
         isAtOrBefore,
         cursor -> {
           LogPosition position = cursor.getPosition();
-          while (cursor.advance() && isAtOrBefore.test(cursor.getPosition())) {
+          while (cursor.nextRecord() && isAtOrBefore.test(cursor.getPosition())) {
             position = cursor.getPosition();
           }
           return position;

@@ -114,7 +114,7 @@ final class UnwrittenRecords {
     for (Chunk chunk : chunks) {
       if (fromIndex <= chunk.end().index()) {
         List<SegmentRecord> decoded = new ArrayList<>();
-        for (EncodedRecords.Cursor cursor = chunk.records().openCursor(0); cursor.advance(); ) {
+        for (EncodedRecords.Cursor cursor = chunk.records().openCursor(0); cursor.nextRecord(); ) {
           if (cursor.getIndex() >= fromIndex) {
             decoded.add(cursor.decodeRecord());
           }

@@ -146,7 +146,7 @@ class SegmentLogTest {
     long nextIndex = 78;
     for (SegmentRange range : ranges) {
       for (EncodedRecords.Cursor cursor = log.readRange(range, new byte[1 << 20]).openCursor(0);
-          cursor.advance(); ) {
+          cursor.nextRecord(); ) {
         assertThat(cursor.getIndex()).isEqualTo(nextIndex++);
       }
     }

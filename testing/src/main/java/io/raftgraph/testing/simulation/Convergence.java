@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the replicas of a healed cluster have reached the same state. */
 final class Convergence {
-  /** Starts each obstacle that a backfill in progress explains. */
+  /** The prefix of each unmet condition that a backfill in progress explains. */
   static final String AWAITS_BACKFILL = "awaiting backfill: ";
 
   private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
@@ -36,14 +36,19 @@ final class Convergence {
 
   private Convergence() {}
 
-  /** Runs until no request is pending and no obstacle remains, or throws after the timeout. */
-  static void awaitSettlement(
-      SimulatedCluster cluster, Clients clients, Supplier<List<String>> otherObstacles) {
+  /**
+   * Runs until no request is pending and no unmet condition remains, or throws after the timeout.
+   */
+  static void awaitConvergence(
+      SimulatedCluster cluster, Clients clients, Supplier<List<String>> otherUnmetConditions) {
     Scheduler scheduler = cluster.scheduler;
-    Supplier<List<String>> obstacles =
+    Supplier<List<String>> unmetConditions =
         () ->
-            Stream.concat(findObstacles(cluster).stream(), otherObstacles.get().stream()).toList();
-    BooleanSupplier isSettled = () -> clients.getPendingCount() == 0 && obstacles.get().isEmpty();
+            Stream.concat(
+                    findUnmetConditions(cluster).stream(), otherUnmetConditions.get().stream())
+                .toList();
+    BooleanSupplier hasConverged =
+        () -> clients.getPendingCount() == 0 && unmetConditions.get().isEmpty();
 
     // Only a backfill may take longer: its duration grows with the number of segments.
     long timeoutEndNs = scheduler.getNowNs() + PROGRESS_TIMEOUT_NS;
@@ -51,19 +56,22 @@ final class Convergence {
         scheduler.runUntil(
             () ->
                 clients.getPendingCount() == 0
-                    && obstacles.get().stream()
-                        .allMatch(obstacle -> obstacle.startsWith(Convergence.AWAITS_BACKFILL)),
+                    && unmetConditions.get().stream()
+                        .allMatch(condition -> condition.startsWith(Convergence.AWAITS_BACKFILL)),
             PROGRESS_TIMEOUT_NS);
-    boolean settled = scheduler.runUntil(isSettled, timeoutEndNs - scheduler.getNowNs());
+    boolean settled = scheduler.runUntil(hasConverged, timeoutEndNs - scheduler.getNowNs());
     long deadlineNs = scheduler.getNowNs() + MAX_BACKFILL_NS;
     while (!settled && isBackfilling && scheduler.getNowNs() < deadlineNs) {
       double segmentCount = sumCounters(cluster, BACKFILL_COUNTER);
-      settled = scheduler.runUntil(isSettled, BACKFILL_STEP_TIMEOUT_NS);
+      settled = scheduler.runUntil(hasConverged, BACKFILL_STEP_TIMEOUT_NS);
       isBackfilling = sumCounters(cluster, BACKFILL_COUNTER) > segmentCount;
     }
     if (!settled) {
       throw new PromiseViolation(
-          "progress", clients.getPendingCount(), "requests are pending, and", obstacles.get());
+          "progress",
+          clients.getPendingCount(),
+          "requests are pending, and",
+          unmetConditions.get());
     }
   }
 
@@ -89,34 +97,34 @@ final class Convergence {
   }
 
   /** Returns what keeps {@code cluster} from being settled, or an empty list. */
-  static List<String> findObstacles(SimulatedCluster cluster) {
+  static List<String> findUnmetConditions(SimulatedCluster cluster) {
     Topology topology = cluster.findNewestTopology().orElse(null);
     if (topology == null) {
       return List.of("no node runs");
     }
-    List<String> obstacles = new ArrayList<>();
+    List<String> unmetConditions = new ArrayList<>();
 
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
       int joiningNode = topology.getPlacement(shard).getJoiningNode();
       for (int nodeId : topology.getReplicaNodes(shard)) {
         Replica replica = findReplica(cluster, nodeId, shard);
         if (replica == null) {
-          obstacles.add("shard " + shard + " is not open on node " + nodeId);
+          unmetConditions.add("shard " + shard + " is not open on node " + nodeId);
         } else if (!replica.isCurrent()
             || replica.getRaft().isRepairing()
             || replica.getRaft().leaderId() < 0
             || !replica.getRaft().configuration().isVoter(nodeId)
             || replica.getAppliedIndex() != cluster.observer.getLastIndex(shard)) {
-          obstacles.add(describeReplica(replica));
+          unmetConditions.add(describeReplica(replica));
         } else if (replica.getLog().getFirstIndex()
             > RetentionFloor.read(replica.getState()).index()) {
-          obstacles.add(AWAITS_BACKFILL + describeReplica(replica));
+          unmetConditions.add(AWAITS_BACKFILL + describeReplica(replica));
         } else if (nodeId == joiningNode) {
-          obstacles.add("shard " + shard + " is moving");
+          unmetConditions.add("shard " + shard + " is moving");
         }
       }
     }
-    return obstacles;
+    return unmetConditions;
   }
 
   static void checkInternalErrors(SimulatedCluster cluster) {
@@ -126,7 +134,7 @@ final class Convergence {
     }
   }
 
-  /** Compares the graphs of each shard's replicas. Requires that no obstacle remains. */
+  /** Compares the graphs of each shard's replicas. Requires that no unmet condition remains. */
   static void checkDigests(SimulatedCluster cluster) {
     Topology topology = cluster.findNewestTopology().orElseThrow();
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
@@ -142,8 +150,8 @@ final class Convergence {
   }
 
   /**
-   * Compares each replica's retained log with the committed entries. Requires that no obstacle
-   * remains.
+   * Compares each replica's retained log with the committed entries. Requires that no unmet
+   * condition remains.
    */
   static void checkSegments(SimulatedCluster cluster) {
     Topology topology = cluster.findNewestTopology().orElseThrow();

@@ -64,7 +64,7 @@ final class OverrideSimulation {
     faults.healCluster();
     clients.stopLoad();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
-    Convergence.awaitSettlement(
+    Convergence.awaitConvergence(
         cluster,
         clients,
         () -> Stream.concat(findUndeliveredOutboxes().stream(), findDifferingMaps()).toList());
@@ -121,14 +121,14 @@ final class OverrideSimulation {
   }
 
   private List<String> findUndeliveredOutboxes() {
-    List<String> obstacles = new ArrayList<>();
+    List<String> unmetConditions = new ArrayList<>();
     for (SimulatedProcess process : cluster.getProcesses()) {
       for (int shard = 0; shard < cluster.profile.shardCount(); shard++) {
         Replica replica = process.findReplica(shard);
         for (int target = 0; replica != null && target < cluster.profile.shardCount(); target++) {
           MirrorLink link = replica.getState().findLink(target);
           if (link != null && link.getTrimmedVersion() != link.getTailVersion()) {
-            obstacles.add(
+            unmetConditions.add(
                 "mirrors for shard "
                     + target
                     + " remain in "
@@ -137,6 +137,6 @@ final class OverrideSimulation {
         }
       }
     }
-    return obstacles;
+    return unmetConditions;
   }
 }

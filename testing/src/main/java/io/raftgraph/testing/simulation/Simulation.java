@@ -136,11 +136,11 @@ final class Simulation implements AutoCloseable {
     consumers.forEach(SimulatedConsumer::stopDisruptions);
     clients.stopLoad();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
-    Convergence.awaitSettlement(cluster, clients, this::findObstacles);
+    Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     for (Consistency consistency : List.of(Consistency.LEADER, Consistency.FOLLOWER)) {
       clients.workload.createReadsOfAllElements(consistency).forEach(clients::sendUntilSuccessful);
     }
-    Convergence.awaitSettlement(cluster, clients, this::findObstacles);
+    Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
@@ -151,17 +151,18 @@ final class Simulation implements AutoCloseable {
     }
   }
 
-  private List<String> findObstacles() {
-    List<String> obstacles = new ArrayList<>();
+  private List<String> findUnmetConditions() {
+    List<String> unmetConditions = new ArrayList<>();
     if (cluster.observer.getUnmirroredChangeCount() != 0) {
-      obstacles.add(cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
+      unmetConditions.add(
+          cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
     }
     for (SimulatedConsumer consumer : consumers) {
       if (!consumer.hasCaughtUp()) {
-        obstacles.add(consumer.toString());
+        unmetConditions.add(consumer.toString());
       }
     }
-    return obstacles;
+    return unmetConditions;
   }
 
   @Override

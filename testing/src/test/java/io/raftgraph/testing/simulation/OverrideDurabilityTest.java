@@ -43,7 +43,7 @@ class OverrideDurabilityTest {
     try (cluster) {
       shard.simulation.faults.healCluster();
       shard.simulation.clients.stopLoad();
-      Convergence.awaitSettlement(cluster, shard.simulation.clients, List::of);
+      Convergence.awaitConvergence(cluster, shard.simulation.clients, List::of);
       Convergence.checkDigests(cluster);
       Convergence.checkSegments(cluster);
     }

@@ -131,7 +131,7 @@ class OverrideFailureTest {
 
     faults.healCluster();
     clients.stopLoad();
-    Convergence.awaitSettlement(cluster, clients, List::of);
+    Convergence.awaitConvergence(cluster, clients, List::of);
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
   }

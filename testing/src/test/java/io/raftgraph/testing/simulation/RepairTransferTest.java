@@ -106,8 +106,8 @@ class RepairTransferTest {
         .isGreaterThan(snapshotBytes * SECOND_NS / BYTES_PER_SECOND);
     runUntil(
         () ->
-            Convergence.findObstacles(cluster).stream()
-                .noneMatch(obstacle -> obstacle.contains("shard 0")));
+            Convergence.findUnmetConditions(cluster).stream()
+                .noneMatch(condition -> condition.contains("shard 0")));
     Convergence.checkDigests(cluster);
   }
 

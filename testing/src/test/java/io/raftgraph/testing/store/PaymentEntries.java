@@ -140,7 +140,8 @@ final class PaymentEntries {
   /** Closes the open entries, and returns the task that applies them. */
   Runnable takeEntries() {
     byte[][] payloads = new byte[shards.length][];
-    Arrays.setAll(payloads, shard -> entries[shard].size() == 0 ? null : entries[shard].finish());
+    Arrays.setAll(
+        payloads, shard -> entries[shard].size() == 0 ? null : entries[shard].buildPayload());
     return () -> {
       for (int shard = 0; shard < shards.length; shard++) {
         if (payloads[shard] != null) {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Work that no request waits for. A busy loop does it in the spare time of its short cycles, so
  * that bursts of requests have the whole CPU. Owned by one loop. See journal/spare-time.md.
  */
-public final class SpareTimeTasks {
+public final class DeferredTasks {
   /** A saturated loop has no spare time, and runs each task after this delay. */
   static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -16,7 +16,7 @@ public final class SpareTimeTasks {
   private final EngineLoop loop;
   private final ArrayDeque<DelayedTask> tasks = new ArrayDeque<>();
 
-  SpareTimeTasks(EngineLoop loop) {
+  DeferredTasks(EngineLoop loop) {
     this.loop = loop;
   }
 
