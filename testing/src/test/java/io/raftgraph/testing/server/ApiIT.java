@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.UnknownFieldSet;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
@@ -66,11 +65,7 @@ class ApiIT {
         TestCluster.start(
             directory,
             options -> options.setNodeCount(1).putSetting("admission.max_pending_requests", "100"));
-    grpc =
-        new RawGrpcClient(
-            cluster.getLauncher().getNode(1).grpcAddress(),
-            InsecureChannelCredentials.create(),
-            null);
+    grpc = new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress());
   }
 
   @AfterAll

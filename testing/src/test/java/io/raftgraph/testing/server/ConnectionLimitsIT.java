@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -182,7 +181,7 @@ class ConnectionLimitsIT {
   }
 
   private static RawGrpcClient connectGrpc(LocalNode target) {
-    return new RawGrpcClient(target.grpcAddress(), InsecureChannelCredentials.create(), null);
+    return new RawGrpcClient(target.grpcAddress());
   }
 
   private static Socket openSocket(String address) throws IOException {

@@ -4,7 +4,6 @@ import static io.raftgraph.client.Elements.createVertexId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.Status;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.GrpcErrors;
@@ -48,11 +47,7 @@ class DefaultClientLimitsIT {
   @BeforeAll
   static void startNode() {
     cluster = TestCluster.start(directory, options -> options.setNodeCount(1));
-    grpc =
-        new RawGrpcClient(
-            cluster.getLauncher().getNode(1).grpcAddress(),
-            InsecureChannelCredentials.create(),
-            null);
+    grpc = new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress());
     for (VertexId vertex : LARGE_VERTICES) {
       cluster
           .getClient()

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.grpc.InsecureChannelCredentials;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.Limits;
@@ -53,11 +52,7 @@ class MultiReadIT {
   @BeforeAll
   static void startNode() {
     cluster = TestCluster.start(directory, options -> options.setNodeCount(1));
-    grpc =
-        new RawGrpcClient(
-            cluster.getLauncher().getNode(1).grpcAddress(),
-            InsecureChannelCredentials.create(),
-            null);
+    grpc = new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress());
     for (String edge : List.of("ab", "bc", "ca")) {
       cluster
           .getClient()

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.raftgraph.cli.common.MessageMethods;
@@ -82,7 +81,7 @@ class RandomRequestsIT {
     generator = new RequestGenerator(random, "127.0.0.1:" + silentPeer.getLocalPort());
     cluster = TestCluster.start(directory);
     for (String address : cluster.getLauncher().getGrpcAddresses()) {
-      connections.add(new RawGrpcClient(address, InsecureChannelCredentials.create(), null));
+      connections.add(new RawGrpcClient(address));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -32,6 +33,11 @@ final class RawGrpcClient implements AutoCloseable {
   private static final int WINDOW_BYTES = 64 << 10;
 
   final ManagedChannel channel;
+
+  /** Connects without TLS or a token. */
+  RawGrpcClient(String address) {
+    this(address, InsecureChannelCredentials.create(), null);
+  }
 
   RawGrpcClient(String address, ChannelCredentials credentials, String token) {
     Metadata headers = new Metadata();

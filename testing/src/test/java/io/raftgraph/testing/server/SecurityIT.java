@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.netty.handler.ssl.JdkSslContext;
@@ -319,11 +318,7 @@ class SecurityIT {
 
   @Test
   void plaintextClientIsRefused() {
-    try (RawGrpcClient grpc =
-        new RawGrpcClient(
-            cluster.getLauncher().getNode(1).grpcAddress(),
-            InsecureChannelCredentials.create(),
-            null)) {
+    try (RawGrpcClient grpc = new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress())) {
       assertThat(grpc.sendRequest(ClusterServiceGrpc.getGetRoutingMethod(), new byte[0]))
           .startsWith("gRPC ");
     }

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.raftgraph.client.Mutations;
@@ -169,8 +168,7 @@ class UnreadResponsesIT {
   }
 
   private static RawGrpcClient connectGrpc() {
-    return new RawGrpcClient(
-        cluster.getLauncher().getNode(1).grpcAddress(), InsecureChannelCredentials.create(), null);
+    return new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress());
   }
 
   /** Returns OK once the response has begun, or else the status of the refusal. */
