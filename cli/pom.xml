@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.raftgraph</groupId>
     <artifactId>raftgraph-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>raftgraph-cli</artifactId>
   <description>The raftgraph command.</description>
@@ -74,6 +74,31 @@
       </resource>
     </resources>
     <plugins>
+      <plugin>
+        <!-- The class path is all of lib, so it must not keep the jars of an earlier version. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <id>delete-outdated-jars</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                  <includes>
+                    <include>*.jar</include>
+                  </includes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
