@@ -35,3 +35,16 @@ not have resumed. So a stopping node announces itself, and a voter that has done
 
 `CleanStopTest` rolls the disk back to the record after a restart and after a reboot, with and without a cut holder. The simulator's
 `GRACEFUL_RESTART` reboots half of the time, and keeps the stopped disk for later rollbacks.
+
+## Reverted: it lost saved writes
+
+The rule was built in `6d811cd2`. The simulator passed it, but the independent check lost acknowledged writes on real processes in two ways.
+Both use a stale witness, which peers can refuse only because every reboot is answered by all voters and followed by a catch-up.
+
+| Counterexample | Broken premise |
+|---|---|
+| Q is dead. X stops cleanly and moves to another machine, P confirms, and both save writes. X then starts on its first machine, with the old disk and witness, and meets Q | Q never heard of X's second machine |
+| Q has moved between machines earlier. Q is dead and X stops cleanly. Q returns, saves writes with P, and dies. X reboots and P confirms, but dies before X has caught up. Q starts on its first machine | The reboot erased what X knew about Q, and X is current without the writes |
+
+A holder could hand over its table of witness generations, which would close the second case. That was not built, because the rule buys only
+availability. `admin safe-to-stop` refuses the stop of X while Q is dead.

@@ -148,14 +148,6 @@ public final class Engine implements AutoCloseable {
                     }));
   }
 
-  /**
-   * The last step of a planned stop, after which replicas may be closed. Runs {@code onDone} on
-   * some loop.
-   */
-  public void recordCleanStop(Runnable onDone) {
-    replicas.recordCleanStop(onDone);
-  }
-
   /** Frees files and memory, and writes nothing. The loops and the WAL writer must have stopped. */
   @Override
   public void close() {

@@ -1,17 +1,14 @@
 package io.raftgraph.raft;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The persistent state of a replica other than its log. It is never copied between replicas.
  *
  * @param votedFor the node that received the vote in {@code term}, or {@link Configuration#NO_NODE}
  * @param recovering whether the disk may have lost state that the replica once reported as durable
- * @param stopRecord null unless this is the last state of an incarnation that stopped cleanly
  */
-public record HardState(
-    long term, int votedFor, boolean recovering, Stage stage, @Nullable StopRecord stopRecord) {
+public record HardState(long term, int votedFor, boolean recovering, Stage stage) {
   /** How the replica came by its log. The ordinal is stored. */
   public enum Stage {
     /** It has been a current member with a log. */
@@ -42,46 +39,32 @@ public record HardState(
       new HardState(0, Configuration.NO_NODE, true, Stage.JOINING);
 
   private static final byte FORMAT_VERSION = 1;
-
-  /** The same, followed by a {@link StopRecord}. */
-  private static final byte FORMAT_WITH_STOP_RECORD = 2;
-
   private static final int ENCODED_BYTES = 15;
 
-  public HardState(long term, int votedFor, boolean recovering, Stage stage) {
-    this(term, votedFor, recovering, stage, null);
-  }
-
   public HardState toRecovering() {
-    return new HardState(term, votedFor, true, stage, stopRecord);
+    return new HardState(term, votedFor, true, stage);
   }
 
   public byte[] encode() {
-    byte[] suffix = stopRecord == null ? new byte[0] : stopRecord.encode();
-    return ByteBuffer.allocate(ENCODED_BYTES + suffix.length)
-        .put(stopRecord == null ? FORMAT_VERSION : FORMAT_WITH_STOP_RECORD)
+    return ByteBuffer.allocate(ENCODED_BYTES)
+        .put(FORMAT_VERSION)
         .putLong(term)
         .putInt(votedFor)
         .put((byte) (recovering ? 1 : 0))
         .put((byte) stage.ordinal())
-        .put(suffix)
         .array();
   }
 
   /** Reverses {@link #encode}, or throws {@link IllegalArgumentException}. */
   public static HardState decode(byte[] bytes) {
-    if (bytes.length < ENCODED_BYTES
-        || bytes[0] != (bytes.length == ENCODED_BYTES ? FORMAT_VERSION : FORMAT_WITH_STOP_RECORD)
+    if (bytes.length != ENCODED_BYTES
+        || bytes[0] != FORMAT_VERSION
         || Byte.toUnsignedInt(bytes[ENCODED_BYTES - 1]) >= Stage.values().length) {
       throw new IllegalArgumentException(
-          "hard state of " + bytes.length + " bytes has an unknown format");
+          "hard state of " + bytes.length + " bytes is not in format " + FORMAT_VERSION);
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(1);
     return new HardState(
-        buffer.getLong(),
-        buffer.getInt(),
-        buffer.get() != 0,
-        Stage.values()[buffer.get()],
-        buffer.hasRemaining() ? StopRecord.decode(buffer) : null);
+        buffer.getLong(), buffer.getInt(), buffer.get() != 0, Stage.values()[buffer.get()]);
   }
 }

@@ -84,17 +84,8 @@ public sealed interface Message {
   /** Asks for the receiver's term and configuration on behalf of a recovering replica. */
   record TermQuery() implements Message {}
 
-  /** Announces that the sender stops cleanly, and so is expected to return. */
-  record StopNotice() implements Message {}
-
-  /**
-   * Answers a {@link TermQuery}. The term is in the envelope.
-   *
-   * @param previousIncarnation the receiver's last incarnation before this one that the sender has
-   *     heard from, or 0
-   */
-  record TermReply(Configuration committed, Configuration latest, long previousIncarnation)
-      implements Message {}
+  /** Answers a {@link TermQuery}. The term is in the envelope. */
+  record TermReply(Configuration committed, Configuration latest) implements Message {}
 
   /** Transfers leadership: the receiver starts an election without a pre-vote. */
   record TimeoutNow() implements Message {}

@@ -1,7 +1,6 @@
 package io.raftgraph.raft;
 
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -34,24 +33,9 @@ public final class RaftNode {
   /** Reports that the state which the node started with may have been rolled back. */
   public void restartRecovery() {
     if (!notifier.isStopped()) {
-      state.cleanStops.discardRecord();
       roles.startIncarnation(true);
       notifier.notifyHost();
     }
-  }
-
-  /**
-   * Announces a clean stop, and stores a {@link StopRecord} if the group will need one.
-   *
-   * @return the WAL position of the record, or 0 without one. With one, {@link #stop} must be the
-   *     next call
-   */
-  public long recordCleanStop(IntPredicate isReachable) {
-    for (int nodeId : Membership.copyWithout(configuration().voters(), state.nodeId)) {
-      state.sendMessage(nodeId, new Message.StopNotice());
-    }
-    StopRecord record = isRepairing() ? null : state.cleanStops.createRecord(isReachable);
-    return record == null ? 0 : state.persistStopRecord(record);
   }
 
   /** Makes the node ignore all further events. */
@@ -63,7 +47,6 @@ public final class RaftNode {
     if (notifier.isStopped()) {
       return;
     }
-    state.cleanStops.onMessage(envelope);
     if (state.recordIncarnation(envelope)) {
       roles.onIncarnationChanged(envelope.senderId());
     }

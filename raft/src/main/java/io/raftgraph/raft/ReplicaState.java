@@ -12,7 +12,6 @@ final class ReplicaState {
   final RaftHost host;
   final RandomGenerator random;
   final RaftLog log;
-  final CleanStops cleanStops;
   final ReadRounds reads = new ReadRounds();
   final LagTracker lag = new LagTracker();
   final Quiescence quiescence = new Quiescence(this);
@@ -39,10 +38,6 @@ final class ReplicaState {
     log = new RaftLog(host, stored);
     startTimeNs = host.nowNs();
     hardState = stored.hardState();
-    cleanStops = new CleanStops(this, hardState);
-    if (hardState.stopRecord() != null) {
-      hardState = hardState.toRecovering();
-    }
     if (hardState.term() < log.lastTerm()) {
       // Copied segments can be durable before the term that they carry.
       hardState =
@@ -113,12 +108,6 @@ final class ReplicaState {
     HardState.Stage stage =
         isJoining() && !recovering ? HardState.Stage.ESTABLISHED : hardState.stage();
     persistHardState(new HardState(term(), votedFor(), recovering, stage));
-  }
-
-  /** Returns the WAL position of {@code record}. */
-  long persistStopRecord(StopRecord record) {
-    persistHardState(new HardState(term(), votedFor(), false, hardState.stage(), record));
-    return hardStatePosition;
   }
 
   boolean isJoining() {

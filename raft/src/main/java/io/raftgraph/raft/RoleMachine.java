@@ -115,13 +115,10 @@ final class RoleMachine {
           state.sendMessage(
               senderId,
               state.hasEntryOfEpoch()
-                  ? new Message.TermReply(
-                      state.log.committedConfiguration(),
-                      state.configuration(),
-                      state.cleanStops.findPreviousIncarnation(envelope))
-                  : new Message.TermReply(Configuration.EMPTY, Configuration.EMPTY, 0));
-      case Message.TermReply reply -> onTermReply(envelope, reply);
-      case Message.Hello _, Message.StopNotice _ -> {}
+                  ? new Message.TermReply(state.log.committedConfiguration(), state.configuration())
+                  : new Message.TermReply(Configuration.EMPTY, Configuration.EMPTY));
+      case Message.TermReply reply -> recovery.onTermReply(senderId, reply);
+      case Message.Hello _ -> {}
     }
     completeTransitions();
   }
@@ -265,16 +262,6 @@ final class RoleMachine {
     if (replication != null) {
       recovery.onAppend(append);
       replication.onAppend(append, repairing);
-    }
-  }
-
-  private void onTermReply(Envelope envelope, Message.TermReply reply) {
-    recovery.onTermReply(envelope.senderId(), reply);
-    if (state.cleanStops.completesProof(envelope, reply) && !state.isCurrent()) {
-      recovery.finishRecovery();
-      if (follower != null) {
-        follower.requireReply();
-      }
     }
   }
 

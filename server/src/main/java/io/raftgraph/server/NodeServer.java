@@ -39,8 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The node of this process. Every start recovers its files as from a crash. {@link #drain} spares
- * clients the failover.
+ * The node of this process. It has no clean-shutdown state on disk: every start recovers as from a
+ * crash, and {@link #drain} only spares clients the failover.
  */
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
@@ -171,9 +171,6 @@ public final class NodeServer {
     while (requestMetrics.getPendingCount() > 0 && System.nanoTime() - deadlineNs < 0) {
       LockSupport.parkNanos(DRAIN_POLL_NS);
     }
-    CompletableFuture<Boolean> stopRecords = new CompletableFuture<>();
-    engine.recordCleanStop(() -> stopRecords.complete(true));
-    stopRecords.completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS).join();
     // The last answers are still on their way to the sockets.
     LockSupport.parkNanos(DRAIN_POLL_NS);
     LOG.info("stopped");

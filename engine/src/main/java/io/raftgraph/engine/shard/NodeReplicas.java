@@ -11,7 +11,6 @@ import io.raftgraph.storage.StorageHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Opens a node's storage and installs {@link Replicas} and their services on each loop. */
 public final class NodeReplicas implements StorageHost, AutoCloseable {
@@ -79,18 +78,6 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
    */
   public void start(boolean isNewCluster) {
     node.broadcast(loop -> replicasByLoop.get(loop.getIndex()).start(isNewCluster));
-  }
-
-  /** Runs {@code onDone} on some loop once the stop records of all replicas are durable. */
-  public void recordCleanStop(Runnable onDone) {
-    AtomicInteger remainingLoopCount = new AtomicInteger(getLoopCount());
-    Runnable onLoopDone =
-        () -> {
-          if (remainingLoopCount.decrementAndGet() == 0) {
-            onDone.run();
-          }
-        };
-    node.broadcast(loop -> replicasByLoop.get(loop.getIndex()).recordCleanStop(onLoopDone));
   }
 
   @Override

@@ -26,7 +26,6 @@ public final class RaftMessageCodec {
   private static final int TERM_REPLY = 10;
   private static final int TIMEOUT_NOW = 11;
   private static final int APPEND = 12;
-  private static final int STOP_NOTICE = 20;
 
   private static final Message.AppendStatus[] APPEND_STATUSES = Message.AppendStatus.values();
 
@@ -85,9 +84,7 @@ public final class RaftMessageCodec {
           writer
               .writeByte(TERM_REPLY)
               .writeBytes(reply.committed().encode())
-              .writeBytes(reply.latest().encode())
-              .writeLong(reply.previousIncarnation());
-      case Message.StopNotice _ -> writer.writeByte(STOP_NOTICE);
+              .writeBytes(reply.latest().encode());
       case Message.TermQuery _ -> writer.writeByte(TERM_QUERY);
       case Message.TimeoutNow _ -> writer.writeByte(TIMEOUT_NOW);
       case Message.Hello _ -> writer.writeByte(HELLO);
@@ -134,9 +131,7 @@ public final class RaftMessageCodec {
           new Message.RepairRequest(
               reader.readVarint32(), reader.readVarint(), decodeConfiguration(reader));
       case TERM_REPLY ->
-          new Message.TermReply(
-              decodeConfiguration(reader), decodeConfiguration(reader), reader.readLong());
-      case STOP_NOTICE -> new Message.StopNotice();
+          new Message.TermReply(decodeConfiguration(reader), decodeConfiguration(reader));
       case TERM_QUERY -> new Message.TermQuery();
       case TIMEOUT_NOW -> new Message.TimeoutNow();
       case HELLO -> new Message.Hello();

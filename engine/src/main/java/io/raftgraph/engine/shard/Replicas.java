@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** The replicas of one loop. Opens and deletes them as the cluster map says. */
 public final class Replicas implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-  private static final long SYNC_POLL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Like {@link io.raftgraph.engine.runtime.CallHandler}, for calls that need a local replica. */
   @FunctionalInterface
@@ -194,25 +192,6 @@ public final class Replicas implements Topology.Listener {
     storage.getShardIds().forEach(shard -> storage.getShard(shard).markNotCurrent());
     openReplicas.forEach(replica -> replica.getRaft().restartRecovery());
     storage.flush();
-  }
-
-  /** Closes the replicas that store a stop record, and runs {@code onDurable} afterwards. */
-  void recordCleanStop(Runnable onDurable) {
-    long lastPosition = 0;
-    for (Replica replica : openReplicas) {
-      long position = replica.getRaft().recordCleanStop(topology::isConnected);
-      if (position > 0) {
-        lastPosition = position;
-        close(replica, () -> {});
-      }
-    }
-    awaitSync(lastPosition, onDurable);
-  }
-
-  private void awaitSync(long position, Runnable onSynced) {
-    loop.schedule(
-        SYNC_POLL_NS,
-        getSyncedPosition() >= position ? onSynced : () -> awaitSync(position, onSynced));
   }
 
   long getSyncedPosition() {

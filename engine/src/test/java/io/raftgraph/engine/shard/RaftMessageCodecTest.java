@@ -34,8 +34,7 @@ class RaftMessageCodecTest {
         new Message.ReadIndexRequest(1, 2, true),
         new Message.ReadIndexReply(1, 2, 3),
         new Message.TermQuery(),
-        new Message.TermReply(Configuration.EMPTY, configuration, -7),
-        new Message.StopNotice(),
+        new Message.TermReply(Configuration.EMPTY, configuration),
         new Message.TimeoutNow());
   }
 

@@ -195,12 +195,8 @@ final class FaultInjector {
       case MEMBERSHIP_CHANGE -> changeMembership(process);
       case GRACEFUL_RESTART -> {
         Runnable stopNode =
-            () -> scheduler.schedule(0, () -> exitCleanly(machine, healed ? 0 : durationNs));
-        process.runOnNode(
-            () ->
-                process
-                    .getEngine()
-                    .handOverLeadership(() -> process.getEngine().recordCleanStop(stopNode)));
+            () -> scheduler.schedule(0, () -> cluster.crashNode(machine, healed ? 0 : durationNs));
+        process.runOnNode(() -> process.getEngine().handOverLeadership(stopNode));
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of a process");
     }
@@ -285,15 +281,5 @@ final class FaultInjector {
             undo.run();
           }
         });
-  }
-
-  /** The machine may reboot, and its disk may later be rolled back to this stop. */
-  private void exitCleanly(Machine machine, long downtimeNs) {
-    if (scheduler.drawChance(0.5)) {
-      cluster.crashNode(machine, downtimeNs);
-    } else {
-      cluster.cutPower(machine, downtimeNs);
-    }
-    damage.takeBackup(machine);
   }
 }

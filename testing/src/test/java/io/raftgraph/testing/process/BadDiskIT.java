@@ -87,22 +87,6 @@ class BadDiskIT {
     }
   }
 
-  @Test
-  void cleanlyStoppedNodeRejoinsAfterARebootWhileAnotherIsDead() {
-    try (RepairFixture fixture = new RepairFixture(directory)) {
-      TestCluster cluster = fixture.cluster;
-      cluster.killNodes(3);
-      fixture.writeVertices(4);
-      cluster.getLauncher().stopNodes(List.of(2));
-      cluster.getDisk(2).deleteWitness();
-
-      cluster.startNodes(2);
-      fixture.writeVertices(4);
-      cluster.startNodes(3);
-      fixture.assertAllReplicasHoldAllWrites();
-    }
-  }
-
   private static void setWitnessSubdirectory(TestCluster cluster, int nodeId, String name) {
     Path parent =
         NodeDirectories.getDefaultWitnessDirectory(cluster.getDisk(nodeId).getDataDirectory());
