@@ -37,11 +37,17 @@ public final class ShardSettings {
           "log.bulk.compression",
           true,
           "Whether a leader shortens log entries with many changes, as those of imports.");
+
+  /**
+   * 3ms saves 4 to 9% of the CPU. It is off because it adds 1 to 3 ms to a write; turn it on if CPU
+   * limits the cluster (journal/write-path.md).
+   */
   static final Setting<Duration> ENTRY_INTERVAL =
       Setting.ofDuration(
           "log.entry.interval",
-          "3ms",
-          "The longest time after a log entry for which a busy leader collects changes while that entry commits. 0ms lowers write latency and costs CPU.");
+          "0ms",
+          "The longest time after a log entry for which a busy leader collects changes while that entry commits. 3ms saves CPU and raises write latency.");
+
   public static final Setting<Long> SEGMENT_SIZE =
       Setting.ofSize(
           "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");
