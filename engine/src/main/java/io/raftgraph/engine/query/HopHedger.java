@@ -37,6 +37,10 @@ final class HopHedger {
     }
   }
 
+  boolean isLongOverdue(NodeScatter hop) {
+    return getRemainingDelayNs(hop) < -policy.getDelayNs();
+  }
+
   private long getRemainingDelayNs(NodeScatter hop) {
     return hop.getStartNs() + policy.getDelayNs() - loop.getNowNs();
   }

@@ -90,7 +90,10 @@ final class NodeScatter implements Runnable {
 
     @Override
     protected void onReply(WireReader input) {
-      resources.replicaSelector.recordReply(node);
+      // A node behind a slow link keeps replying, but only late.
+      if (!hedger.isLongOverdue(NodeScatter.this)) {
+        resources.replicaSelector.recordReply(node);
+      }
       endCall(isComplete ? null : input.readRaw(input.remaining()));
     }
 

@@ -114,8 +114,8 @@ final class ReplicaSelector implements Topology.Listener {
   }
 
   /**
-   * Avoids {@code nodeId} until its next reply, if none has arrived for {@code silenceNs}. This
-   * reacts to a stall long before {@link PeerHealth} does.
+   * Avoids {@code nodeId} until its next timely reply, if none has arrived for {@code silenceNs}.
+   * This reacts to a stall long before {@link PeerHealth} does.
    */
   void recordOverdueCall(int nodeId, long silenceNs) {
     NodeState node = getNode(nodeId);

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides from its peers' reports whether this node is slow. A node that has shed its load looks
- * fast, so it recovers only after a delay, which doubles each time that it soon is slow again.
+ * fast, so it recovers only after a delay, which quadruples each time that it soon is slow again.
  */
 final class SlownessDetector {
   private static final double SLOW_RATIO = 1.7;
@@ -27,7 +27,7 @@ final class SlownessDetector {
       isSlow = true;
       recoveryDelayNs =
           nowNs - recoveryTimeNs < MAX_RECOVERY_DELAY_NS
-              ? Math.min(2 * recoveryDelayNs, MAX_RECOVERY_DELAY_NS)
+              ? Math.min(4 * recoveryDelayNs, MAX_RECOVERY_DELAY_NS)
               : MIN_RECOVERY_DELAY_NS;
     }
     if (isSlow && ratio > HEALTHY_RATIO) {
