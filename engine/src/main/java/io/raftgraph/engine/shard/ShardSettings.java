@@ -40,7 +40,7 @@ public final class ShardSettings {
 
   /**
    * 3ms saves 4 to 9% of the CPU. It is off because it adds 1 to 3 ms to a write; turn it on if CPU
-   * limits the cluster (journal/write-path.md).
+   * limits the cluster (journal/entry-interval.md).
    */
   static final Setting<Duration> ENTRY_INTERVAL =
       Setting.ofDuration(
