@@ -1,5 +1,6 @@
 package io.raftgraph.engine.lifecycle;
 
+import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -134,7 +135,7 @@ public final class EdgeExpiry {
         () -> {
           LOG.info(
               "Set the TTL of edge label '{}': ttl_ms={}, confirm_deletes={}, principal='{}'",
-              ttl.getLabel(),
+              TextFormat.escapeBytes(ttl.getLabelBytes()),
               ttl.getTtlMs(),
               ttl.getConfirmDeletes(),
               context.getPrincipal());
