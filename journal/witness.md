@@ -27,7 +27,8 @@ cannot wait for a sync. A peer that loses the record has rebooted, so it recover
 
 A snapshot of a virtual machine with its memory restores witness, generation and process together. Nothing on that machine can notice.
 
-By reasoning, one more sequence escapes: the node alternates twice between two machines, and one peer reboots or joins in between
-and never hears the newer machine, while the other never hears the older one.
+The first form missed one sequence: the node alternates twice between two machines, and one peer reboots in between and never hears the
+newer machine, while the other never hears the older one. So each answer to a recovery's term query now carries the generations that
+its sender knows for the shard's members.
 
 `StaleWitnessTest` covers the generations, `BadDiskIT` the deletion, and the simulator's `ROLLED_BACK_DISK` returns nodes to former machines.

@@ -28,9 +28,14 @@ public final class PeerGenerations implements AutoCloseable {
     endOffset = records.position();
   }
 
+  /** Returns the highest generation of {@code nodeId}, or {@link Long#MIN_VALUE}. */
+  public long getGeneration(int nodeId) {
+    return generationsByNode.getOrDefault(nodeId, Long.MIN_VALUE);
+  }
+
   /** Records that {@code nodeId} has {@code generation}, and returns its highest generation. */
   public long recordGeneration(int nodeId, long generation) {
-    long highest = generationsByNode.getOrDefault(nodeId, Long.MIN_VALUE);
+    long highest = getGeneration(nodeId);
     return generation <= highest ? highest : appendRecord(nodeId, generation);
   }
 

@@ -44,7 +44,8 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
                 node.getConfig().settings().get(ShardSettings.WAL_PURGE_INTERVAL).toNanos()),
             storage.getWal()::purgeFiles);
     for (EngineLoop loop : node.getLoops()) {
-      Replicas replicas = new Replicas(loop, storage.getLoop(loop.getIndex()));
+      Replicas replicas =
+          new Replicas(loop, storage.getLoop(loop.getIndex()), storage.getPeerGenerations());
       replicasByLoop.add(replicas);
       loop.getServices().add(Replicas.class, replicas);
       LeaderNotices.install(loop);

@@ -4,10 +4,12 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
+import io.raftgraph.raft.Message;
 import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.StoredState;
 import io.raftgraph.storage.ShardLog;
@@ -106,8 +108,11 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public void sendMessage(int nodeId, Envelope envelope) {
-    RaftMessageCodec.encode(
-        envelope, loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE));
+    WireWriter output = loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE);
+    RaftMessageCodec.encode(envelope, output);
+    if (envelope.message() instanceof Message.TermReply) {
+      replicas.writeGenerations(replica.getRaft().configuration().members(), output);
+    }
   }
 
   @Override

@@ -6,8 +6,11 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
 import io.raftgraph.storage.LoopStorage;
+import io.raftgraph.storage.PeerGenerations;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ public final class Replicas implements Topology.Listener {
   private final Topology topology;
   private final Platform platform;
   private final LoopStorage storage;
+  private final PeerGenerations peerGenerations;
   private final RemovalCheck removalCheck;
   private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
@@ -51,7 +55,8 @@ public final class Replicas implements Topology.Listener {
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
 
-  Replicas(EngineLoop loop, LoopStorage storage) {
+  Replicas(EngineLoop loop, LoopStorage storage, PeerGenerations peerGenerations) {
+    this.peerGenerations = peerGenerations;
     this.loop = loop;
     this.topology = loop.getTopology();
     this.platform = loop.getNode().getPlatform();
@@ -65,7 +70,11 @@ public final class Replicas implements Topology.Listener {
             (_, _, shard, body) -> {
               Replica replica = get(shard);
               if (replica != null) {
-                replica.getRaft().receive(RaftMessageCodec.decode(body));
+                Envelope envelope = RaftMessageCodec.decode(body);
+                while (body.hasRemaining()) {
+                  peerGenerations.recordGeneration(body.readVarint32(), body.readLong());
+                }
+                replica.getRaft().receive(envelope);
               }
             });
   }
@@ -192,6 +201,15 @@ public final class Replicas implements Topology.Listener {
     storage.getShardIds().forEach(shard -> storage.getShard(shard).markNotCurrent());
     openReplicas.forEach(replica -> replica.getRaft().restartRecovery());
     storage.flush();
+  }
+
+  /**
+   * Appends the witness generations that a rebooted peer has forgotten; see {@link WitnessCheck}.
+   */
+  void writeGenerations(List<Integer> nodeIds, WireWriter output) {
+    for (int nodeId : nodeIds) {
+      output.writeVarint(nodeId).writeLong(peerGenerations.getGeneration(nodeId));
+    }
   }
 
   long getSyncedPosition() {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,9 +20,7 @@ class StaleWitnessTest {
     Machine leader = shard.findLeader();
     Machine lagging = shard.cluster.getOtherMachines(leader).getFirst();
     Machine moved = shard.cluster.getOtherMachines(leader).getLast();
-    shard.stopNode(moved);
-    SimulatedFileSystem.Image disk = moved.disk.captureImage();
-    SimulatedFileSystem.Image witness = moved.witnessDisk.captureImage();
+    Runnable restoreFirstMachine = stopAndCapture(shard, moved);
     moved.witnessDisk.wipe();
     moved.wallClockOffsetMs = secondMachineClockOffsetMs;
     shard.startNode(moved);
@@ -31,8 +31,7 @@ class StaleWitnessTest {
     shard.runUntil(() -> shard.getReplica(leader).getAppliedIndex() >= missedIndex);
     shard.stopNode(leader);
     shard.stopNode(moved);
-    moved.disk.restoreImage(disk);
-    moved.witnessDisk.restoreImage(witness);
+    restoreFirstMachine.run();
     moved.wallClockOffsetMs = 0;
     shard.startNode(lagging);
 
@@ -44,5 +43,53 @@ class StaleWitnessTest {
       assertThat(shard.getReplica(lagging).getRaft().leaderId()).isEqualTo(Configuration.NO_NODE);
     }
     shard.healAndCheck();
+  }
+
+  @Test
+  void rebootedPeerLearnsOfTheLaterMachineFromTheThirdVoter() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    Machine leader = shard.findLeader();
+    Machine rebooted = shard.cluster.getOtherMachines(leader).getFirst();
+    Machine moved = shard.cluster.getOtherMachines(leader).getLast();
+    Runnable restoreFirstMachine = stopAndCapture(shard, moved);
+    moved.witnessDisk.wipe();
+    shard.startNode(moved);
+    shard.runUntil(() -> shard.getReplica(moved).isCurrent());
+    Runnable restoreSecondMachine = stopAndCapture(shard, moved);
+
+    // Only the rebooted peer hears the first machine.
+    shard.stopNode(rebooted);
+    rebooted.witnessDisk.wipe();
+    shard.stopNode(leader);
+    restoreFirstMachine.run();
+    shard.startNode(moved);
+    shard.startNode(rebooted);
+    shard.runUntil(
+        () ->
+            shard.getReplica(rebooted).getRaft().getAwaitedVoters().equals(List.of(leader.nodeId)));
+    shard.stopNode(moved);
+    shard.scheduler.runFor(SECOND_NS);
+    shard.startNode(leader);
+    shard.runUntil(() -> shard.getReplica(rebooted).getRaft().getAwaitedVoters().isEmpty());
+    shard.stopNode(leader);
+
+    shard.startNode(moved);
+    shard.scheduler.runFor(3 * SECOND_NS);
+    assertThat(shard.getReplica(moved).isCurrent()).isFalse();
+
+    shard.stopNode(moved);
+    restoreSecondMachine.run();
+    shard.healAndCheck();
+  }
+
+  /** Stops the node, and returns an action that restores its present disk and witness. */
+  private static Runnable stopAndCapture(ScriptedShard shard, Machine machine) {
+    shard.stopNode(machine);
+    SimulatedFileSystem.Image disk = machine.disk.captureImage();
+    SimulatedFileSystem.Image witness = machine.witnessDisk.captureImage();
+    return () -> {
+      machine.disk.restoreImage(disk);
+      machine.witnessDisk.restoreImage(witness);
+    };
   }
 }
