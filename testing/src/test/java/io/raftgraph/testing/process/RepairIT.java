@@ -13,8 +13,12 @@ import org.junit.jupiter.api.io.TempDir;
 class RepairIT {
   @TempDir Path directory;
 
+  /**
+   * The load's deletes can cause a checkpoint, and a busy machine can make either source slow, so
+   * {@code RepairSourceTest} checks the choice of files and sources.
+   */
   @Test
-  void laggingReplicaCopiesSegmentsMostlyFromTheFollowerUnderLoad() {
+  void laggingReplicaCopiesFilesUnderLoad() {
     try (RepairFixture fixture = new RepairFixture(directory, "repair.chunk.size=1KiB");
         CheckedLoad load = new CheckedLoad(fixture.cluster, 11)) {
       int leader = fixture.cluster.awaitPreferredLeader(0);
@@ -25,9 +29,7 @@ class RepairIT {
       fixture.awaitEqualDigests();
 
       assertThat(load.stopAndCheck()).isPositive();
-      assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
-      assertThat(fixture.getCounter(leader, "repair.sent.bytes"))
-          .isLessThan(fixture.getCounter(receiver, "repair.received.bytes") / 2);
+      assertThat(fixture.getCounter(receiver, "repair.received.bytes")).isPositive();
     }
   }
 
@@ -91,6 +93,7 @@ class RepairIT {
       cluster.killNodes(leader);
       double sentBytes = fixture.getCounter(follower, "repair.sent.bytes");
       assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
+      fixture.awaitCounter(receiver, "repair.source.failures");
       fixture.awaitCounter(receiver, "repair.snapshots");
       assertThat(fixture.getCounter(follower, "repair.sent.bytes")).isGreaterThan(sentBytes);
       fixture.writeVertices(4);
