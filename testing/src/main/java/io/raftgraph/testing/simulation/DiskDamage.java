@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.HashMap;
 import java.util.List;
@@ -125,6 +126,14 @@ final class DiskDamage {
   private boolean hasRecovered(Machine machine) {
     SimulatedProcess process = machine.process;
     if (process == null || cluster.getProcesses().size() < cluster.getMachines().size()) {
+      return false;
+    }
+    // A stale witness makes rolled-back replicas look current until a peer refuses it.
+    long generation = process.getEngine().getWal().getWitnessGeneration();
+    if (cluster.getProcesses().stream()
+        .map(peer -> peer.getEngine().getNode().getServices().get(NodeStorage.class))
+        .anyMatch(
+            storage -> storage.getPeerGenerations().getGeneration(machine.nodeId) > generation)) {
       return false;
     }
     Topology topology = cluster.findNewestTopology().orElseThrow();
