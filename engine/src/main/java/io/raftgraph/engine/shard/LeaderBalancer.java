@@ -30,6 +30,8 @@ public final class LeaderBalancer {
   private static final int MIN_RETRY_CHECKS = 12;
 
   private static final int MAX_RETRY_CHECKS = 600;
+  private static final long LOADED_CHANGES_PER_INTERVAL = 50;
+  private static final double LOADED_UTILIZATION = 0.02;
   private static final long MAX_REQUESTER_LAG_MS = 500;
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -44,11 +46,14 @@ public final class LeaderBalancer {
   private final Replicas replicas;
   private final PeerHealth health;
   private final Int2ObjectHashMap<Eviction> evictionsByShard = new Int2ObjectHashMap<>();
+  private final LeadershipRamp ramp;
+  private long lastSequenceSum;
   private boolean isStopping;
 
   private LeaderBalancer(EngineLoop loop, Replicas replicas) {
     this.loop = loop;
     this.replicas = replicas;
+    this.ramp = new LeadershipRamp(loop.getIndex(), loop.getNode().getLoops().size());
     this.health = loop.getNode().getPeerHealth();
   }
 
@@ -133,7 +138,15 @@ public final class LeaderBalancer {
   }
 
   private void requestLeadership() {
-    if (replicas.isCatchingUp() || !health.canTakeLoad(loop.getNodeId())) {
+    long sequenceSum =
+        replicas.getAll().stream().mapToLong(replica -> replica.getState().getNextSequence()).sum();
+    boolean isLoaded =
+        sequenceSum - lastSequenceSum > LOADED_CHANGES_PER_INTERVAL
+            && loop.getNode().getPlatform().getUtilization() > LOADED_UTILIZATION;
+    lastSequenceSum = sequenceSum;
+    if (replicas.isCatchingUp()
+        || !ramp.tryAcquire(REQUEST_INTERVAL_NS, isLoaded)
+        || !health.canTakeLoad(loop.getNodeId())) {
       return;
     }
     List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
