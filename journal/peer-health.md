@@ -41,7 +41,8 @@ Thresholds of 1.4 and 1.15 instead of 1.7 and 1.3 gave 37 elections instead of 4
 A node that has shed its load looks healthy, so only a trial shows whether it has recovered. The recovery delay now quadruples instead of
 doubling, and a late reply no longer ends a coordinator's avoidance of a node. The two were changed together; [Performance](../docs/performance.md) has the result.
 
-## Open
+## Leadership after a restart
 
-Leadership returns to a restarted node before its JVM has compiled the leader's code, because an unloaded node's probes are fast. In a 70 s
-run of `67d6f098` on `box` at 60,000/s, write p99 was 22 ms before the outage and 40 ms after the restart.
+Health alone returns leadership to a restarted node before its JVM has compiled the leader's code, because an unloaded node's probes are fast.
+At 60,000/s on `box`, `0ff87d8f` [failed three runs of three](reports/box-0.2.0.md), mostly after the restart. `LeadershipRamp` therefore delays and
+spreads the return under load. It uses fixed times; a ramp that follows measured latency is not built.
