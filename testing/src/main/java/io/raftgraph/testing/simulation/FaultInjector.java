@@ -15,6 +15,9 @@ final class FaultInjector {
   private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
   static final int MAX_ADDED_NODES = 2;
 
+  /** {@link #healCluster} ends no pause, so it must end within {@link Convergence}'s timeout. */
+  private static final long MAX_PAUSE_NS = 45 * Scheduler.SECOND_NS;
+
   /** Bounds the offsets that are never corrected, which cluster time may follow. */
   private static final long MAX_CLOCK_OFFSET_MS = 60_000;
 
@@ -191,7 +194,7 @@ final class FaultInjector {
         machine.expectsIoFailure = true;
         machine.disk.failNextSync();
       }
-      case PAUSE -> process.pause(durationNs);
+      case PAUSE -> process.pause(Math.min(durationNs, MAX_PAUSE_NS));
       case MEMBERSHIP_CHANGE -> changeMembership(process);
       case GRACEFUL_RESTART -> {
         Runnable stopNode =
