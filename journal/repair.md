@@ -354,3 +354,11 @@ source sent 236 MB in 5.6 s, with a limit mostly between 53 and 92 MiB/s. The ra
 
 Most of the loops' rise stays after the transfer, so it belongs to the returned replicas. Sending costs under 3% of the node, and
 sending files without copies was therefore not built.
+
+## Concurrent backfill
+
+The minority run of seed 4710 exceeded the backfill timeout. It looked like a stall, but a trace showed 1,023 segments of
+14 groups arriving one at a time on one loop, about 330 ms each: round trips and syncs bounded the rate, not
+`repair.backfill.rate`. A loop now restores segments of up to four shards at once. The old queue also admitted a shard
+only after all others had finished, so a long backfill delayed the replacement of a damaged segment; now every pass
+admits it. The segments of one shard are still copied sequentially. The effect on real disks was not measured.

@@ -14,13 +14,14 @@ import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentCopy;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,11 +32,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies single segments for current replicas: those that are damaged, and, newest first, the
- * retained history that precedes an installed snapshot. One copy runs per loop at a time.
+ * retained history that precedes an installed snapshot. One copy runs per shard at a time.
  */
 final class SegmentRestorer implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRestorer.class);
   private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Concurrent steps overlap their round trips and syncs. {@link #budget} bounds their rate. */
+  private static final int MAX_RUNNING_COUNT = 4;
 
   private static final int MAX_MISS_COUNT = 10;
   private static final long MAX_CAUGHT_UP_LAG_MS = 1000;
@@ -44,7 +48,8 @@ final class SegmentRestorer implements ReplicaListener {
   private final Replicas replicas;
   private final ByteBudget budget;
   private final BooleanSupplier isRepairIdle;
-  private final ArrayDeque<Replica> remainingReplicas = new ArrayDeque<>();
+  private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
+  private final BitSet runningShards = new BitSet();
 
   /** The shards that may have quarantined or partial files. */
   private final BitSet shardsToClean = new BitSet();
@@ -86,10 +91,12 @@ final class SegmentRestorer implements ReplicaListener {
     loop.scheduleRepeating(
         PASS_INTERVAL_NS,
         () -> {
-          if (remainingReplicas.isEmpty()) {
-            remainingReplicas.addAll(replicas.getAll());
-            continuePass();
+          for (Replica replica : replicas.getAll()) {
+            if (!runningShards.get(replica.getShard())) {
+              waitingShards.add(replica.getShard());
+            }
           }
+          startWaitingSteps();
         });
   }
 
@@ -105,19 +112,24 @@ final class SegmentRestorer implements ReplicaListener {
     shardsToClean.set(replica.getShard());
   }
 
-  private void continuePass() {
-    while (!remainingReplicas.isEmpty() && !startStep(remainingReplicas.element())) {
-      remainingReplicas.remove();
+  private void startWaitingSteps() {
+    while (runningShards.cardinality() < MAX_RUNNING_COUNT && !waitingShards.isEmpty()) {
+      int shard = waitingShards.removeFirst();
+      Replica replica = replicas.get(shard);
+      runningShards.set(shard);
+      if (replica == null || !startStep(replica)) {
+        runningShards.clear(shard);
+      }
     }
   }
 
-  /** After a success the replica gets another turn in this pass; after a failure, in the next. */
-  private void finishStep(boolean isSuccess) {
-    Replica replica = remainingReplicas.remove();
+  /** After a success the shard is queued again at once; after a failure, by the next pass. */
+  private void finishStep(Replica replica, boolean isSuccess) {
+    runningShards.clear(replica.getShard());
     if (isSuccess) {
-      remainingReplicas.add(replica);
+      waitingShards.add(replica.getShard());
     }
-    continuePass();
+    startWaitingSteps();
   }
 
   /** Returns false if {@code replica} needs nothing now. Otherwise {@link #finishStep} follows. */
@@ -146,7 +158,7 @@ final class SegmentRestorer implements ReplicaListener {
       replica
           .getFileTasks()
           .execute(
-              () -> deleteUnusedFiles(replica), () -> finishStep(false), _ -> finishStep(false));
+              () -> deleteUnusedFiles(replica), () -> finishStep(replica, false), _ -> finishStep(replica, false));
       return true;
     }
     return false;
@@ -166,7 +178,7 @@ final class SegmentRestorer implements ReplicaListener {
       replica
           .getFileTasks()
           .execute(
-              replica.getLog()::sealActiveSegment, () -> finishStep(false), _ -> finishStep(false));
+              replica.getLog()::sealActiveSegment, () -> finishStep(replica, false), _ -> finishStep(replica, false));
       return;
     }
     queryPeers(
@@ -189,7 +201,7 @@ final class SegmentRestorer implements ReplicaListener {
                   } else {
                     supersedeSegment(replica, range);
                   }
-                  finishStep(isAdopted);
+                  finishStep(replica, isAdopted);
                 }));
   }
 
@@ -223,27 +235,27 @@ final class SegmentRestorer implements ReplicaListener {
                 .ifPresentOrElse(
                     start ->
                         copySegment(
-                            replica, manifests, new SegmentRange(start, end), this::finishBackfill),
-                    () -> finishStep(false));
+                            replica, manifests, new SegmentRange(start, end), isAdopted -> finishBackfill(replica, isAdopted)),
+                    () -> finishStep(replica, false));
     replica
         .getFileTasks()
         .run(
             replica.getLog()::restoreQuarantinedSegment,
             isRestored -> {
               if (isRestored) {
-                finishBackfill(true);
+                finishBackfill(replica, true);
               } else {
                 queryPeers(replica, end.index(), copyFromPeers);
               }
             },
-            _ -> finishStep(false));
+            _ -> finishStep(replica, false));
   }
 
-  private void finishBackfill(boolean isAdopted) {
+  private void finishBackfill(Replica replica, boolean isAdopted) {
     loop.getMeterRegistry()
         .counter("raftgraph.repair.backfilled.segments")
         .increment(isAdopted ? 1 : 0);
-    finishStep(isAdopted);
+    finishStep(replica, isAdopted);
   }
 
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {

@@ -1,0 +1,51 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.storage.ShardLog;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BackfillTest {
+  private static final int SHARD_COUNT = 6;
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "raft.tail.size", "1KiB",
+          "raft.replay.entries", "4",
+          "log.segment.size", "1KiB",
+          "checkpoint.log.size", "2KiB");
+
+  @Test
+  void shardsOfOneLoopBackfillConcurrently() {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(3, SHARD_COUNT, 3, 32, 6, MILLISECOND_NS, MILLISECOND_NS, SECOND_NS, List.of(), SETTINGS);
+    try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
+      scheduler.runFor(6 * SECOND_NS);
+      simulation.clients.stopLoad();
+      Machine machine = simulation.cluster.getMachine(3);
+      assertThat(simulation.faults.injectFault(Fault.WIPED_DISK, machine, SECOND_NS)).isTrue();
+
+      assertThat(
+              scheduler.runUntil(
+                  () -> machine.process != null && countSegmentCopies(machine) > machine.process.getLoops().size(),
+                  60 * SECOND_NS))
+          .as("the node runs more segment copies than it has loops")
+          .isTrue();
+      simulation.healAndCheck();
+    }
+  }
+
+  private static long countSegmentCopies(Machine machine) {
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(shard -> machine.disk.list(ShardLog.getDirectory(shard)))
+        .flatMap(List::stream)
+        .filter(name -> name.endsWith(".segment.tmp"))
+        .count();
+  }
+}
