@@ -9,7 +9,10 @@ class FaultInjectorTest {
   @Test
   void pauseEndsBeforeTheProgressTimeout() {
     ScriptedShard shard = new ScriptedShard(Map.of());
-    assertThat(shard.simulation.faults.injectFault(Fault.PAUSE, shard.findLeader(), 100 * Scheduler.SECOND_NS)).isTrue();
+    assertThat(
+            shard.simulation.faults.injectFault(
+                Fault.PAUSE, shard.findLeader(), 100 * Scheduler.SECOND_NS))
+        .isTrue();
     shard.healAndCheck();
   }
 }
