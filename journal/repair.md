@@ -361,4 +361,5 @@ The minority run of seed 4710 exceeded the backfill timeout. It looked like a st
 14 groups arriving one at a time on one loop, about 330 ms each: round trips and syncs bounded the rate, not
 `repair.backfill.rate`. A loop now restores segments of up to four shards at once. The old queue also admitted a shard
 only after all others had finished, so a long backfill delayed the replacement of a damaged segment; now every pass
-admits it. The segments of one shard are still copied sequentially. The effect on real disks was not measured.
+admits it. The segments of one shard are still copied sequentially.
+With the same faults, the backfill ends at 169 s of simulated time; before, it was unfinished at 373 s. Real disks were not measured.

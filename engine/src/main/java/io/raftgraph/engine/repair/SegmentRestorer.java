@@ -158,7 +158,9 @@ final class SegmentRestorer implements ReplicaListener {
       replica
           .getFileTasks()
           .execute(
-              () -> deleteUnusedFiles(replica), () -> finishStep(replica, false), _ -> finishStep(replica, false));
+              () -> deleteUnusedFiles(replica),
+              () -> finishStep(replica, false),
+              _ -> finishStep(replica, false));
       return true;
     }
     return false;
@@ -178,7 +180,9 @@ final class SegmentRestorer implements ReplicaListener {
       replica
           .getFileTasks()
           .execute(
-              replica.getLog()::sealActiveSegment, () -> finishStep(replica, false), _ -> finishStep(replica, false));
+              replica.getLog()::sealActiveSegment,
+              () -> finishStep(replica, false),
+              _ -> finishStep(replica, false));
       return;
     }
     queryPeers(
@@ -235,7 +239,10 @@ final class SegmentRestorer implements ReplicaListener {
                 .ifPresentOrElse(
                     start ->
                         copySegment(
-                            replica, manifests, new SegmentRange(start, end), isAdopted -> finishBackfill(replica, isAdopted)),
+                            replica,
+                            manifests,
+                            new SegmentRange(start, end),
+                            isAdopted -> finishBackfill(replica, isAdopted)),
                     () -> finishStep(replica, false));
     replica
         .getFileTasks()

@@ -24,7 +24,17 @@ class BackfillTest {
   void shardsOfOneLoopBackfillConcurrently() {
     Scheduler scheduler = new Scheduler(new SplittableRandom(1));
     Profile profile =
-        new Profile(3, SHARD_COUNT, 3, 32, 6, MILLISECOND_NS, MILLISECOND_NS, SECOND_NS, List.of(), SETTINGS);
+        new Profile(
+            3,
+            SHARD_COUNT,
+            3,
+            32,
+            6,
+            MILLISECOND_NS,
+            MILLISECOND_NS,
+            SECOND_NS,
+            List.of(),
+            SETTINGS);
     try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
       scheduler.runFor(6 * SECOND_NS);
       simulation.clients.stopLoad();
@@ -33,7 +43,9 @@ class BackfillTest {
 
       assertThat(
               scheduler.runUntil(
-                  () -> machine.process != null && countSegmentCopies(machine) > machine.process.getLoops().size(),
+                  () ->
+                      machine.process != null
+                          && countSegmentCopies(machine) > machine.process.getLoops().size(),
                   60 * SECOND_NS))
           .as("the node runs more segment copies than it has loops")
           .isTrue();
