@@ -50,9 +50,10 @@ Two faults were wrong. Overlapping pauses reordered a node's connection events, 
 Four seeds applied a refused write, each with a relay and duplication active: the simulator
 duplicated relayed batches with the calls inside them, which the transport never does.
 
-A third fault was wrong. Healing ends no pause, and the minority runs of seeds 9520 and 60970 drew pauses of 84 s and
+The progress check was wrong. Healing ends no pause, and the minority runs of seeds 9520 and 60970 drew pauses of 84 s and
 72 s, so the node was still paused when the 60 s progress timeout expired. With the check delayed until after the
-pause, both converged. A pause now lasts at most 45 s. Ending pauses at healing would have changed many more runs.
+pause, both converged. Seed 74390 drew 67 s. The timeout now starts when at most 45 s of any pause remain. A cap on the pauses themselves was
+rejected in review, because the product tolerates pauses of any length.
 
 A third fault was wrong. The first model of a busy node lacked the server's pause between cycles, so a loop spun while a
 deferred batch waited, and three seeds reported a busy loop. The simulated loop now pauses too (a954d82); no check changed.

@@ -15,8 +15,8 @@ final class FaultInjector {
   private static final long MEAN_DURATION_NS = 1200 * Scheduler.MILLISECOND_NS;
   static final int MAX_ADDED_NODES = 2;
 
-  /** {@link #healCluster} ends no pause, so it must end within {@link Convergence}'s timeout. */
-  private static final long MAX_PAUSE_NS = 45 * Scheduler.SECOND_NS;
+  /** The part of {@link Convergence}'s timeout during which a process may still be paused. */
+  private static final long MAX_REMAINING_PAUSE_NS = 45 * Scheduler.SECOND_NS;
 
   /** Bounds the offsets that are never corrected, which cluster time may follow. */
   private static final long MAX_CLOCK_OFFSET_MS = 60_000;
@@ -51,6 +51,7 @@ final class FaultInjector {
   private final Network network;
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private boolean healed;
+  private long lastPauseEndNs;
 
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -96,6 +97,14 @@ final class FaultInjector {
     pendingUndos.forEach(Runnable::run);
     pendingUndos.clear();
     cluster.getMachines().forEach(machine -> machine.downUntilNs = 0);
+  }
+
+  /** Runs until no pause outlasts the progress timeout. {@link #healCluster} ends no pause. */
+  void awaitLongPauses() {
+    long excessNs = lastPauseEndNs - scheduler.getNowNs() - MAX_REMAINING_PAUSE_NS;
+    if (excessNs > 0) {
+      scheduler.runFor(excessNs);
+    }
   }
 
   /** Injects {@code fault} for {@code durationNs}, and returns false if it does not apply now. */
@@ -194,7 +203,10 @@ final class FaultInjector {
         machine.expectsIoFailure = true;
         machine.disk.failNextSync();
       }
-      case PAUSE -> process.pause(Math.min(durationNs, MAX_PAUSE_NS));
+      case PAUSE -> {
+        process.pause(durationNs);
+        lastPauseEndNs = Math.max(lastPauseEndNs, scheduler.getNowNs() + durationNs);
+      }
       case MEMBERSHIP_CHANGE -> changeMembership(process);
       case GRACEFUL_RESTART -> {
         Runnable stopNode =

@@ -135,6 +135,7 @@ final class Simulation implements AutoCloseable {
     faults.healCluster();
     consumers.forEach(SimulatedConsumer::stopDisruptions);
     clients.stopLoad();
+    faults.awaitLongPauses();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     for (Consistency consistency : List.of(Consistency.LEADER, Consistency.FOLLOWER)) {

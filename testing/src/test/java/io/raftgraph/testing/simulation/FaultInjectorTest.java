@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class FaultInjectorTest {
   @Test
-  void pauseEndsBeforeTheProgressTimeout() {
+  void clusterConvergesAfterPauseLongerThanProgressTimeout() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     assertThat(
             shard.simulation.faults.injectFault(
