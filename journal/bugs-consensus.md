@@ -72,5 +72,6 @@ A fourth change: seed 54340 waited for the log of an override that a power loss 
 from the applied entry, not from the replica's term. A model that did not write it found it as strict: the comparison of entries
 is unchanged, and a lasting override still advances the epoch with its first entry.
 
-Seed 28390 of the override runs at b8eb11b ended with an unfinished move and backfill. It was not replayed; the
-two backfill stalls above have that symptom.
+Seed 28390 of the override runs at b8eb11b ended with an unfinished move and backfill. A traced replay shows no stall:
+the backfill advances throughout and ends at 84 s. But the override had made the move's leaving replica a learner, and nothing
+promoted it, so the timeout at 72 s was not extended. With only the change of 240053e9, the seed passes.

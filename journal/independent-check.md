@@ -166,6 +166,63 @@ tests and checkers keep them as strict as before, and those of deletes and overr
 - `RandomizedClusterTest` and the other Raft tests with small options now always run with a quiescence delay of 0.
 - The simulator never calls `DeferredTasks.runNextTask`, so a postponed task there always waits for its deadline.
 
+## Changes after `6aa9e70`
+
+A fourth model, which wrote none of the code, wrote a new recorder and checker. Each node ran in its own network namespace.
+Cuts dropped packets, or held one direction's bytes in a proxy. Each of 48 writers raised a generation number in two vertices,
+two edge lists and an in half. 48 readers per node used two Java clients and plain gRPC, also at once after each
+acknowledgement and delivery. A Python client wrote, read and consumed beside them.
+
+| Promise | Check |
+|---|---|
+| P1, P4, P9 | Three consumers get every generation once and in order, with dense sequences; two groups get all of them. Each counter equals its generation, also after concurrent copies of a request |
+| P2, P8 | No hop of a leader read shows an older generation than any acknowledgement, delivery or read before its start. This covers gets, one to three hops, aggregates, path searches, scans, `MultiRead` and deleted vertices |
+| P3 | A follower read is within its `lag_ms`, `max_lag_ms` and bookmark |
+| P5, P10 | No write or leader read succeeds without a majority, or with only a lagging node and a wiped, restored or stale one |
+| P7, P11 | Replicas catch up within 60 s, `verify` passes, and every list is complete |
+| Docs | A repeated `request_id` returns the same results, and a reused one is refused in its shard. `latest` skips no later write. Changes continue a snapshot's rows |
+
+Faults: SIGKILL of one, two and all nodes; SIGTERM; single and repeated pauses; slow nodes and links; full, one-way and random
+cuts; a cut from the clients; transfers; wiped and restored disks; lost and stale witnesses; drains during those. The clusters had
+3 or 5 nodes, 3 or 5 replicas, 4 to 16 shards, and 2 or 4 loops. Loops seldom shared a thread under this load, so two runs delayed
+all links, and two used a build that chose a random thread count about every 60 ms.
+
+| Build | Clusters | Scenarios | Acknowledged writes | Leader reads | Follower reads | Multi-hop reads | Changes | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `c6bb810d` | 7 | 54 | 294,835 | 6,337,890 | 614,039 | 1,821,740 | 3,001,903 | finding 23 |
+| `777c8e64`, with leader claims | 5 | 43 | 244,280 | 5,464,647 | 528,310 | 1,570,620 | 2,485,988 | none |
+| `0ff87d8f`, without the clean-stop proof | 5 | 29 | 173,729 | 3,316,204 | 326,860 | 952,190 | 1,784,934 | none |
+| `4a37147f` | 5 | 40 | 212,895 | 4,581,647 | 444,447 | 1,315,844 | 2,172,007 | none |
+| `b311439d`, also with a pause of 90 s | 3 | 13 | 106,541 | 3,025,825 | 281,638 | 869,624 | 1,040,622 | none |
+
+Two further runs of `c6bb810d`, with sequences derived from reading `CleanStops` beside `WitnessCheck`, gave findings 21 and 22.
+Since the revert, the clean-stop scenario requires that the shard waits, where it had required progress.
+
+The checker can fail. It reported each of five planted records: two stale reads, an unsent value, and a missing and a repeated
+change. A build whose barrier overlooks 1% of the unapplied changes gave 10 violations in one run without faults. A quarter of the leader reads
+would fail if they were dated 20 ms later.
+
+A released cluster with TLS and 40,000 edges was upgraded to `c6bb810d` after SIGKILL with one lagging node, and to `0ff87d8f` after
+SIGTERM. Its 89,622 rows, 94,059 changes, resume and snapshot tokens, bookmark, request id, group and credentials were intact. A program
+from the released manual ran with both clients, except for `Filter.addIn`, which the changelog names.
+
+Power loss, full disks, flipped bits, clock errors, expired tokens (P6), overrides, TTLs, import and backup were not tested.
+
+### Replaced tests
+
+| Test | Verdict |
+|---|---|
+| `ClusterClockTest`, `ReadConsistencyTest`, `QueryLimitsTest`, `LargeReadOverloadTest`, `PeerTransportTest`, `CookbookIT`, `CheckpointTriggerTest`, `StaleWitnessTest`, `LogDamageTest` | As strict, or stricter |
+| `TraversalChecker` | Right: only a search that can run backward may use either half of an edge |
+| `RepairIT` | As strict together with `RepairSourceTest`, but the choice of files and sources is now checked only in the simulator |
+| `DiskDamage` | The fault was wrong: replayed, seeds 9497 and 17096 damage two of three disks at once. As strict within the fault model |
+| The cap on simulated pauses | The check was wrong to demand progress of a paused process. Weaker: no pause exceeds 45 s |
+| `LinearizabilityChecker` | Stricter, except that a follower response that omits a shard from `shards` has no freshness bound there |
+| `LeaderTransferTest` | Weaker: it no longer shows that an operator's transfer bypasses the delay after a restart |
+| `SlowNodeTest`, for `SilenceDetectorTest` | Wider, but has no overloaded peer whose gaps grow |
+| `PeerSenderTest`, for `SharedBatchesTest` | Weaker: the limit on frames in a large cluster is untested |
+| `ClientRoutingTest` | Weaker: the number of batches per node has no upper bound |
+
 ## Fixed findings
 
 | | Symptom | Cause |
@@ -190,6 +247,11 @@ tests and checkers keep them as strict as before, and those of deletes and overr
 | 18 | A Netty stack trace when a gRPC client dropped its connection | gRPC warns of each response that was still queued. That record is now filtered |
 | 19 | A large read that timed out on a silent shard got the final `LIMIT_EXCEEDED` | Any `UNAVAILABLE` after the deadline counted as the request's own fault |
 | 20 | With a majority of full disks, leader reads got `NO_QUORUM` | The leader [gave up its role](disk-space.md#reads-when-a-majority-of-disks-is-full) |
+| 21 | **Acknowledged writes were lost.** With Q dead, X stopped cleanly and ran on another machine. Then P rebooted, and X returned to its first machine | The clean-stop proof let X vote without Q learning its new witness, and accepted the answer of the recovering P. The proof was reverted before its release |
+| 22 | **Acknowledged writes were lost.** X stopped cleanly, missed writes of P and Q, and rebooted. P died, and Q returned to an earlier machine | The proof made X current while it lagged and had forgotten Q's witness. The same revert |
+| 23 | A group got nothing from a shard for 59 s while nodes restarted | A member could not leave during an outage, and its session restarted with each metadata leader. Its silence now adds up |
+
+Open: `status` can report a group's lag as growing for some seconds after its only member has caught up and left.
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.
