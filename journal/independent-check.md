@@ -216,7 +216,7 @@ Power loss, full disks, flipped bits, clock errors, expired tokens (P6), overrid
 | `TraversalChecker` | Right: only a search that can run backward may use either half of an edge |
 | `RepairIT` | As strict together with `RepairSourceTest`, but the choice of files and sources is now checked only in the simulator |
 | `DiskDamage` | The fault was wrong: replayed, seeds 9497 and 17096 damage two of three disks at once. As strict within the fault model |
-| The cap on simulated pauses | The check was wrong to demand progress of a paused process. Weaker: no pause exceeds 45 s |
+| The progress timeout after a long pause | The check was wrong to demand progress of a paused process. A cap of 45 s on pauses was weaker. `e2c7a7a3` delays the timeout instead, and is as strict |
 | `LinearizabilityChecker` | Stricter, except that a follower response that omits a shard from `shards` has no freshness bound there |
 | `LeaderTransferTest` | Weaker: it no longer shows that an operator's transfer bypasses the delay after a restart |
 | `SlowNodeTest`, for `SilenceDetectorTest` | Wider, but has no overloaded peer whose gaps grow |
