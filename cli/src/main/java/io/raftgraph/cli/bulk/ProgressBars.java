@@ -1,6 +1,7 @@
 package io.raftgraph.cli.bulk;
 
 import java.io.PrintWriter;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -22,18 +23,24 @@ final class ProgressBars {
 
   static ProgressBar createBar(
       String task, long rowCount, PrintWriter errorOutput, boolean isVisible) {
+    CompletableFuture<String> firstFrame = new CompletableFuture<>();
     Consumer<String> drawLine =
         line -> {
           if (isVisible) {
             errorOutput.append('\r').append(line).append('\r').flush();
           }
+          firstFrame.complete(line);
         };
-    return new ProgressBarBuilder()
-        .setTaskName(task)
-        .setInitialMax(rowCount)
-        .setStyle(ProgressBarStyle.ASCII)
-        .clearDisplayOnFinish()
-        .setConsumer(new DelegatingProgressBarConsumer(drawLine, WIDTH))
-        .build();
+    ProgressBar bar =
+        new ProgressBarBuilder()
+            .setTaskName(task)
+            .setInitialMax(rowCount)
+            .setStyle(ProgressBarStyle.ASCII)
+            .clearDisplayOnFinish()
+            .setConsumer(new DelegatingProgressBarConsumer(drawLine, WIDTH))
+            .build();
+    // The library does not erase a bar that is closed before its thread has drawn the first frame.
+    firstFrame.join();
+    return bar;
   }
 }
