@@ -60,3 +60,115 @@ The phases of `rack_failure`, as p50 in ms / p99 in ms / `late_count`:
 | After, write | 10.239 / 18.431 / 5633 | 12.991 / 54.271 / 84773 | 10.175 / 17.279 / 1159 | 11.007 / 32.639 / 25905 | 9.407 / 15.935 / 1943 | 12.159 / 44.031 / 50991 |
 | After, check | 6.911 / 15.807 / 1646 | 10.751 / 45.567 / 10956 | 6.815 / 14.271 / 0 | 8.575 / 25.215 / 413 | 6.431 / 12.671 / 0 | 9.791 / 33.791 / 3937 |
 | After, delivery | 36.095 / 97.279 / 0 | 55.807 / 127.487 / 2041 | 37.119 / 96.255 / 0 | 52.479 / 111.615 / 174 | 20.351 / 74.751 / 0 | 54.271 / 122.879 / 207 |
+
+## Single runs of `0ff87d8f`
+
+These ran in this order on a second VM of the same type. Each ran once, so none establishes a rated load.
+The full run used 50,000 payments/s because 60,000 had failed.
+
+```sh
+bin/raftgraph bench payments --profile box --rate 50000 --format json
+bin/raftgraph bench payments --profile box --scenario slow-node --rate 50000 --scale 0.01 --duration 190s --warm-up 20s --format json
+bin/raftgraph bench payments --profile box --variant production --rate 20000 --scale 0.01 --duration 60s --format json
+bin/raftgraph bench payments --profile box --rate 17000 --scenario steady --scale 0.005 --duration 15s --format json
+```
+
+| Field | Full, 50,000/s | `slow-node`, 50,000/s | `production`, 20,000/s | `steady`, 17,000/s |
+|---|--:|--:|--:|--:|
+| `seed` | 312338880 | 219564835 | 1820017565 | 1468500539 |
+| `passed` | true | false | false | true |
+| `failed_limits` | None | Checks | Checks, write p99, delivery p99 | None |
+| `timely_check_percent` | 99.996 | 99.876 | 71.024 | 100.0 |
+| `violation_count` | 0 | 0 | 0 | 0 |
+| `failures` | None | None | 16 `OVERLOADED` | None |
+| Payments | 15000000 | 9500000 | 1200000 | 255000 |
+| Write p50, ms | 9.215 | 8.959 | 23.807 | 8.319 |
+| Write p99, ms | 17.279 | 18.815 | 94.207 | 12.159 |
+| Write p99.9, ms | 38.399 | 136.191 | 178.175 | 16.895 |
+| Write maximum, ms | 171.007 | 532.479 | 430.079 | 44.031 |
+| Late writes | 51138 | 50402 | 557710 | 90 |
+| Check p50, ms | 6.207 | 6.271 | 26.495 | 4.927 |
+| Check p99, ms | 15.551 | 15.935 | 3833.855 | 9.023 |
+| Check p99.9, ms | 27.263 | 58.879 | 6914.047 | 14.015 |
+| Check maximum, ms | 129.535 | 729.087 | 10158.079 | 32.255 |
+| Late checks | 608 | 11676 | 346709 | 0 |
+| Deliveries | 144749990 | 91674670 | 11579960 | 2460750 |
+| Delivery p50, ms | 22.783 | 22.527 | 75.775 | 19.583 |
+| Delivery p99, ms | 87.551 | 80.383 | 252.927 | 35.839 |
+| Delivery p99.9, ms | 104.447 | 154.623 | 292.863 | 38.911 |
+| Delivery maximum, ms | 237.567 | 679.935 | 544.767 | 69.119 |
+| Late deliveries | 0 | 32074 | 127921 | 0 |
+| `edges_examined_per_check` | 251.821 | 280.738 | 254.436 | 187.358 |
+| `server_cpu_us_per_payment` | 294.883 | 327.297 | 986.95 | 455.961 |
+| `messages_per_payment` | 19.33 | 21.831 | 26.418 | 31.755 |
+| `network_writes_per_payment` | 2.432 | 3.169 | 3.192 | 4.515 |
+| `fsyncs_per_payment` | 0.082 | 0.107 | 0.179 | 0.273 |
+| `generator_cpu_us_per_payment` | 61.277 | 66.321 | 261.925 | 126.902 |
+| `generator_cores_used` | 3.064 | 3.316 | 5.237 | 2.155 |
+| Growth of `raftgraph.elections` | 108 | 143 | 64 | 0 |
+| Killed nodes | 1, 4 | | 3, 6 | |
+| `write_outage_ms` | 102.4 | | 145.41 | |
+| `catch_up_ms` | 14994 | | 10643 | |
+
+In `production`, `timely_check_percent` implies about 1,000 more misses than the late checks. With no violation, those would be
+undecided answers; the field `answers` was not recorded.
+
+The phases, as p50 in ms / p99 in ms / `late_count`:
+
+| Run | Phase | From second | Write | Check | Delivery |
+|---|---|--:|--:|--:|--:|
+| Full | Before | 0 | 8.83 / 12.67 / 22 | 5.95 / 10.69 / 0 | 20.99 / 44.29 / 0 |
+| | Down | 60 | 9.28 / 13.63 / 2017 | 6.05 / 10.69 / 24 | 20.61 / 39.94 / 0 |
+| | After | 180 | 9.41 / 23.3 / 49099 | 6.59 / 19.45 / 584 | 27.01 / 96.25 / 0 |
+| `slow-node` | `delay`, node 6 | 38 | 9.66 / 17.54 / 7439 | 6.43 / 15.23 / 4579 | 24.45 / 89.6 / 863 |
+| | `cpu`, node 1 | 78 | 9.47 / 30.34 / 20140 | 7.26 / 19.71 / 1028 | 23.04 / 82.43 / 30378 |
+| | `bandwidth`, node 2 | 118 | 8.38 / 23.55 / 14189 | 6.24 / 21.63 / 4692 | 22.27 / 84.99 / 832 |
+| | `pauses`, node 1 | 158 | 8.77 / 15.49 / 8324 | 6.17 / 13.05 / 1377 | 24.19 / 81.92 / 1 |
+| `production` | Before | 0 | 14.08 / 42.49 / 19755 | 13.95 / 46.08 / 1292 | 61.7 / 209.92 / 4167 |
+| | Down | 12 | 28.93 / 78.33 / 291146 | 45.82 / 5013.5 / 227079 | 82.94 / 260.1 / 79157 |
+| | After | 36 | 25.6 / 122.37 / 246809 | 27.39 / 970.75 / 118338 | 77.31 / 250.88 / 44597 |
+
+### Reconnecting consumers
+
+```sh
+bin/raftgraph bench reconnect --rate 50000 --scale 0.01 --warm-up 20s --duration 36s --operations PUT_VERTEX --format json
+```
+
+```json
+{"passed": false, "resume_max_ms": 2080, "live_p99_ratio": 5.65, "violation_count": 0, "crash_silence_max_ms": 544,
+ "storm_resume_max_ms": 2080, "catch_up_ms": 4542, "payments_per_second": 50000, "consumer_count": 300,
+ "behind_consumer_count": 60, "expired_consumer_count": 30, "seed": 591068021}
+```
+
+| Phase | From second | Write | Check | Delivery |
+|---|--:|--:|--:|--:|
+| `before_crash` | 0 | 10.24 / 19.45 / 1159 | 6.75 / 14.27 / 0 | 54.53 / 106.5 / 0 |
+| `crash` | 7 | 10.69 / 33.02 / 5510 | 7.23 / 38.4 / 1126 | 55.55 / 112.64 / 0 |
+| `steady` | 12 | 10.3 / 16.77 / 10 | 6.78 / 13.5 / 0 | 54.02 / 104.96 / 0 |
+| `storm` | 28 | 15.1 / 46.85 / 40462 | 12.54 / 76.29 / 8438 | 65.28 / 222.21 / 1296 |
+
+### Repair: no result
+
+```sh
+timeout -k 5 250 bin/raftgraph bench repair --profile smoke --cores 4 --shards 1 --scale 0.015625 --rate 1000 --consumers 5 \
+  --scenario replica --method peers,replay --rounds 1 --format json
+```
+
+The timeout ended the run before it printed a report. Its last lines were `A status request failed: UNAVAILABLE`, with a refused
+connection to one node. The benchmark kills a node itself, so these lines do not show whether the run was too large for 250 s or hung.
+
+### Import
+
+`ImportBenchmark` of [import.md](../import.md):
+
+```sh
+javac -proc:none -d import-classes -cp 'target/lib/*' testing/src/test/java/io/raftgraph/testing/bulk/ImportBenchmark.java
+java $(grep '^--' conf/jvm.options) -cp "$PWD/import-classes:$PWD/target/lib/*" \
+  io.raftgraph.testing.bulk.ImportBenchmark /tmp/transfers.csv
+```
+
+```text
+30000000 edges created in 30.1 s: 996214 edges/s, 19.6 us of server CPU per edge
+```
+
+The timeout of the whole series ended the process after it had printed this line, about 55 s after its launch.
