@@ -172,3 +172,11 @@ java $(grep '^--' conf/jvm.options) -cp "$PWD/import-classes:$PWD/target/lib/*" 
 ```
 
 The timeout of the whole series ended the process after it had printed this line, about 55 s after its launch.
+
+## With the leadership ramp
+
+[`box-0.2.0.jsonl`](box-0.2.0.jsonl) has two whole reports of `f8045e12` at 60,000 payments/s, from a third VM: 140 s at scale 0.01, which passed, and a full
+run, which **failed** with a write p99 of 77.8 ms. From second 241 to 271, each second's write p99 was 61 to 231 ms, while 99.988% of all checks were timely.
+Postponed checkpoints on the shared disk are the first suspect; this was not traced.
+
+The repair that gave no result above does not hang on `b311439d`: with peers alone, two runs on 8 cores ended after about three minutes.
