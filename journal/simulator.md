@@ -76,7 +76,7 @@ small at this size. The 300-node rack failure took 1,020 ms instead of 20, which
 | `--focus`: 24,000 override runs, 9,000 with disk damage, 3,000 with membership changes | d4c903c, before its last rebase | 1 override run failed; fixed in 5a1d795 |
 | Seeds 1 to 100,000, with 10,000 override runs: 2.41M faults, 125M requests, 1.62M elections, 31,741 overrides, 363,951 repairs, 183,862 snapshot installs, 9,803 replaced and 302 superseded segments, 2,699 quarantined replicas, 24,411 moves, 3.9M recycled snapshot files | a954d82, before its last rebase, which changed no simulated code | 0 failed |
 | Seeds 1 to 13,000, a tenth also with an override run and an idle run. The machine was too busy for more | 1826ce6 | 0 failed |
-| 97,500 of seeds 1 to 100,000, when last counted | 3e9cdf49 | 6 failed: a slow backfill (4710), two damaged disks of one shard (9497, 17096), and pauses longer than the progress timeout (9520, 60970, 74390) |
+| Seeds 1 to 100,000 | 3e9cdf49 | 6 failed: a slow backfill (4710), two damaged disks of one shard (9497, 17096), and pauses longer than the progress timeout (9520, 60970, 74390) |
 | Seeds 1 to 100,000, with pauses of at most 45 s | b311439d | 0 failed |
 | `FaultSoak`, 2 x 30 minutes: 2.90M operations, 1,248 faults | 3e9cdf49 | No violation |
 | `FaultSoak`, 2 x 20 minutes: 1.04M operations, 467 faults. One further round of each was cut off unchecked | 1826ce6 | No violation |

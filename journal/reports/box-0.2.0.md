@@ -176,7 +176,7 @@ The timeout of the whole series ended the process after it had printed this line
 ## With the leadership ramp
 
 [`box-0.2.0.jsonl`](box-0.2.0.jsonl) has two whole reports of `f8045e12` at 60,000 payments/s, from a third VM: 140 s at scale 0.01, which passed, and a full
-run, which **failed** with a write p99 of 77.8 ms. From second 241 to 271, each second's write p99 was 61 to 231 ms, while 99.988% of all checks were timely.
+run, which **failed** with a write p99 of 77.8 ms. From second 235 to 265, each second's write p99 was 61 to 231 ms, while 99.988% of all checks were timely.
 Postponed checkpoints on the shared disk are the first suspect; this was not traced.
 
 The repair that gave no result above does not hang on `b311439d`: with peers alone, two runs on 8 cores ended after about three minutes.

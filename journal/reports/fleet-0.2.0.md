@@ -19,7 +19,7 @@ One generator's machine was lost around run 2, so runs 2 and 3 had up to a ninth
 **These runs establish no gain over `6aa9e70`.** The commits did not alternate. Runs 6 to 8 are worse than run 1, also while the rack is down,
 when the ramp that they add is inactive. In them, other guests took 2.0 to 2.6 of the worst server's 4 cores in most windows. Whether that explains the difference was not tested.
 
-A model that only exchanges the design's messages, with rack-local hedged reads, ran on the same machines ten minutes before run 6, without an outage.
+A model that only exchanges the design's messages, with rack-local hedged reads, ran on the same machines twelve minutes before run 6, without an outage.
 In four windows of 10 s its check p50 was 15-20 ms, its check p99 31-37 ms and its write p99 26-33 ms, and at most 0.07% of its checks were late. Earlier that day
 0.1 to 1% were late. So the network alone rules out the write limit, but does not explain the late checks.
 
