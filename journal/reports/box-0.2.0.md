@@ -180,3 +180,19 @@ run, which **failed** with a write p99 of 77.8 ms. From second 235 to 265, each 
 Postponed checkpoints on the shared disk are the first suspect; this was not traced.
 
 The repair that gave no result above does not hang on `b311439d`: with peers alone, two runs on 8 cores ended after about three minutes.
+
+The first comparison was repeated with `7a6a7d3b` on a fourth VM, in the order of the columns. Contention on the host makes it inconclusive.
+No run had a violation. **Two runs of `7a6a7d3b` failed more requests than the worst of `6aa9e70`, with about half of its wait for the host's CPUs.**
+
+| Field | `6aa9e70` | `7a6a7d3b` | `6aa9e70` | `7a6a7d3b` | `6aa9e70` | `7a6a7d3b` |
+|---|--:|--:|--:|--:|--:|--:|
+| `seed` | 1465904870 | 775327919 | 516885425 | 381127879 | 953865123 | 1518501282 |
+| Wait for the host's CPUs, s | 134 | 363 | 712 | 300 | 99 | 1 |
+| `passed` | false | false | false | false | false | true |
+| `timely_check_percent` | 99.817 | 56.741 | 68.278 | 45.011 | 99.855 | 99.984 |
+| Failed requests | 0 | 1,219,369 | 258,294 | 1,964,706 | 0 | 0 |
+| Write p99, ms | 28.3 | 101.9 | 140.3 | 110.6 | 20.6 | 17.9 |
+| `server_cpu_us_per_payment` | 281 | 331 | 288 | 330 | 266 | 273 |
+| `messages_per_payment` | 6.3 | 13.8 | 4.4 | 13.2 | 6.8 | 17.1 |
+| Growth of `raftgraph.elections` | 21 | 58 | 42 | 81 | 22 | 24 |
+| `write_outage_ms` | 144 | 179 | 272 | 344 | 105 | 139 |
