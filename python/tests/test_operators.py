@@ -53,6 +53,21 @@ def test_hop_range_groups_order_and_missing_start(client):
     assert response["missing_start"] == [{"label": "account", "key": "absent"}]
 
 
+def test_groups_are_filtered_and_ordered_by_neighbor_edges(client):
+    inflow = {"step": {"direction": "IN", "labels": ["transfer"]}, "sum": ["amount"]}
+    response = client.traverse(
+        start=[ACCOUNTS[0], ACCOUNTS[1]],
+        steps=[{"labels": ["transfer"]}],
+        result="AGGREGATES",
+        aggregates={"group_by_neighbor": True, "neighbor_edges": inflow},
+        result_filter={"property": "neighbor_edges.count_edges", "gte": 2},
+        order_by=[{"field": "neighbor_edges.sum.amount", "descending": True}],
+    )
+    assert [
+        (group["vertex"]["key"], group["neighbor_edges"]["sum"]) for group in response["groups"]
+    ] == [("account-3", {"amount": 103 + 203}), ("account-2", {"amount": 2 + 102})]
+
+
 def test_finbench_reads_take_and_return_the_json_of_the_http_api(cluster, client):
     text = (ROOT_DIRECTORY / "testing/src/test/resources/finbench-reads.json.template").read_text()
     for pattern, replacement in PARAMETERS.items():

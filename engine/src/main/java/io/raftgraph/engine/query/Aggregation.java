@@ -28,6 +28,7 @@ final class Aggregation {
   private final EdgeDeduplicator deduplicator;
   private final Aggregator edgeAggregator;
   private final Aggregator vertexAggregator;
+  private final @Nullable NeighborEdgeAggregation neighborEdges;
   private final List<Slice> edgeKeyNames;
   private final List<Slice> vertexKeyNames;
   private final SliceTable neighbors;
@@ -69,6 +70,10 @@ final class Aggregation {
                 .addAllMax(request.getVertexMaxList())
                 .build(),
             "neighbor");
+    this.neighborEdges =
+        request.hasNeighborEdges()
+            ? new NeighborEdgeAggregation(execution, request.getNeighborEdges())
+            : null;
     this.edgeKeyNames = sortNames(request.getGroupByEdgePropertiesList());
     this.vertexKeyNames = sortNames(request.getGroupByVertexPropertiesList());
     this.neighbors = budget.createTable(0);
@@ -86,7 +91,11 @@ final class Aggregation {
         .toList();
   }
 
-  static boolean readsVertices(AggregateRequest request) {
+  static boolean readsNeighbors(AggregateRequest request) {
+    return request.hasNeighborEdges() || readsVertexProperties(request);
+  }
+
+  private static boolean readsVertexProperties(AggregateRequest request) {
     return request.getVertexSumCount()
             + request.getVertexMinCount()
             + request.getVertexMaxCount()
@@ -107,15 +116,29 @@ final class Aggregation {
   }
 
   void start(ResultEdges edges) {
-    if (readsVertices(request)) {
+    Runnable aggregateEdges = () -> edges.forEachEdge(this::addEdge, this::respond);
+    if (readsNeighbors(request)) {
       edges.forEachEdge(
-          (_, edge, _, _) -> neighbors.add(edge.getNeighbor()), () -> readNeighbors(edges));
+          (_, edge, _, _) -> neighbors.add(edge.getNeighbor()),
+          () -> readNeighborEdges(() -> readNeighborProperties(aggregateEdges)));
     } else {
-      edges.forEachEdge(this::addEdge, this::respond);
+      aggregateEdges.run();
     }
   }
 
-  private void readNeighbors(ResultEdges edges) {
+  private void readNeighborEdges(Runnable next) {
+    if (neighborEdges == null) {
+      next.run();
+    } else {
+      neighborEdges.readPartials(neighbors, next);
+    }
+  }
+
+  private void readNeighborProperties(Runnable next) {
+    if (!readsVertexProperties(request)) {
+      next.run();
+      return;
+    }
     List<String> names =
         Stream.of(
                 request.getVertexSumList(),
@@ -130,14 +153,14 @@ final class Aggregation {
             neighbors,
             records -> {
               neighborRecords = records;
-              edges.forEachEdge(this::addEdge, this::respond);
+              next.run();
             });
   }
 
   private void addEdge(Slice vertex, EdgeListReader edge, int startIndex, int hopCount) {
     long oldBytes = edgeAggregator.getMemoryBytes() + vertexAggregator.getMemoryBytes();
     int neighborIndex =
-        neighborRecords != null || request.getCountVertices()
+        neighborRecords != null || neighborEdges != null || request.getCountVertices()
             ? neighbors.intern(edge.getNeighbor())
             : -1;
     if (neighborRecords != null) {
@@ -162,6 +185,9 @@ final class Aggregation {
     if (neighborIndex >= 0
         && groupNeighbors.add(keyView.wrap(key.clear().writeInt(group).writeInt(neighborIndex)))) {
       vertexAggregator.addEdge(group, neighbor);
+      if (neighborEdges != null) {
+        neighborEdges.addNeighbor(group, neighborIndex);
+      }
     }
   }
 
@@ -215,6 +241,9 @@ final class Aggregation {
   private void writeValues(int group, WireWriter response) {
     edgeAggregator.writeResult(group, response);
     vertexAggregator.writeValues(group, Aggregates.VERTEX_SUM_FIELD_NUMBER, response);
+    if (neighborEdges != null) {
+      neighborEdges.writeField(group, response);
+    }
     if (request.getCountVertices()) {
       response.writeVarintField(
           Aggregates.COUNT_VERTICES_FIELD_NUMBER, vertexAggregator.getCount(group));

@@ -169,6 +169,18 @@ final class ResultSelection {
       case "vertex_sum" -> aggregates.getVertexSumList().contains(name);
       case "vertex_min" -> aggregates.getVertexMinList().contains(name);
       case "vertex_max" -> aggregates.getVertexMaxList().contains(name);
+      case "neighbor_edges" ->
+          aggregates.hasNeighborEdges() && isAggregated(aggregates.getNeighborEdges(), field);
+      default -> true;
+    };
+  }
+
+  private static boolean isAggregated(
+      AggregateRequest.NeighborEdges aggregates, ResultField field) {
+    return switch (field.fields().getLast().getName()) {
+      case "sum" -> aggregates.getSumList().contains(field.propertyName());
+      case "min" -> aggregates.getMinList().contains(field.propertyName());
+      case "max" -> aggregates.getMaxList().contains(field.propertyName());
       default -> true;
     };
   }

@@ -56,7 +56,7 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
   }
 
   static boolean supports(AggregateRequest request) {
-    return !Aggregation.readsVertices(request) && !Aggregation.hasKeyOtherThanNeighbor(request);
+    return !Aggregation.readsNeighbors(request) && !Aggregation.hasKeyOtherThanNeighbor(request);
   }
 
   void start() {

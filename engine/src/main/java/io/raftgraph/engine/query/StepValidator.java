@@ -22,6 +22,12 @@ final class StepValidator {
     validate(step);
   }
 
+  /** Validates a nested step whose edges the shards aggregate, without reading their neighbors. */
+  static void validateAggregatedStep(Step step, String field) {
+    require(!step.hasVertexFilter(), field, "cannot have vertex_filter");
+    validateNestedStep(step, field);
+  }
+
   static void validate(Step step) {
     require(step.getDirection() != Direction.UNRECOGNIZED, "direction", "must be OUT, IN or BOTH");
     require(step.getTimeOrder() != TimeOrder.UNRECOGNIZED, "time_order", "has an unknown value");
@@ -91,8 +97,7 @@ final class StepValidator {
         "min_share.fraction",
         "must be a finite number of at least 0");
     require(share.hasOf(), "min_share.of", "is required");
-    require(!share.getOf().hasVertexFilter(), "min_share.of", "cannot have vertex_filter");
-    validateNestedStep(share.getOf(), "min_share.of");
+    validateAggregatedStep(share.getOf(), "min_share.of");
   }
 
   private static void validateNestedStep(Step step, String field) {

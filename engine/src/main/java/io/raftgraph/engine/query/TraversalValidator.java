@@ -71,6 +71,14 @@ final class TraversalValidator {
         aggregates.getGroupByEdgePropertiesList(), "aggregates.group_by_edge_properties");
     validateAggregateNames(
         aggregates.getGroupByVertexPropertiesList(), "aggregates.group_by_vertex_properties");
+    if (aggregates.hasNeighborEdges()) {
+      AggregateRequest.NeighborEdges edges = aggregates.getNeighborEdges();
+      require(edges.hasStep(), "aggregates.neighbor_edges.step", "is required");
+      StepValidator.validateAggregatedStep(edges.getStep(), "aggregates.neighbor_edges.step");
+      validateAggregateNames(edges.getSumList(), "aggregates.neighbor_edges.sum");
+      validateAggregateNames(edges.getMinList(), "aggregates.neighbor_edges.min");
+      validateAggregateNames(edges.getMaxList(), "aggregates.neighbor_edges.max");
+    }
   }
 
   private static void validateSelection(TraverseRequest request) {

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 
 /** Computes the expected aggregates and groups with decimal arithmetic. */
 record AggregateModel(GraphModel graph, AggregateRequest request, boolean hasHopRange) {
+  private static final Comparator<Property> ASCENDING = Comparator.comparing(GraphModel::toNumber);
+
   void addAggregates(List<PathEnd> ends, TraverseResponse.Builder response) {
     response.setAggregates(aggregateEnds(ends));
     if (request.getAllFields().keySet().stream()
@@ -75,18 +77,35 @@ record AggregateModel(GraphModel graph, AggregateRequest request, boolean hasHop
         edges.stream().flatMap(edge -> edge.getPropertiesList().stream()).toList();
     List<Property> vertexValues =
         vertices.stream().flatMap(id -> graph.getProperties(id).stream()).toList();
-    Comparator<Property> order = Comparator.comparing(GraphModel::toNumber);
     Aggregates.Builder result =
         Aggregates.newBuilder()
             .setCountEdges(edges.size())
             .addAllSum(computeSums(edgeValues, request.getSumList()))
-            .addAllMin(findFirstValues(edgeValues, request.getMinList(), order))
-            .addAllMax(findFirstValues(edgeValues, request.getMaxList(), order.reversed()))
+            .addAllMin(findFirstValues(edgeValues, request.getMinList(), ASCENDING))
+            .addAllMax(findFirstValues(edgeValues, request.getMaxList(), ASCENDING.reversed()))
             .addAllVertexSum(computeSums(vertexValues, request.getVertexSumList()))
-            .addAllVertexMin(findFirstValues(vertexValues, request.getVertexMinList(), order))
+            .addAllVertexMin(findFirstValues(vertexValues, request.getVertexMinList(), ASCENDING))
             .addAllVertexMax(
-                findFirstValues(vertexValues, request.getVertexMaxList(), order.reversed()));
+                findFirstValues(vertexValues, request.getVertexMaxList(), ASCENDING.reversed()));
+    if (request.hasNeighborEdges()) {
+      result.setNeighborEdges(aggregateNeighborEdges(vertices));
+    }
     return request.getCountVertices() ? result.setCountVertices(vertices.size()) : result;
+  }
+
+  private Aggregates.NeighborEdges.Builder aggregateNeighborEdges(List<VertexId> neighbors) {
+    AggregateRequest.NeighborEdges aggregates = request.getNeighborEdges();
+    List<GraphModel.Half> halves =
+        neighbors.stream()
+            .flatMap(id -> graph.selectEdges(id, aggregates.getStep()).stream())
+            .toList();
+    List<Property> values =
+        halves.stream().flatMap(half -> half.edge().getPropertiesList().stream()).toList();
+    return Aggregates.NeighborEdges.newBuilder()
+        .setCountEdges(halves.size())
+        .addAllSum(computeSums(values, aggregates.getSumList()))
+        .addAllMin(findFirstValues(values, aggregates.getMinList(), ASCENDING))
+        .addAllMax(findFirstValues(values, aggregates.getMaxList(), ASCENDING.reversed()));
   }
 
   private static List<Property> computeSums(List<Property> values, List<String> names) {

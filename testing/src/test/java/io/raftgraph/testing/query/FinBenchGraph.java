@@ -47,6 +47,7 @@ final class FinBenchGraph {
     addLinks("person", "invest", "company", 80);
     addLinks("person", "guarantee", "person", 22);
     addLinks("person", "apply", "loan", 20);
+    addTiedTriangles();
   }
 
   static VertexId createId(String key) {
@@ -112,6 +113,19 @@ final class FinBenchGraph {
               20 * random.nextLong(50),
               random.nextLong(1, 100_000)));
     }
+  }
+
+  /**
+   * Adds cycles that only the second sort key of complex read 4 orders, against their key order.
+   */
+  private void addTiedTriangles() {
+    for (long amount : List.of(2L, 3L, 1L)) {
+      String third = "account-tied" + amount;
+      vertices.put(third, Map.of("isBlocked", false));
+      links.add(new Link("account-1", "transfer", third, 500, amount));
+      links.add(new Link(third, "transfer", "account-0", 500, 7));
+    }
+    links.add(new Link("account-0", "transfer", "account-1", 500, 7));
   }
 
   /** The window applies to all labels except those of ownership and loan applications. */

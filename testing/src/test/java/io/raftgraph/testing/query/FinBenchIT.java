@@ -16,6 +16,7 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Sends each simple and complex read of LDBC FinBench as one request, through the Java client and
- * over HTTP, and compares its rows with {@link FinBenchModel}.
+ * Sends each simple and complex read of LDBC FinBench as one request, through the Java client, HTTP
+ * and the command, and compares its rows with {@link FinBenchModel}.
  */
 final class FinBenchIT {
   private static final List<String> READS =
@@ -38,6 +39,7 @@ final class FinBenchIT {
 
   private final FinBenchGraph graph = new FinBenchGraph();
   private final ObjectMapper mapper = new ObjectMapper();
+  private final Set<String> readsSentByCommand = new HashSet<>();
 
   @Test
   void eachReadTakesOneRequest(@TempDir Path directory) throws IOException {
@@ -61,10 +63,19 @@ final class FinBenchIT {
     List<List<Object>> expected =
         new FinBenchModel(graph, index, otherIndex).computeRows(read).toList();
     String httpResponse = cluster.sendPost(1, "/v1/multi_read", request).parseJson().toString();
-    for (MultiReadResponse response :
-        List.of(
-            client.multiRead(parseJson(request, MultiReadRequest.newBuilder()).build()),
-            parseJson(httpResponse, MultiReadResponse.newBuilder()).build())) {
+    List<MultiReadResponse> responses = new ArrayList<>();
+    responses.add(client.multiRead(parseJson(request, MultiReadRequest.newBuilder()).build()));
+    responses.add(parseJson(httpResponse, MultiReadResponse.newBuilder()).build());
+    if (!expected.isEmpty() && readsSentByCommand.add(read)) {
+      String output =
+          cluster
+              .runCommand("multi-read", "--json", request, "--format", "json")
+              .requireSuccess()
+              .parseJson()
+              .toString();
+      responses.add(parseJson(output, MultiReadResponse.newBuilder()).build());
+    }
+    for (MultiReadResponse response : responses) {
       assertThat(response.getResultsList()).noneMatch(ReadResult::hasError);
       List<List<Object>> rows = convertToRows(read, response).toList();
       if (read.equals("complex-5")) {
@@ -151,9 +162,12 @@ final class FinBenchIT {
           groups.map(
               group ->
                   createRow(
-                      group.getPrevious().getKey(),
-                      summarizeGroup(group),
-                      summarizeGroup(findGroup(last, group.getPrevious()))));
+                      group.getVertex().getKey(),
+                      createRow(
+                          group.getNeighborEdges().getCountEdges(),
+                          group.getNeighborEdges().getSum(0).getIntegerValue(),
+                          group.getNeighborEdges().getMax(0).getIntegerValue()),
+                      summarizeGroup(group)));
       case "complex-5" ->
           first.getTraverse().getPathsList().stream()
               .map(
@@ -165,7 +179,7 @@ final class FinBenchIT {
               group ->
                   createRow(
                       group.getVertex().getKey(),
-                      getSum(findGroup(last, group.getVertex())),
+                      group.getNeighborEdges().getSum(0).getIntegerValue(),
                       getSum(group)));
       case "complex-7" ->
           Stream.of(
@@ -201,13 +215,6 @@ final class FinBenchIT {
                       createRow(total.getVertexSum(0).getIntegerValue(), total.getCountVertices()));
       default -> throw new IllegalArgumentException("unknown read " + read);
     };
-  }
-
-  private static Aggregates findGroup(ReadResult result, VertexId key) {
-    return result.getTraverse().getGroupsList().stream()
-        .filter(group -> key.equals(group.hasVertex() ? group.getVertex() : group.getPrevious()))
-        .findAny()
-        .orElseThrow();
   }
 
   private static List<Object> summarizeGroup(Aggregates group) {

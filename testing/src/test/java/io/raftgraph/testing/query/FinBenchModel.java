@@ -160,8 +160,13 @@ final class FinBenchModel {
     if (findTransfers(account, otherAccount).findAny().isEmpty()) {
       return Stream.empty();
     }
-    return rankByAmount(findReceived(account), Link::source)
-        .map(row -> (String) row.getFirst())
+    return findReceived(account)
+        .map(Link::source)
+        .distinct()
+        .sorted(
+            Comparator.<String>comparingLong(third -> -sumAmounts(findTransfers(third, account)))
+                .thenComparingLong(third -> -sumAmounts(findTransfers(otherAccount, third)))
+                .thenComparing(Comparator.naturalOrder()))
         .filter(third -> findTransfers(otherAccount, third).findAny().isPresent())
         .map(
             third ->
@@ -289,7 +294,11 @@ final class FinBenchModel {
   }
 
   private static long sumLarge(Stream<Link> links) {
-    return keepLarge(links).mapToLong(Link::amount).sum();
+    return sumAmounts(keepLarge(links));
+  }
+
+  private static long sumAmounts(Stream<Link> links) {
+    return links.mapToLong(Link::amount).sum();
   }
 
   /** Returns the count, the sum and the maximum, which is -1 without links. */

@@ -283,6 +283,13 @@ final class QueryLimitsTest {
           traverse | neighbor_edges  | {'start': [@], 'steps': [{'neighbor_edges': [{}]}]}
           traverse | cannot have limit | {'start': [@], 'steps': [{'neighbor_edges': [{'min_count': 1, 'step': {'limit': 1}}]}]}
           traverse | min_share.fraction | {'start': [@], 'steps': [{'min_share': {'property': 'a', 'of': {}}}]}
+          traverse | neighbor_edges.step is required | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'neighbor_edges': {}}}
+          traverse | neighbor_edges.step cannot have vertex_filter | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'neighbor_edges': {'step': {'vertex_filter': {}}}}}
+          traverse | neighbor_edges.step cannot have min_hops | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'neighbor_edges': {'step': {'max_hops': 2}}}}
+          traverse | neighbor_edges.step cannot have time_order | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'neighbor_edges': {'step': {'time_order': 'RISING'}}}}
+          traverse | neighbor_edges.sum | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'neighbor_edges': {'step': {}, 'sum': ['']}}}
+          traverse | is not returned | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'group_by_neighbor': true}, 'order_by': [{'field': 'neighbor_edges.count_edges'}]}
+          traverse | is not returned | {'start': [@], 'steps': [{}], 'result': 'AGGREGATES', 'aggregates': {'group_by_neighbor': true, 'sum': ['a'], 'neighbor_edges': {'step': {}}}, 'order_by': [{'field': 'neighbor_edges.sum.a'}]}
           traverse | result_limit    | {'start': [@], 'steps': [{}], 'result_limit': 0}
           traverse | Vertex has [label | {'start': [@], 'steps': [{}], 'order_by': [{'field': 'risk'}]}
           traverse | is not returned | {'start': [@], 'steps': [{}], 'result_filter': {'property': 'properties.risk', 'gt': 1}}

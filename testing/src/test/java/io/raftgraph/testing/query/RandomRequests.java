@@ -145,7 +145,7 @@ final class RandomRequests {
     return step;
   }
 
-  private Step.Builder createNestedStep() {
+  Step.Builder createNestedStep() {
     Step.Builder step =
         Step.newBuilder()
             .setDirectionValue(random.nextInt(3))

@@ -70,6 +70,15 @@ record RandomTraversals(RandomRequests random) {
           .addAllVertexMin(random.chooseSeveral(NUMERIC_NAMES))
           .addAllVertexMax(random.chooseSeveral(NUMERIC_NAMES));
     }
+    random.runOneIn(
+        3,
+        () ->
+            aggregates
+                .getNeighborEdgesBuilder()
+                .setStep(random.createNestedStep().clearVertexFilter())
+                .addAllSum(random.chooseSeveral(NUMERIC_NAMES))
+                .addAllMin(random.chooseSeveral(NUMERIC_NAMES))
+                .addAllMax(random.chooseSeveral(NUMERIC_NAMES)));
     return aggregates;
   }
 
@@ -87,6 +96,18 @@ record RandomTraversals(RandomRequests random) {
                 .setGroupByNeighbor(true)
                 .addSum("score")
                 .addMin("amount");
+            if (request.getAggregates().hasNeighborEdges()) {
+              request
+                  .getAggregatesBuilder()
+                  .getNeighborEdgesBuilder()
+                  .addSum("score")
+                  .addMax("amount");
+              yield List.of(
+                  "count_edges",
+                  "neighbor_edges.count_edges",
+                  "neighbor_edges.sum.score",
+                  "neighbor_edges.max.amount");
+            }
             yield List.of("count_edges", "vertex.key", "sum.score", "min.amount");
           }
           default -> {
