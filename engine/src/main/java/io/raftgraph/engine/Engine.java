@@ -1,5 +1,6 @@
 package io.raftgraph.engine;
 
+import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
@@ -60,7 +61,8 @@ public final class Engine implements AutoCloseable {
         Math.ceilDiv(
             config.settings().get(ShardSettings.ELECTION_TIMEOUT).toNanos(),
             PROBES_PER_ELECTION_TIMEOUT));
-    replicas = new NodeReplicas(node);
+    BackgroundScheduler scheduler = new BackgroundScheduler(platform);
+    replicas = new NodeReplicas(node, scheduler);
     if (isNewCluster) {
       // In this order, a node that restarts with the map also remembers that it is a founder.
       replicas.recordFounding();
@@ -68,7 +70,7 @@ public final class Engine implements AutoCloseable {
     }
     ClusterClock clock = ClusterClock.install(node, isNewCluster);
     ControlPlane.install(node, image);
-    RetentionService.install(node, RepairService.install(node));
+    RetentionService.install(node, RepairService.install(node, scheduler));
     Queries.install(node);
     for (EngineLoop loop : node.getLoops()) {
 
@@ -76,7 +78,7 @@ public final class Engine implements AutoCloseable {
       EdgeExpiry.install(loop, clock);
       Verification.install(loop);
       MembershipService.install(loop);
-      StreamService.install(loop, clock);
+      StreamService.install(loop, clock, scheduler);
     }
     replicas.start(isNewCluster);
   }

@@ -1,5 +1,8 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
@@ -26,10 +29,10 @@ final class RepairBudgets {
   private static final int INITIAL_RATE_DIVISOR = 4;
   private static final int MIN_RATE_DIVISOR = 32;
 
-  final ByteBudget sending;
-  final ByteBudget receiving;
-  final ByteBudget backfill;
-  final ByteBudget scrub;
+  final BackgroundQueue sending;
+  final BackgroundQueue receiving;
+  final BackgroundQueue backfill;
+  final BackgroundQueue scrub;
 
   private final long configuredRate;
   private long writtenBytes;
@@ -42,12 +45,13 @@ final class RepairBudgets {
   private boolean hasLateLoop;
   private boolean hasSaturatedLoop;
 
-  RepairBudgets(Settings settings) {
+  RepairBudgets(Settings settings, BackgroundScheduler scheduler) {
     configuredRate = settings.get(RepairSettings.RATE);
-    sending = new ByteBudget(configuredRate);
-    receiving = new ByteBudget(configuredRate);
-    backfill = new ByteBudget(settings.get(RepairSettings.BACKFILL_RATE));
-    scrub = new ByteBudget(settings.get(RepairSettings.SCRUB_RATE));
+    sending = scheduler.createQueue(Priority.CATCH_UP, configuredRate);
+    receiving = scheduler.createQueue(Priority.CATCH_UP, configuredRate);
+    backfill =
+        scheduler.createQueue(Priority.MAINTENANCE, settings.get(RepairSettings.BACKFILL_RATE));
+    scrub = scheduler.createQueue(Priority.MAINTENANCE, settings.get(RepairSettings.SCRUB_RATE));
   }
 
   /** Starts to sample the timer delay, the commit latency and the live writes of {@code loop}. */
@@ -74,7 +78,7 @@ final class RepairBudgets {
               replicas.getCommitLatency().takeMeanNs());
           counter.byteCount = 0;
           if (loop.getIndex() == 0) {
-            adjustRates(loop.getNowNs());
+            adjustRates();
           }
         });
   }
@@ -106,14 +110,14 @@ final class RepairBudgets {
     hasSaturatedLoop |= cpuTimeNs > MAX_LOOP_CPU_TIME_NS;
   }
 
-  synchronized void adjustRates(long nowNs) {
+  synchronized void adjustRates() {
     writeRate = (7 * writeRate + TimeUnit.SECONDS.toNanos(writtenBytes) / PERIOD_NS) / 8;
     long sentRate = TimeUnit.SECONDS.toNanos(sentBytes) / PERIOD_NS;
     long minRate = Math.clamp(4 * writeRate, configuredRate / MIN_RATE_DIVISOR, configuredRate);
     long latencyNs = latencySumNs / Math.max(1, latencyCount);
-    long rate = Math.clamp(chooseRate(sentRate, latencyNs, nowNs), minRate, configuredRate);
-    sending.setRate(Math.max(rate, 2 * writeRate), nowNs);
-    receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate), nowNs);
+    long rate = Math.clamp(chooseRate(sentRate, latencyNs), minRate, configuredRate);
+    sending.setRate(Math.max(rate, 2 * writeRate));
+    receiving.setRate(Math.max(configuredRate, 2 * peerWriteRate));
     // Latency at the lowest rate is not caused by repair, or cannot be avoided.
     if (latencyNs > 0 && sentRate <= minRate) {
       updateBaseline(latencyNs);
@@ -126,7 +130,7 @@ final class RepairBudgets {
     hasSaturatedLoop = false;
   }
 
-  private long chooseRate(long sentRate, long latencyNs, long nowNs) {
+  private long chooseRate(long sentRate, long latencyNs) {
     long rate = sending.getRate();
     boolean isCongested =
         hasLateLoop || latencyNs > MAX_LATENCY_RATIO * baselineLatencyNs + LATENCY_TOLERANCE_NS;
@@ -136,7 +140,7 @@ final class RepairBudgets {
       return rate / 2;
     }
     // An unused rate does not accumulate, so a transfer starts slowly on a node near its capacity.
-    long usedRate = sending.getDelayNs(nowNs) > 0 ? rate : sentRate;
+    long usedRate = sending.getWaitingCount() > 0 ? rate : sentRate;
     return Math.min(
         (long) (RATE_GROWTH_FACTOR * rate),
         Math.max(2 * usedRate, configuredRate / INITIAL_RATE_DIVISOR));

@@ -1,5 +1,7 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.PinnedFiles;
@@ -38,13 +40,13 @@ public final class RepairService implements Repairer {
    *
    * @return the {@link RepairSource#getPinnedIndex} of a replica, to be called on its loop
    */
-  public static ToLongFunction<Replica> install(Node node) {
+  public static ToLongFunction<Replica> install(Node node, BackgroundScheduler scheduler) {
     List<RepairSource> sourcesByLoop = new ArrayList<>();
-    RepairBudgets budgets = new RepairBudgets(node.getConfig().settings());
+    RepairBudgets budgets = new RepairBudgets(node.getConfig().settings(), scheduler);
     node.getServices().add(PinnedFiles.class, new PinnedFiles());
     node.getPlatform()
         .getMeterRegistry()
-        .gauge("raftgraph.repair.sending.limit", budgets.sending, ByteBudget::getRate);
+        .gauge("raftgraph.repair.sending.limit", budgets.sending, BackgroundQueue::getRate);
 
     for (EngineLoop loop : node.getLoops()) {
       RepairService service = new RepairService(loop, budgets);

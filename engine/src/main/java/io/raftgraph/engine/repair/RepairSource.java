@@ -39,10 +39,12 @@ public final class RepairSource implements ReplicaListener {
   static final MessageType READ_RECORDS = new MessageType(121, true);
   static final MessageType READ_SNAPSHOT_CHUNK = new MessageType(122, true);
 
+  /** A request that waits longer is refused, well before it times out. */
+  private static final long MAX_QUEUE_TIME_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final EngineLoop loop;
   private final FileSystem fileSystem;
   private final RepairBudgets budgets;
-  private final SendQueue sendQueue;
   private final Scrubber scrubber;
   private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
 
@@ -51,7 +53,6 @@ public final class RepairSource implements ReplicaListener {
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
     this.budgets = budgets;
-    this.sendQueue = new SendQueue(loop, budgets.sending);
     Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
@@ -237,8 +238,7 @@ public final class RepairSource implements ReplicaListener {
       Callable<byte[]> read) {
     boolean mayCompress = request.readBoolean();
     int epoch = getEpoch(replica);
-    sendQueue.add(
-        expectedBytes,
+    Runnable send =
         () ->
             replica
                 .getFileTasks()
@@ -251,7 +251,7 @@ public final class RepairSource implements ReplicaListener {
                       }
                       int sentBytes = reply.getSentBytes();
                       budgets.addSentBytes(sentBytes);
-                      budgets.sending.reserve((long) sentBytes - expectedBytes, loop.getNowNs());
+                      budgets.sending.chargeBytes((long) sentBytes - expectedBytes);
                       loop.getMeterRegistry()
                           .counter("raftgraph.repair.sent.bytes")
                           .increment(sentBytes);
@@ -262,7 +262,14 @@ public final class RepairSource implements ReplicaListener {
                       }
                       reply.write(caller.reply());
                     },
-                    _ -> caller.redirect()),
-        () -> caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate"));
+                    _ -> caller.redirect());
+    budgets.sending.submitTask(loop, expectedBytes, send);
+    loop.schedule(
+        MAX_QUEUE_TIME_NS,
+        () -> {
+          if (budgets.sending.cancelTask(send)) {
+            caller.fail(ErrorCode.OVERLOADED, "the node has spent its repair.rate");
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -22,26 +23,22 @@ final class Scrubber {
 
   private final EngineLoop loop;
   private final Replicas replicas;
-  private final ByteBudget budget;
+  private final BackgroundQueue queue;
   private final ArrayDeque<Replica> remainingReplicas = new ArrayDeque<>();
   private final BitSet suspectedShards = new BitSet();
 
-  Scrubber(EngineLoop loop, ByteBudget budget) {
+  Scrubber(EngineLoop loop, BackgroundQueue queue) {
     this.loop = loop;
     this.replicas = loop.getServices().get(Replicas.class);
-    this.budget = budget;
+    this.queue = queue;
     scrubNextReplica();
   }
 
-  /** Verifies the snapshot of {@code replica} outside the budget, after a read of it failed. */
+  /** Verifies the snapshot of {@code replica} without pacing, after a read of it failed. */
   void verifySnapshotNow(Replica replica) {
     if (!suspectedShards.get(replica.getShard())) {
       suspectedShards.set(replica.getShard());
-      scrubSnapshot(
-          replica,
-          0,
-          new ByteBudget(Long.MAX_VALUE),
-          () -> suspectedShards.clear(replica.getShard()));
+      scrubSnapshot(replica, 0, false, () -> suspectedShards.clear(replica.getShard()));
     }
   }
 
@@ -51,7 +48,7 @@ final class Scrubber {
       scrubSnapshot(
           replica,
           0,
-          budget,
+          true,
           () -> scrubSegments(replica, replica.getLog().getSegmentRanges().iterator()));
       return;
     }
@@ -64,7 +61,7 @@ final class Scrubber {
   }
 
   private void scrubSnapshot(
-      Replica replica, int firstChunk, ByteBudget pace, Runnable onFinished) {
+      Replica replica, int firstChunk, boolean isPaced, Runnable onFinished) {
     SnapshotId id = replica.getAppliedState().getSnapshotId();
     if (id.index() == 0 || replica.isClosed()) {
       onFinished.run();
@@ -73,7 +70,7 @@ final class Scrubber {
     long byteCount = Math.min(STEP_BYTES, replica.getState().getGraph().getSnapshotBytes());
     SnapshotFiles snapshots = replica.getShardLog().getSnapshots();
     scheduleStep(
-        pace,
+        isPaced,
         byteCount,
         () ->
             replica
@@ -84,7 +81,7 @@ final class Scrubber {
                       if (nextChunk == 0) {
                         onFinished.run();
                       } else {
-                        scrubSnapshot(replica, nextChunk, pace, onFinished);
+                        scrubSnapshot(replica, nextChunk, isPaced, onFinished);
                       }
                     },
                     failure -> {
@@ -118,7 +115,7 @@ final class Scrubber {
     }
     SegmentRange range = ranges.next();
     scheduleStep(
-        budget,
+        true,
         range.getSizeBytes(),
         () ->
             replica
@@ -132,9 +129,13 @@ final class Scrubber {
                     }));
   }
 
-  private void scheduleStep(ByteBudget pace, long byteCount, Runnable step) {
+  private void scheduleStep(boolean isPaced, long byteCount, Runnable step) {
     loop.getMeterRegistry().counter("raftgraph.scrub.bytes").increment((double) byteCount);
-    pace.schedule(loop, byteCount, step);
+    if (isPaced) {
+      queue.submitTask(loop, byteCount, step);
+    } else {
+      step.run();
+    }
   }
 
   private void reportFailure(Replica replica, Exception failure) {

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -38,7 +39,7 @@ final class SegmentRestorer implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRestorer.class);
   private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Concurrent steps overlap their round trips and syncs. {@link #budget} bounds their rate. */
+  /** Concurrent steps overlap their round trips and syncs. {@link #queue} bounds their rate. */
   private static final int MAX_RUNNING_COUNT = 4;
 
   private static final int MAX_MISS_COUNT = 10;
@@ -46,7 +47,7 @@ final class SegmentRestorer implements ReplicaListener {
 
   private final EngineLoop loop;
   private final Replicas replicas;
-  private final ByteBudget budget;
+  private final BackgroundQueue queue;
   private final BooleanSupplier isRepairIdle;
   private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
   private final BitSet runningShards = new BitSet();
@@ -79,10 +80,10 @@ final class SegmentRestorer implements ReplicaListener {
     }
   }
 
-  SegmentRestorer(EngineLoop loop, ByteBudget budget, BooleanSupplier isRepairIdle) {
+  SegmentRestorer(EngineLoop loop, BackgroundQueue queue, BooleanSupplier isRepairIdle) {
     this.loop = loop;
     this.replicas = loop.getServices().get(Replicas.class);
-    this.budget = budget;
+    this.queue = queue;
     this.isRepairIdle = isRepairIdle;
   }
 
@@ -323,7 +324,7 @@ final class SegmentRestorer implements ReplicaListener {
                       _ -> onFinished.accept(false));
           new RecordTransfer<>(
                   replica,
-                  new SourceSet(Receiver.of(replica), manifests, budget),
+                  new SourceSet(Receiver.of(replica), manifests, queue),
                   range.start().index() + 1,
                   range.end().index(),
                   new CopyAppender(tasks, copy),

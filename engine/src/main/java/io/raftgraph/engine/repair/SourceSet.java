@@ -1,5 +1,6 @@
 package io.raftgraph.engine.repair;
 
+import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
@@ -67,15 +68,15 @@ final class SourceSet {
 
   private final Receiver receiver;
   private final EngineLoop loop;
-  private final ByteBudget budget;
+  private final BackgroundQueue queue;
   private final List<Source> sources;
   private final Set<Integer> hostNodeIds;
   private int requestsSinceLeaderRequest;
 
-  SourceSet(Receiver receiver, List<Manifest> manifests, ByteBudget budget) {
+  SourceSet(Receiver receiver, List<Manifest> manifests, BackgroundQueue queue) {
     this.receiver = receiver;
     this.loop = receiver.loop();
-    this.budget = budget;
+    this.queue = queue;
     this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
     this.sources = manifests.stream().map(Source::new).toList();
   }
@@ -93,7 +94,7 @@ final class SourceSet {
   }
 
   <T> void fetch(Request<T> request) {
-    budget.schedule(loop, request.expectedBytes(), () -> send(request, new ArrayList<>(sources)));
+    queue.submitTask(loop, request.expectedBytes(), () -> send(request, new ArrayList<>(sources)));
   }
 
   private <T> void send(Request<T> request, List<Source> candidates) {
@@ -161,7 +162,7 @@ final class SourceSet {
       tryOtherSource.accept(RETRY_DELAY_NS);
       return;
     }
-    budget.reserve((long) reply.getSentBytes() - request.expectedBytes(), loop.getNowNs());
+    queue.chargeBytes((long) reply.getSentBytes() - request.expectedBytes());
     loop.getMeterRegistry()
         .counter("raftgraph.repair.received.bytes")
         .increment(reply.getSentBytes());

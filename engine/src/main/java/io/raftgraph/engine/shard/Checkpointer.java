@@ -1,7 +1,11 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeDirection;
@@ -15,6 +19,7 @@ import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,10 +53,23 @@ final class Checkpointer {
    */
   private static final int FAILOVER_THRESHOLD_FACTOR = 2;
 
+  /** What the checkpoints of a node share. They run one at a time. */
+  record Resources(BackgroundQueue queue, SnapshotRecycler recycler) {
+    static Resources create(
+        Settings settings, BackgroundScheduler scheduler, SnapshotRecycler recycler) {
+      BackgroundQueue queue =
+          scheduler.createSerialQueue(
+              Priority.CHECKPOINT, settings.get(ShardSettings.CHECKPOINT_RATE));
+      queue.setRateGrowth(Duration.ofSeconds(30), Long.MAX_VALUE);
+      return new Resources(queue, recycler);
+    }
+  }
+
   private final Replica replica;
   private final EngineLoop loop;
   private final Platform platform;
-  private final CheckpointQueue queue;
+  private final BackgroundQueue queue;
+  private final SnapshotRecycler recycler;
   private final long minLogBytes;
 
   /** Spreads the checkpoints of equally loaded shards over time. */
@@ -69,7 +87,9 @@ final class Checkpointer {
     this.replica = replica;
     this.loop = replica.getLoop();
     this.platform = loop.getNode().getPlatform();
-    this.queue = loop.getNode().getServices().get(CheckpointQueue.class);
+    Resources resources = loop.getNode().getServices().get(Resources.class);
+    this.queue = resources.queue();
+    this.recycler = resources.recycler();
     this.minLogBytes = loop.getSettings().get(ShardSettings.CHECKPOINT_LOG_SIZE);
     drawThresholdFactor();
   }
@@ -82,7 +102,7 @@ final class Checkpointer {
         && loop.getNowNs() >= retryAtNs
         && (failedCheckpoint != null || replica.getAppliedState().hasPendingCheckpoint())) {
       isQueued = true;
-      queue.acquire(loop, this::start);
+      queue.submitTask(loop, 0, this::start);
     }
   }
 
@@ -240,11 +260,10 @@ final class Checkpointer {
       Checkpoint checkpoint, SnapshotId previousId, Snapshot previous, AtomicBoolean isCancelled)
       throws IOException {
     ShardLog log = replica.getShardLog();
-    SnapshotRecycler recycler = queue.getRecycler();
     recycler.reuseFile(
         log.getSnapshots().preparePath(checkpoint.id()) + ChecksummedFileWriter.TEMPORARY_SUFFIX,
         previous.getSizeBytes());
-    if (!checkpoint.write(platform.getFileSystem(), log, queue::throttle, isCancelled::get)) {
+    if (!checkpoint.write(platform.getFileSystem(), log, queue::throttleThread, isCancelled::get)) {
       return Optional.empty();
     }
     if (previousId.index() < checkpoint.id().index()) {
@@ -262,7 +281,7 @@ final class Checkpointer {
   private void endCheckpoint() {
     isQueued = false;
     runningCancellation = null;
-    queue.release();
+    queue.finishTask(loop);
     List<Runnable> callbacks = List.copyOf(cancellationCallbacks);
     cancellationCallbacks.clear();
     callbacks.forEach(Runnable::run);

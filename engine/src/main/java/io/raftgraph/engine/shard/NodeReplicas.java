@@ -1,5 +1,6 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
@@ -19,7 +20,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   private final List<Replicas> replicasByLoop = new ArrayList<>();
 
   /** Recovers the data directory. Blocks. */
-  public NodeReplicas(Node node) {
+  public NodeReplicas(Node node, BackgroundScheduler scheduler) {
     this.node = node;
     Platform platform = node.getPlatform();
     int replicaCount = node.getControlLoop().getTopology().getClusterMap().getReplicaCount();
@@ -34,7 +35,11 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
     node.getServices().add(NodeStorage.class, storage);
 
     node.getServices().add(ReplicaViews.class, new ReplicaViews(node));
-    node.getServices().add(CheckpointQueue.class, new CheckpointQueue(node));
+    node.getServices()
+        .add(
+            Checkpointer.Resources.class,
+            Checkpointer.Resources.create(
+                node.getConfig().settings(), scheduler, new SnapshotRecycler(node)));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
     node.getControlLoop()

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * One fetch of changes on a replica. It reads the tail cache or one block of history. At the end of
  * the log it waits for a change or its deadline. Only applied, and so committed, entries are read.
  */
-final class ChangeFetch implements HistoryScheduler.Read {
+final class ChangeFetch implements HistoryReader.Read {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeFetch.class);
 
   private final FetchService service;
@@ -117,7 +117,7 @@ final class ChangeFetch implements HistoryScheduler.Read {
   public int readBytes(int maxBytes) {
 
     int readBytes =
-        Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryScheduler.MIN_READ_BYTES));
+        Math.min(maxBytes, Math.max(request.options().maxBytes(), HistoryReader.MIN_READ_BYTES));
     historyBlock =
         EntryBlock.copyEntries(
             scanner.getNextIndex(), segments.readEntries(scanner.getNextIndex(), readBytes));

@@ -22,23 +22,24 @@ final class FetchService implements ReplicaListener {
   private final @Nullable ShardFeed[] feedsByShard;
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final SharedStreamState sharedState;
-  private final HistoryScheduler history;
+  private final HistoryReader history;
   private final LargeBlockCache largeBlocks = new LargeBlockCache();
   private final WireWriter output = new WireWriter();
   private final long cacheBytes;
   private final long maxLagMs;
 
-  private FetchService(EngineLoop loop, SharedStreamState sharedState) {
+  private FetchService(EngineLoop loop, SharedStreamState sharedState, HistoryReader history) {
     this.sharedState = sharedState;
     feedsByShard = new ShardFeed[loop.getTopology().getMetadataShard() + 1];
-    history = new HistoryScheduler(loop);
+    this.history = history;
     cacheBytes =
         loop.getSettings().get(StreamSettings.CACHE_SIZE) / loop.getNode().getConfig().loopCount();
     maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
   }
 
-  static void install(EngineLoop loop, Replicas replicas, SharedStreamState sharedState) {
-    FetchService service = new FetchService(loop, sharedState);
+  static void install(
+      EngineLoop loop, Replicas replicas, SharedStreamState sharedState, HistoryReader history) {
+    FetchService service = new FetchService(loop, sharedState, history);
     loop.getServices().add(FetchService.class, service);
 
     replicas.addListener(service);
@@ -48,7 +49,7 @@ final class FetchService implements ReplicaListener {
         TICK_INTERVAL_NS, new ReplicaAdvisor(loop, replicas, sharedState)::checkReplicas);
   }
 
-  HistoryScheduler getHistory() {
+  HistoryReader getHistory() {
     return history;
   }
 

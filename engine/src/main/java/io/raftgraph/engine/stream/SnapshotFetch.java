@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One fetch of snapshot rows on a replica. A reply without rows whose position has left the
  * snapshot marks the snapshot's end.
  */
-final class SnapshotFetch implements HistoryScheduler.Read {
+final class SnapshotFetch implements HistoryReader.Read {
 
   /** What a row that the filter drops counts against the budget. */
   private static final int SKIPPED_ROW_BYTES = 32;
@@ -47,8 +47,7 @@ final class SnapshotFetch implements HistoryScheduler.Read {
     this.graph = view.retain();
   }
 
-  static void start(
-      Replica replica, Caller caller, FetchRequest request, HistoryScheduler history) {
+  static void start(Replica replica, Caller caller, FetchRequest request, HistoryReader history) {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
     SnapshotView view =
         replica
@@ -61,7 +60,6 @@ final class SnapshotFetch implements HistoryScheduler.Read {
       if (!view.getPosition().equals(snapshotPosition)) {
         throw SnapshotCursor.createInvalidError();
       }
-      history.checkCapacity();
       history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
       return;
     }

@@ -1,6 +1,9 @@
 package io.raftgraph.engine.stream;
 
 import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Services;
@@ -13,6 +16,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +31,7 @@ public final class StreamService {
   private final EngineLoop loop;
   private final SharedStreamState sharedState;
   private final LingerPolicy lingerPolicy;
-  private final CatchUpQueue catchUpQueue;
+  private final BackgroundQueue catchUpQueue;
   private final ResponseBuffer responseBuffer;
   private final Map<Integer, TailReader> tailReadersByShard = new TreeMap<>();
   private final Set<SubscriptionSet> openSets = new LinkedHashSet<>();
@@ -41,11 +45,15 @@ public final class StreamService {
   private final WireWriter batchBuffer = new WireWriter();
   private final Slice batchView = new Slice();
 
-  private StreamService(EngineLoop loop, SharedStreamState sharedState) {
+  private StreamService(
+      EngineLoop loop, SharedStreamState sharedState, BackgroundScheduler scheduler) {
     this.loop = loop;
     this.sharedState = sharedState;
     this.lingerPolicy = new LingerPolicy(loop);
-    this.catchUpQueue = new CatchUpQueue(loop);
+    long maxCatchUpRate = loop.getSettings().get(StreamSettings.CATCH_UP_RATE);
+    // The rate starts low, so that a reconnect storm takes little of the loop.
+    this.catchUpQueue = scheduler.createQueue(Priority.CATCH_UP, maxCatchUpRate / 8);
+    catchUpQueue.setRateGrowth(Duration.ofSeconds(2), maxCatchUpRate);
     this.responseBuffer = new ResponseBuffer(loop);
     this.batchBytes =
         Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
@@ -59,18 +67,18 @@ public final class StreamService {
   }
 
   /** Installs streams and consumer groups on {@code loop}. Loops are installed in index order. */
-  public static void install(EngineLoop loop, ClusterClock clock) {
+  public static void install(EngineLoop loop, ClusterClock clock, BackgroundScheduler scheduler) {
     Services nodeServices = loop.getNode().getServices();
     if (loop.getIndex() == 0) {
       nodeServices.add(SharedStreamState.class, SharedStreamState.create(loop));
     }
     SharedStreamState sharedState = nodeServices.get(SharedStreamState.class);
-    StreamService service = new StreamService(loop, sharedState);
+    StreamService service = new StreamService(loop, sharedState, scheduler);
     loop.getServices().add(StreamService.class, service);
     sharedState.services().add(service);
     loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
     Replicas replicas = loop.getServices().get(Replicas.class);
-    FetchService.install(loop, replicas, sharedState);
+    FetchService.install(loop, replicas, sharedState, new HistoryReader(loop, scheduler));
 
     PositionFinder.install(loop, replicas, clock);
     LostSnapshotCheck.install(loop);
@@ -166,7 +174,7 @@ public final class StreamService {
     return batchBytes;
   }
 
-  CatchUpQueue getCatchUpQueue() {
+  BackgroundQueue getCatchUpQueue() {
     return catchUpQueue;
   }
 
@@ -186,7 +194,6 @@ public final class StreamService {
   void onSubscriptionClosed(Subscription subscription) {
     subscriptions.remove(subscription);
     sharedState.subscriptionCount().decrementAndGet();
-    catchUpQueue.removeTask(subscription);
   }
 
   void countError(@Nullable ErrorDetail error) {

@@ -28,6 +28,12 @@ public final class Subscription {
 
   private static final long REDIRECT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The least that a fetch counts against the catch-up rate, for its messages and tokens. */
+  private static final int MIN_FETCH_BYTES = 8 << 10;
+
+  /** What a start counts against that rate: its calls and a small first batch. */
+  private static final int START_BYTES = 2 * MIN_FETCH_BYTES;
+
   private static final Slice NO_ITEMS = new Slice();
 
   private final StreamService service;
@@ -40,6 +46,9 @@ public final class Subscription {
   /** Linking a lambda at the first failover would discard the compiled delivery path. */
   private final Runnable pacedFetchTask = this::fetchPacedBatch;
 
+  /** The last task that entered the catch-up queue. */
+  private Runnable queuedTask = pacedFetchTask;
+
   /** Null unless a replica has verified {@code position}, and that is outside a snapshot. */
   private @Nullable TailReader tailReader;
 
@@ -51,7 +60,7 @@ public final class Subscription {
   private long liveDeadlineNs;
   private long nextRedirectNs;
 
-  /** The end of the log when this subscription last entered the {@link CatchUpQueue}, or 0. */
+  /** The end of the log when this subscription last entered the catch-up queue, or 0. */
   private long queuedEndIndex;
 
   /**
@@ -91,6 +100,7 @@ public final class Subscription {
     if (!isClosed) {
       isClosed = true;
       service.onSubscriptionClosed(this);
+      service.getCatchUpQueue().cancelTask(queuedTask);
       if (lease != null) {
         lease.stopRenewals();
       }
@@ -101,7 +111,8 @@ public final class Subscription {
   void start() {
     checkRequest();
     ChangeFilter filter = ChangeFilter.fromRequest(request);
-    service.getCatchUpQueue().addStart(this, () -> resolveStart(filter));
+    queuedTask = () -> resolveStart(filter);
+    service.getCatchUpQueue().submitUrgentTask(loop, START_BYTES, queuedTask);
   }
 
   /** Fetches a batch as soon as the call's linger interval allows. */
@@ -228,8 +239,7 @@ public final class Subscription {
     return hasSentStart
         ? new FetchRequest(
             start, nextIndex, Math.max(0, heartbeatDeadlineNs - loop.getNowNs()), fetchOptions)
-        : new FetchRequest(
-            start, nextIndex, 0, fetchOptions.limitBytes(CatchUpQueue.MIN_TASK_BYTES));
+        : new FetchRequest(start, nextIndex, 0, fetchOptions.limitBytes(MIN_FETCH_BYTES));
   }
 
   private void handleFailure(ErrorDetail error) {
@@ -330,7 +340,10 @@ public final class Subscription {
       loop.runNextCycle(this::fetchBatch);
     } else if (!isClosed) {
       queuedEndIndex = tailReader == null ? 0 : tailReader.getEndIndex();
-      service.getCatchUpQueue().addTask(this, reply.items().length(), pacedFetchTask);
+      queuedTask = pacedFetchTask;
+      service
+          .getCatchUpQueue()
+          .submitTask(loop, Math.max(MIN_FETCH_BYTES, reply.items().length()), queuedTask);
     }
   }
 

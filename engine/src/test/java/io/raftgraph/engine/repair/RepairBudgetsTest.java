@@ -2,6 +2,8 @@ package io.raftgraph.engine.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.runtime.RecordingPlatform;
 import io.raftgraph.engine.runtime.Settings;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -9,14 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class RepairBudgetsTest {
   private final RepairBudgets budgets =
-      new RepairBudgets(new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS));
-
-  @Test
-  void transfersArePacedToTheRate() {
-    assertThat(budgets.sending.reserve(8000, 0)).isZero();
-    assertThat(budgets.sending.reserve(8000, 0)).isEqualTo(500_000_000);
-    assertThat(budgets.sending.reserve(8000, 1_000_000_000)).isZero();
-  }
+      new RepairBudgets(
+          new Settings(Map.of("repair.rate", "16000B"), RepairSettings.SETTINGS),
+          new BackgroundScheduler(new RecordingPlatform()));
 
   @Test
   void sendingYieldsToALateLoopAndRecovers() {
@@ -30,7 +27,7 @@ class RepairBudgetsTest {
   @Test
   void sendingYieldsOnlyToCommitLatencyAboveItsBaseline() {
     budgets.addSample(0, 0, 8_000_000);
-    budgets.adjustRates(0);
+    budgets.adjustRates();
     runPeriods(0, 0, 9_000_000);
     assertThat(budgets.sending.getRate()).isEqualTo(16_000);
 
@@ -40,8 +37,8 @@ class RepairBudgetsTest {
 
   @Test
   void sendingStartsSlowlyAfterAnIdlePeriod() {
-    for (int second = 1; second <= 4; second++) {
-      budgets.adjustRates(TimeUnit.SECONDS.toNanos(second));
+    for (int period = 0; period < 4; period++) {
+      budgets.adjustRates();
     }
 
     assertThat(budgets.sending.getRate()).isEqualTo(4000);
@@ -51,7 +48,7 @@ class RepairBudgetsTest {
   void saturatedLoopLowersTheRateBeforeATransferStarts() {
     for (int period = 0; period < 10; period++) {
       budgets.addCpuSample(RepairBudgets.PERIOD_NS);
-      budgets.adjustRates(0);
+      budgets.adjustRates();
     }
     assertThat(budgets.sending.getRate()).isEqualTo(500);
   }
@@ -68,17 +65,7 @@ class RepairBudgetsTest {
       budgets.addSample(bytesPerPeriod, loopDelayNs, commitLatencyNs);
       budgets.addSentBytes(
           budgets.sending.getRate() * RepairBudgets.PERIOD_NS / TimeUnit.SECONDS.toNanos(1));
-      budgets.adjustRates(0);
+      budgets.adjustRates();
     }
-  }
-
-  @Test
-  void refundAfterRateChangeCancelsItsReservation() {
-    ByteBudget budget = new ByteBudget(1000);
-    budget.reserve(100_000, 0);
-    budget.setRate(2000, 0);
-    budget.reserve(-100_000, 0);
-
-    assertThat(budget.getDelayNs(0)).isZero();
   }
 }

@@ -19,7 +19,7 @@ public final class RecordingPlatform implements Platform {
   record SentBatch(int nodeId, byte[] bytes) {}
 
   final List<SentBatch> sentBatches = new ArrayList<>();
-  long nowNs;
+  public long nowNs;
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
 
   /** Returns the loops of node 1 of a cluster with default settings. */
@@ -87,7 +87,9 @@ public final class RecordingPlatform implements Platform {
   }
 
   @Override
-  public void pauseBackgroundTask(long durationNs) {}
+  public void pauseBackgroundTask(long durationNs) {
+    nowNs += durationNs;
+  }
 
   @Override
   public void halt(Throwable cause) {

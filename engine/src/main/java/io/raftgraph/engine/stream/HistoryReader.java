@@ -1,12 +1,13 @@
 package io.raftgraph.engine.stream;
 
 import io.micrometer.core.instrument.Counter;
+import io.raftgraph.engine.background.BackgroundQueue;
+import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
-import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * loop's share of {@code stream.history.rate}. A subscription has at most one read queued, so the
  * queue's order is a round robin. Readers of the tail cache never wait here.
  */
-final class HistoryScheduler {
+final class HistoryReader {
   /** One queued read. */
   interface Read {
     /** Reads about {@code maxBytes} on a background thread, and returns the bytes read. */
@@ -28,54 +29,33 @@ final class HistoryScheduler {
   static final int MIN_READ_BYTES = 4 << 10;
 
   /** Reads shrink as the queue grows, so that each reader is served well within a heartbeat. */
-  private static final long ROUND_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int ROUNDS_PER_SECOND = 5;
 
   private final EngineLoop loop;
-  private final double bytesPerNs;
   private final Counter readBytes;
-  private final ArrayDeque<Read> queue = new ArrayDeque<>();
+  private final BackgroundQueue queue;
 
-  /** The time at which the budget has covered all earlier reads. */
-  private long budgetTimeNs;
-
-  private boolean isRunning;
-
-  HistoryScheduler(EngineLoop loop) {
+  HistoryReader(EngineLoop loop, BackgroundScheduler scheduler) {
     this.loop = loop;
-    double nodeBytesPerNs = Math.max(1, loop.getSettings().get(StreamSettings.HISTORY_RATE)) / 1e9;
-    this.bytesPerNs = nodeBytesPerNs / loop.getNode().getConfig().loopCount();
     this.readBytes = loop.getMeterRegistry().counter("raftgraph.stream.history.bytes");
+    long nodeRate = loop.getSettings().get(StreamSettings.HISTORY_RATE);
+    this.queue =
+        scheduler.createSerialQueue(
+            Priority.CATCH_UP, nodeRate / loop.getNode().getConfig().loopCount());
   }
 
   /** Throws {@link RaftGraphException} if the queue is full. */
-  void checkCapacity() {
-    if (queue.size() >= MAX_QUEUE_LENGTH) {
+  void submitRead(Read read) {
+    if (queue.getWaitingCount() >= MAX_QUEUE_LENGTH) {
       throw new RaftGraphException(
           ErrorCode.OVERLOADED, "too many streams are reading history on this node; retry later");
     }
+    queue.submitTask(loop, 0, () -> startRead(read));
   }
 
-  void submitRead(Read read) {
-    checkCapacity();
-    queue.add(read);
-    if (!isRunning) {
-      runNextRead();
-    }
-  }
-
-  private void runNextRead() {
-    isRunning = !queue.isEmpty();
-    if (!isRunning) {
-      return;
-    }
-    if (budgetTimeNs > loop.getNowNs()) {
-      loop.schedule(budgetTimeNs - loop.getNowNs(), this::runNextRead);
-      return;
-    }
-    int maxBytes = (int) Math.max(MIN_READ_BYTES, bytesPerNs * ROUND_NS / queue.size());
-    Read read = queue.remove();
+  private void startRead(Read read) {
+    long shareBytes = queue.getRate() / ROUNDS_PER_SECOND / (1 + queue.getWaitingCount());
+    int maxBytes = Math.clamp(shareBytes, MIN_READ_BYTES, Integer.MAX_VALUE);
     loop.runInBackground(
         Platform.Pool.IO,
         () -> read.readBytes(maxBytes),
@@ -85,9 +65,8 @@ final class HistoryScheduler {
 
   private void finishRead(Read read, int byteCount, @Nullable Exception failure) {
     readBytes.increment(byteCount);
-    budgetTimeNs =
-        Math.max(budgetTimeNs, loop.getNowNs() - BURST_NS) + (long) (byteCount / bytesPerNs);
+    queue.chargeBytes(byteCount);
     read.onDone(failure);
-    runNextRead();
+    queue.finishTask(loop);
   }
 }

@@ -1,0 +1,187 @@
+package io.raftgraph.engine.background;
+
+import io.raftgraph.engine.background.BackgroundScheduler.Priority;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Platform;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts tasks in order, at the rate of a token bucket. A task starts once the bytes of all earlier
+ * ones are covered. Thread-safe; a method with a {@code loop} parameter is called on that loop.
+ */
+public final class BackgroundQueue {
+  /** The most unused time that a queue makes up for. */
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Shorter pauses of a background thread are merged. */
+  private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** A new rate or a refund reaches a waiting task within this time. */
+  private static final long MAX_TIMER_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long MAX_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  private record Task(EngineLoop loop, long byteCount, Runnable action) {}
+
+  private final BackgroundScheduler scheduler;
+  private final Platform platform;
+  private final Priority priority;
+  private final boolean isSerial;
+  private final SequencedMap<Runnable, Task> urgentTasks = new LinkedHashMap<>();
+  private final SequencedMap<Runnable, Task> tasks = new LinkedHashMap<>();
+  private long baseRate;
+  private long maxRate = Long.MAX_VALUE;
+  private double growthPerNs;
+
+  /** Negative while the queue is ahead of its rate. */
+  private double availableBytes;
+
+  private long refillTimeNs;
+
+  /** For how long tasks have been waiting, since the last second in which none did. */
+  private long backlogNs;
+
+  private long backlogTimeNs;
+
+  /** Whether a call, a timer or the running serial task will start the next task. */
+  private boolean isDispatching;
+
+  BackgroundQueue(
+      BackgroundScheduler scheduler,
+      Platform platform,
+      Priority priority,
+      long bytesPerSecond,
+      boolean isSerial) {
+    this.scheduler = scheduler;
+    this.platform = platform;
+    this.priority = priority;
+    this.baseRate = bytesPerSecond;
+    this.isSerial = isSerial;
+  }
+
+  /** Adds the base rate for each {@code period} of a backlog, so that every backlog ends. */
+  public synchronized void setRateGrowth(Duration period, long maxBytesPerSecond) {
+    growthPerNs = 1.0 / period.toNanos();
+    maxRate = maxBytesPerSecond;
+  }
+
+  public synchronized void setRate(long bytesPerSecond) {
+    refillBucket();
+    baseRate = bytesPerSecond;
+  }
+
+  /** Returns the present bytes per second, with growth and priorities applied. */
+  public synchronized long getRate() {
+    long rate = Math.min(maxRate, (long) (baseRate * (1 + growthPerNs * backlogNs)));
+    return Math.max(1, rate / scheduler.getRateDivisor(priority, refillTimeNs));
+  }
+
+  public synchronized int getWaitingCount() {
+    return urgentTasks.size() + tasks.size();
+  }
+
+  /** Runs {@code action}, which must not be waiting already, in a later task of {@code loop}. */
+  public void submitTask(EngineLoop loop, long byteCount, Runnable action) {
+    addTask(tasks, new Task(loop, byteCount, action));
+  }
+
+  /** Like {@link #submitTask}, but ahead of the tasks of that method. */
+  public void submitUrgentTask(EngineLoop loop, long byteCount, Runnable action) {
+    addTask(urgentTasks, new Task(loop, byteCount, action));
+  }
+
+  /** Returns whether {@code action} was still waiting. */
+  public synchronized boolean cancelTask(Runnable action) {
+    refillBucket();
+    return tasks.remove(action) != null || urgentTasks.remove(action) != null;
+  }
+
+  /** Lets a serial queue start its next task. */
+  public void finishTask(EngineLoop loop) {
+    loop.runAtCycleEnd(() -> dispatchTasks(loop));
+  }
+
+  /**
+   * Counts {@code byteCount} against the rate; a negative one is a refund. Returns the nanoseconds
+   * until all counted bytes are covered.
+   */
+  public synchronized long chargeBytes(long byteCount) {
+    refillBucket();
+    availableBytes -= byteCount;
+    long delayNs = (long) Math.ceil(Math.max(0, -availableBytes) * 1e9 / getRate());
+    scheduler.markBusy(priority, refillTimeNs + Math.min(delayNs, MAX_TIMER_NS));
+    return delayNs;
+  }
+
+  /** Pauses the calling background thread after it has processed {@code byteCount} bytes. */
+  public void throttleThread(long byteCount) {
+    long delayNs = chargeBytes(byteCount);
+    if (delayNs >= MIN_PAUSE_NS) {
+      platform.pauseBackgroundTask(delayNs);
+    }
+  }
+
+  private void addTask(SequencedMap<Runnable, Task> queue, Task task) {
+    synchronized (this) {
+      refillBucket();
+      queue.put(task.action(), task);
+      if (isDispatching) {
+        return;
+      }
+      isDispatching = true;
+    }
+    task.loop().runAtCycleEnd(() -> dispatchTasks(task.loop()));
+  }
+
+  private void dispatchTasks(EngineLoop loop) {
+    long deadlineNs = platform.getMonotonicTimeNs() + MAX_TIME_PER_CYCLE_NS;
+    do {
+      Task task = takeDueTask(loop);
+      if (task == null) {
+        return;
+      }
+      if (task.loop().equals(loop)) {
+        task.action().run();
+      } else {
+        task.loop().execute(task.action());
+      }
+      if (isSerial) {
+        return;
+      }
+    } while (platform.getMonotonicTimeNs() < deadlineNs);
+    loop.runNextCycle(() -> dispatchTasks(loop));
+  }
+
+  /** Sets a timer on {@code loop} if the next task is not due. */
+  private synchronized @Nullable Task takeDueTask(EngineLoop loop) {
+    if (getWaitingCount() == 0) {
+      isDispatching = false;
+      return null;
+    }
+    long delayNs = chargeBytes(0);
+    if (delayNs > 0) {
+      loop.schedule(Math.min(delayNs, MAX_TIMER_NS), () -> dispatchTasks(loop));
+      return null;
+    }
+    Task task = (urgentTasks.isEmpty() ? tasks : urgentTasks).pollFirstEntry().getValue();
+    availableBytes -= task.byteCount();
+    return task;
+  }
+
+  private void refillBucket() {
+    long elapsedNs = platform.getMonotonicTimeNs() - refillTimeNs;
+    double bytesPerNs = getRate() / 1e9;
+    availableBytes = Math.min(availableBytes + elapsedNs * bytesPerNs, BURST_NS * bytesPerNs);
+    refillTimeNs += elapsedNs;
+    if (getWaitingCount() > 0) {
+      backlogNs += elapsedNs;
+      backlogTimeNs = refillTimeNs;
+    } else if (refillTimeNs - backlogTimeNs > TimeUnit.SECONDS.toNanos(1)) {
+      backlogNs = 0;
+    }
+  }
+}
