@@ -6,9 +6,12 @@ import io.raftgraph.engine.lifecycle.EdgeExpiry;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
+import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.query.Queries;
 import io.raftgraph.engine.repair.RepairService;
 import io.raftgraph.engine.repair.RepairSettings;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.retention.RetentionSettings;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -16,19 +19,20 @@ import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.NodeConfig;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Setting;
-import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSettings;
 import io.raftgraph.engine.verify.Verification;
+import io.raftgraph.engine.write.MemoryLimit;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +58,9 @@ public final class Engine implements AutoCloseable {
 
   private final Node node;
   private final NodeReplicas replicas;
+  private final ClusterClock clock;
+  private final ControlPlane controlPlane;
+  private final List<StreamService> streamsByLoop;
 
   private Engine(NodeConfig config, Platform platform, MetadataImage image, boolean isNewCluster) {
     node = new Node(config, platform, image.clusterMap());
@@ -68,19 +75,31 @@ public final class Engine implements AutoCloseable {
       replicas.recordFounding();
       image.store(platform.getFileSystem(), config.nodeId());
     }
-    ClusterClock clock = ClusterClock.install(node, isNewCluster);
-    ControlPlane.install(node, image);
-    RetentionService.install(node, RepairService.install(node, scheduler));
-    Queries.install(node);
+    clock = ClusterClock.install(node, isNewCluster);
+    controlPlane = new ControlPlane(node, replicas, clock, image);
+    List<RetentionService> retentionByLoop =
+        RetentionService.install(
+            node, replicas, controlPlane, clock, RepairService.install(node, replicas, scheduler));
+    Function<EngineLoop, ClusterCapacity> getCapacity =
+        loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
+    Queries.install(node, replicas);
+    MemoryLimit memoryLimit = new MemoryLimit(node);
     for (EngineLoop loop : node.getLoops()) {
-
-      Writes.install(loop, clock);
-      EdgeExpiry.install(loop, clock);
-      Verification.install(loop);
-      MembershipService.install(loop);
-      StreamService.install(loop, clock, scheduler);
+      Replicas loopReplicas = replicas.get(loop);
+      Mirrors mirrors = new Mirrors(loop, loopReplicas);
+      Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
+      EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
+      Verification.install(loop, loopReplicas, mirrors);
+      MembershipService.install(loop, loopReplicas, controlPlane);
     }
-    replicas.start(isNewCluster);
+    streamsByLoop =
+        StreamService.install(
+            node,
+            replicas,
+            clock,
+            scheduler,
+            loop -> retentionByLoop.get(loop.getIndex()).getPolicies());
+    replicas.start(isNewCluster, clock, getCapacity::apply);
   }
 
   /**
@@ -120,8 +139,28 @@ public final class Engine implements AutoCloseable {
     return node;
   }
 
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  public Replicas getReplicas(EngineLoop loop) {
+    return replicas.get(loop);
+  }
+
+  public MetadataStore getMetadataStore(EngineLoop loop) {
+    return controlPlane.getStore(loop);
+  }
+
+  public StreamService getStreamService(EngineLoop loop) {
+    return streamsByLoop.get(loop.getIndex());
+  }
+
+  public NodeStorage getStorage() {
+    return replicas.getStorage();
+  }
+
   public WriteAheadLog getWal() {
-    return node.getServices().get(NodeStorage.class).getWal();
+    return getStorage().getWal();
   }
 
   public void onPeerConnected(int nodeId) {
@@ -137,17 +176,7 @@ public final class Engine implements AutoCloseable {
 
   /** Transfers all leaderships before a planned stop, and then runs {@code onDone} on some loop. */
   public void handOverLeadership(Runnable onDone) {
-    AtomicInteger remainingLoops = new AtomicInteger(node.getLoops().size());
-    node.broadcast(
-        loop ->
-            loop.getServices()
-                .get(LeaderBalancer.class)
-                .handOver(
-                    () -> {
-                      if (remainingLoops.decrementAndGet() == 0) {
-                        onDone.run();
-                      }
-                    }));
+    replicas.handOverLeadership(onDone);
   }
 
   /** Frees files and memory, and writes nothing. The loops and the WAL writer must have stopped. */

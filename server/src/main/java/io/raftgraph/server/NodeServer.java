@@ -121,11 +121,14 @@ public final class NodeServer {
         new HttpServer.Sources(readiness::isReady, registry::scrape, HttpSubscriber::openStream));
     PeerSockets sockets = new PeerSockets(config, api.tls());
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
-    CredentialStore.install(engine.getNode(), api.authenticator());
-    engine.getNode().getLoops().forEach(readiness::watchLoop);
-    ReplicaOpening.awaitReplicas(engine.getNode(), grpcServer::startAcceptingBatches);
+    CredentialStore.install(engine, api.authenticator());
+    engine
+        .getNode()
+        .getLoops()
+        .forEach(loop -> readiness.watchLoop(loop, engine.getReplicas(loop)));
+    ReplicaOpening.awaitReplicas(engine, grpcServer::startAcceptingBatches);
     ShardMetrics shardMetrics = new ShardMetrics(config.settings());
-    ReplicaMetrics.install(engine.getNode(), shardMetrics);
+    ReplicaMetrics.install(engine, shardMetrics);
 
     platform.startEngine(engine, sockets);
     runningEngine = engine;

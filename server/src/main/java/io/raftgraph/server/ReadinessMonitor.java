@@ -28,8 +28,9 @@ final class ReadinessMonitor {
   }
 
   /** Starts to check the replicas of {@code loop}. Called before the loop runs. */
-  void watchLoop(EngineLoop loop) {
-    loop.scheduleRepeating(CHECK_INTERVAL_NS, () -> updateLoop(loop.getIndex(), isCaughtUp(loop)));
+  void watchLoop(EngineLoop loop, Replicas replicas) {
+    loop.scheduleRepeating(
+        CHECK_INTERVAL_NS, () -> updateLoop(loop.getIndex(), isCaughtUp(loop, replicas)));
   }
 
   synchronized boolean isReady() {
@@ -48,9 +49,10 @@ final class ReadinessMonitor {
     }
   }
 
-  private static boolean isCaughtUp(EngineLoop loop) {
+  private static boolean isCaughtUp(EngineLoop loop, Replicas replicas) {
     return matchesAllReplicas(
         loop,
+        replicas,
         replica -> replica.isCurrent() && (replica.isLeader() || replica.getLagMs() <= MAX_LAG_MS));
   }
 
@@ -58,9 +60,9 @@ final class ReadinessMonitor {
    * Returns whether each voting replica that belongs to {@code loop} is open and meets {@code
    * condition}.
    */
-  static boolean matchesAllReplicas(EngineLoop loop, Predicate<Replica> condition) {
+  static boolean matchesAllReplicas(
+      EngineLoop loop, Replicas replicas, Predicate<Replica> condition) {
     Topology topology = loop.getTopology();
-    Replicas replicas = loop.getServices().get(Replicas.class);
     for (int shard = 0; shard < topology.getShardCount(); shard++) {
       if (loop.getNode().getShardLoop(shard).equals(loop)
           && topology.getPlacement(shard).getNodesList().contains(loop.getNodeId())) {

@@ -9,7 +9,6 @@ import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.NodeDirectories;
 import io.raftgraph.server.loop.LoadMonitor;
@@ -121,10 +120,9 @@ final class ServerPlatform implements Platform {
         engine.onPeerDisconnected(peer.getId());
       }
     }
-    engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(loop));
+    engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(engine));
     peers.start();
-    HeapWarmUp.start(
-        engine.getNode().getControlLoop().getServices().get(Replicas.class)::isCatchingUp);
+    HeapWarmUp.start(engine.getReplicas(engine.getNode().getControlLoop())::isCatchingUp);
   }
 
   @Override

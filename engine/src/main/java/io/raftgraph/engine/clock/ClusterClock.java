@@ -93,7 +93,6 @@ public final class ClusterClock {
     ClusterClock clock =
         new ClusterClock(
             platform::getWallTimeMs, platform::getMonotonicTimeNs, file.readTimeMs(), isNewCluster);
-    node.getLoops().forEach(loop -> loop.getServices().add(ClusterClock.class, clock));
     new ClockSampler(node.getLoops().getFirst(), clock, file).start();
     return clock;
   }

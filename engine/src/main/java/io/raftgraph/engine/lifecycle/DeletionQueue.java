@@ -1,5 +1,6 @@
 package io.raftgraph.engine.lifecycle;
 
+import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
@@ -23,12 +24,14 @@ final class DeletionQueue implements SystemValueListener {
 
   private final Replica leader;
   private final ShardState state;
+  private final Mirrors mirrors;
   private final ArrayDeque<String> queuedKeys = new ArrayDeque<>();
   private final Map<String, List<Wait>> waitsByKeyPrefix = new TreeMap<>();
   private int runningCount;
   private boolean isClosed;
 
-  DeletionQueue(Replica leader) {
+  DeletionQueue(Replica leader, Mirrors mirrors) {
+    this.mirrors = mirrors;
     this.leader = leader;
     this.state = leader.getState();
     state.addSystemValueListener(this);
@@ -106,7 +109,7 @@ final class DeletionQueue implements SystemValueListener {
   private void startTask(String key) {
     if (!isClosed
         && !Deletions.createGuard(leader)
-            .runStep(() -> new DeletionTask(this, leader, key).runStep())) {
+            .runStep(() -> new DeletionTask(this, leader, key, mirrors).runStep())) {
       onTaskFailed(key);
     }
   }

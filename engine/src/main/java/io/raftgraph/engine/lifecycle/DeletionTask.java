@@ -31,11 +31,13 @@ final class DeletionTask {
   private final String key;
   private final Deletion deletion;
   private final SelectedEdgeCursor cursor;
+  private final Mirrors mirrors;
   private boolean isScanComplete;
   private boolean hasFailedCall;
   private int pendingCallCount;
 
-  DeletionTask(DeletionQueue queue, Replica leader, String key) {
+  DeletionTask(DeletionQueue queue, Replica leader, String key, Mirrors mirrors) {
+    this.mirrors = mirrors;
     this.queue = queue;
     this.leader = leader;
     this.loop = leader.getLoop();
@@ -107,7 +109,7 @@ final class DeletionTask {
 
   /** An earlier attempt may have deleted out halves whose in halves are still in the outbox. */
   private void finishDeletion() {
-    MirrorSender sender = loop.getServices().get(Mirrors.class).getSender(leader);
+    MirrorSender sender = mirrors.getSender(leader);
     BitSet targets = sender.findUnsavedDeletes(Set.of(deletion.getVertex()));
     Waiter lastStep = Waiter.of(this::logLastStep, this::failAttempt);
     sender.awaitSaved(

@@ -3,11 +3,11 @@ package io.raftgraph.engine.lifecycle;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.mutation.MutationView;
@@ -26,16 +26,15 @@ public final class Deletions {
   /** The timeout of a {@link #DELETE_BATCH} call. */
   static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
+  private final Mirrors mirrors;
   private final LeaderScope<DeletionQueue> queues;
 
-  private Deletions(EngineLoop loop) {
-    queues = new LeaderScope<>(loop, DeletionQueue::new, DeletionQueue::close);
-  }
-
-  /** Requires {@link Mirrors}. */
-  public static void install(EngineLoop loop) {
-    loop.getServices().add(Deletions.class, new Deletions(loop));
-    LeaderCalls.register(loop, DELETE_BATCH, Deletions::deleteBatch);
+  public Deletions(Replicas replicas, Mirrors mirrors) {
+    this.mirrors = mirrors;
+    queues =
+        new LeaderScope<>(
+            replicas, leader -> new DeletionQueue(leader, mirrors), DeletionQueue::close);
+    LeaderCalls.register(replicas, DELETE_BATCH, this::deleteBatch);
   }
 
   /**
@@ -50,11 +49,11 @@ public final class Deletions {
     return new TaskGuard(leader, "a stepwise delete");
   }
 
-  private static void deleteBatch(Replica leader, Caller caller, WireReader request) {
+  private void deleteBatch(Replica leader, Caller caller, WireReader request) {
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
-    MirrorSender sender = leader.getLoop().getServices().get(Mirrors.class).getSender(leader);
+    MirrorSender sender = mirrors.getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
     if (!createGuard(leader)
         .runStep(() -> leader.getEvaluator().deleteEdgesAtVersions(request), caller)) {

@@ -3,10 +3,12 @@ package io.raftgraph.engine.lifecycle;
 import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderScope;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
@@ -43,29 +45,42 @@ public final class EdgeExpiry {
   private static final long MIN_TTL_MS = 1000;
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private EdgeExpiry() {}
+  private final EngineLoop loop;
+  private final ClusterClock clock;
+  private final MetadataStore metadata;
 
-  /** Requires {@link Mirrors}. */
-  public static void install(EngineLoop loop, ClusterClock clock) {
+  private EdgeExpiry(EngineLoop loop, ClusterClock clock, MetadataStore metadata) {
+    this.loop = loop;
+    this.clock = clock;
+    this.metadata = metadata;
+  }
+
+  public static void install(
+      EngineLoop loop,
+      Replicas replicas,
+      ClusterClock clock,
+      MetadataStore metadata,
+      Mirrors mirrors) {
+    EdgeExpiry expiry = new EdgeExpiry(loop, clock, metadata);
     ExpiryPacer pacer = new ExpiryPacer(loop);
     var _ =
         new LeaderScope<>(
-            loop, leader -> ExpirySweep.start(leader, clock, pacer), ExpirySweep::close);
-    ExpiredEdgeCount.install(loop);
+            replicas,
+            leader -> ExpirySweep.start(leader, clock, pacer, expiry, mirrors),
+            ExpirySweep::close);
+    ExpiredEdgeCount.install(replicas);
+    loop.getEndpoints().register(EdgeTtl.class, expiry::setTtl);
     loop.getEndpoints()
-        .register(EdgeTtl.class, (ttl, context) -> setTtl(loop, clock, ttl, context));
-    loop.getEndpoints()
-        .register(ListEdgeTtlsRequest.class, (_, context) -> listTtls(loop, context));
+        .register(ListEdgeTtlsRequest.class, (_, context) -> expiry.listTtls(context));
   }
 
   /** Returns the policies in this node's cache, which may lag. */
-  static List<EdgeTtl> getCachedTtls(EngineLoop loop) {
-    return decodeTtls(loop.getServices().get(MetadataStore.class).list(KEY_PREFIX));
+  List<EdgeTtl> getCachedTtls() {
+    return decodeTtls(metadata.list(KEY_PREFIX));
   }
 
   /** Reads the policies linearizably. */
-  static void readTtls(
-      EngineLoop loop, Consumer<List<EdgeTtl>> onTtls, Consumer<ErrorDetail> onFailure) {
+  void readTtls(Consumer<List<EdgeTtl>> onTtls, Consumer<ErrorDetail> onFailure) {
     SystemValueCalls.list(
         loop,
         loop.getTopology().getMetadataShard(),
@@ -75,45 +90,41 @@ public final class EdgeExpiry {
         onFailure);
   }
 
-  private static void listTtls(EngineLoop loop, RequestContext context) {
+  private void listTtls(RequestContext context) {
     readTtls(
-        loop,
         ttls -> context.respond(ListEdgeTtlsResponse.newBuilder().addAllTtls(ttls).build()),
         context::fail);
   }
 
-  private static void setTtl(
-      EngineLoop loop, ClusterClock clock, EdgeTtl ttl, RequestContext context) {
+  private void setTtl(EdgeTtl ttl, RequestContext context) {
     FieldChecks.checkRequiredText("label", Slice.of(ttl.getLabel()), Limits.MAX_LABEL_BYTES);
     if (ttl.getTtlMs() != 0 && ttl.getTtlMs() < MIN_TTL_MS) {
       throw FieldChecks.createInvalidError("ttl_ms", "must be 0 or at least " + MIN_TTL_MS);
     }
     if (ttl.getTtlMs() == 0 || ttl.getConfirmDeletes()) {
-      storeTtl(loop, ttl, context);
+      storeTtl(ttl, context);
       return;
     }
     readTtls(
-        loop,
         ttls -> {
           if (ttls.stream()
               .anyMatch(
                   stored ->
                       stored.getLabel().equals(ttl.getLabel())
                           && stored.getTtlMs() <= ttl.getTtlMs())) {
-            storeTtl(loop, ttl, context);
+            storeTtl(ttl, context);
           } else {
-            storeTtlUnlessEdgesExceedIt(loop, clock.getTimeMs(), ttl, context);
+            storeTtlUnlessEdgesExceedIt(clock.getTimeMs(), ttl, context);
           }
         },
         context::fail);
   }
 
-  private static void storeTtlUnlessEdgesExceedIt(
-      EngineLoop loop, long nowMs, EdgeTtl ttl, RequestContext context) {
+  private void storeTtlUnlessEdgesExceedIt(long nowMs, EdgeTtl ttl, RequestContext context) {
     ExpiredEdgeCount.Listener listener =
         (edgeCount, isExact) -> {
           if (edgeCount == 0) {
-            storeTtl(loop, ttl, context);
+            storeTtl(ttl, context);
             return;
           }
           context.fail(
@@ -130,7 +141,7 @@ public final class EdgeExpiry {
     new ExpiredEdgeCount(loop, ttl, nowMs, context, listener).start();
   }
 
-  private static void storeTtl(EngineLoop loop, EdgeTtl ttl, RequestContext context) {
+  private void storeTtl(EdgeTtl ttl, RequestContext context) {
     Runnable onCommitted =
         () -> {
           LOG.info(
@@ -143,14 +154,12 @@ public final class EdgeExpiry {
         };
     byte[] value =
         ttl.getTtlMs() == 0 ? null : new WireWriter().writeLong(ttl.getTtlMs()).toByteArray();
-    loop.getServices()
-        .get(MetadataStore.class)
-        .compareAndSet(
-            KEY_PREFIX + ttl.getLabel(),
-            SystemValueCalls.ANY_VERSION,
-            value,
-            onCommitted,
-            context::fail);
+    metadata.compareAndSet(
+        KEY_PREFIX + ttl.getLabel(),
+        SystemValueCalls.ANY_VERSION,
+        value,
+        onCommitted,
+        context::fail);
   }
 
   private static List<EdgeTtl> decodeTtls(SortedMap<String, SystemValue> values) {

@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.store.Slice;
@@ -59,8 +60,8 @@ final class ExpiredEdgeCount {
     this.listener = listener;
   }
 
-  static void install(EngineLoop loop) {
-    LeaderCalls.register(loop, COUNT_PAGE, ExpiredEdgeCount::handlePageCall);
+  static void install(Replicas replicas) {
+    LeaderCalls.register(replicas, COUNT_PAGE, ExpiredEdgeCount::handlePageCall);
   }
 
   void start() {

@@ -26,20 +26,26 @@ final class ExpirySweep {
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final ExpiryPacer pacer;
+  private final EdgeExpiry expiry;
+  private final Mirrors mirrors;
   private List<EdgeTtl> lastPassTtls = List.of();
   private long nextPassNs;
   private int sliceEdgeCount;
   private boolean isClosed;
 
-  private ExpirySweep(Replica leader, ClusterClock clock, ExpiryPacer pacer) {
+  private ExpirySweep(
+      Replica leader, ClusterClock clock, ExpiryPacer pacer, EdgeExpiry expiry, Mirrors mirrors) {
+    this.expiry = expiry;
+    this.mirrors = mirrors;
     this.leader = leader;
     loop = leader.getLoop();
     this.clock = clock;
     this.pacer = pacer;
   }
 
-  static ExpirySweep start(Replica leader, ClusterClock clock, ExpiryPacer pacer) {
-    ExpirySweep sweep = new ExpirySweep(leader, clock, pacer);
+  static ExpirySweep start(
+      Replica leader, ClusterClock clock, ExpiryPacer pacer, EdgeExpiry expiry, Mirrors mirrors) {
+    ExpirySweep sweep = new ExpirySweep(leader, clock, pacer, expiry, mirrors);
     sweep.schedulePoll();
     return sweep;
   }
@@ -56,13 +62,13 @@ final class ExpirySweep {
     if (isClosed) {
       return;
     }
-    List<EdgeTtl> ttls = EdgeExpiry.getCachedTtls(loop);
+    List<EdgeTtl> ttls = expiry.getCachedTtls();
     boolean isDue = loop.getNowNs() >= nextPassNs || !ttls.equals(lastPassTtls);
     if (ttls.isEmpty() || !isDue) {
       schedulePoll();
     } else {
       // A delete is irreversible, and the cache of a restarted node may hold a removed policy.
-      EdgeExpiry.readTtls(loop, this::startPass, _ -> schedulePoll());
+      expiry.readTtls(this::startPass, _ -> schedulePoll());
     }
   }
 
@@ -80,7 +86,7 @@ final class ExpirySweep {
   }
 
   private void runSlice(ExpiryScan scan) {
-    if (isClosed || scan.isComplete() || !scan.getTtls().equals(EdgeExpiry.getCachedTtls(loop))) {
+    if (isClosed || scan.isComplete() || !scan.getTtls().equals(expiry.getCachedTtls())) {
       lastPassTtls = scan.isComplete() ? scan.getTtls() : List.of();
       schedulePoll();
       return;
@@ -101,7 +107,7 @@ final class ExpirySweep {
   }
 
   private int deleteExpiredEdges(ExpiryScan scan) {
-    MirrorSender sender = loop.getServices().get(Mirrors.class).getSender(leader);
+    MirrorSender sender = mirrors.getSender(leader);
     EdgeDeleteBatch batch = new EdgeDeleteBatch(Change.Cause.EXPIRY);
     int edgeCount =
         scan.scanSlice(

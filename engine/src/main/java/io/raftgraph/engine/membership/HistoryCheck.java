@@ -21,9 +21,8 @@ final class HistoryCheck {
   private final Map<Integer, Long> confirmedVersionByShard = new HashMap<>();
   private final Messenger messenger;
 
-  HistoryCheck(EngineLoop loop) {
+  HistoryCheck(EngineLoop loop, Replicas replicas) {
     messenger = loop.getMessenger();
-    Replicas replicas = loop.getServices().get(Replicas.class);
     messenger.register(
         QUERY,
         (leaderId, _, shard, body) -> {

@@ -34,17 +34,17 @@ final class MembershipController {
   private final VersionAnnouncer announcer;
   private final long deadTimeoutNs;
 
-  MembershipController(EngineLoop loop) {
+  MembershipController(EngineLoop loop, VersionAnnouncer announcer) {
     this.loop = loop;
-    this.announcer = loop.getServices().get(VersionAnnouncer.class);
+    this.announcer = announcer;
     this.deadTimeoutNs =
         Math.max(
             MAX_RESPONSIVE_SILENCE_NS,
             loop.getSettings().get(MembershipService.DEAD_NODE_TIMEOUT).toNanos());
   }
 
-  void start() {
-    loop.getServices().get(Replicas.class).registerCallHandler(CHANGE, this::onChange);
+  void start(Replicas replicas) {
+    replicas.registerCallHandler(CHANGE, this::onChange);
     loop.getMessenger()
         .register(
             MOVE_COMPLETED,

@@ -1,9 +1,10 @@
 package io.raftgraph.engine.membership;
 
-import io.raftgraph.engine.metadata.StatusService;
+import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -36,10 +37,10 @@ public final class MembershipService {
 
   private MembershipService() {}
 
-  public static void install(EngineLoop loop) {
-    MoveExecutor.install(loop);
+  public static void install(EngineLoop loop, Replicas replicas, ControlPlane controlPlane) {
+    MoveExecutor.install(loop, replicas);
     if (loop.getIndex() == loop.getNode().getControlLoop().getIndex()) {
-      new MembershipController(loop).start();
+      new MembershipController(loop, controlPlane.getAnnouncer()).start(replicas);
     }
     loop.getEndpoints()
         .register(
@@ -61,8 +62,8 @@ public final class MembershipService {
               request
                   .getNodesList()
                   .forEach(new MapEditor(loop.getTopology().getClusterMap())::getNode);
-              loop.getServices()
-                  .get(StatusService.class)
+              controlPlane
+                  .getStatusService(loop)
                   .collectStatus(
                       status ->
                           context.respond(

@@ -28,13 +28,12 @@ final class MoveExecutor {
 
   private final HistoryCheck historyCheck;
 
-  private MoveExecutor(EngineLoop loop) {
-    historyCheck = new HistoryCheck(loop);
+  private MoveExecutor(HistoryCheck historyCheck) {
+    this.historyCheck = historyCheck;
   }
 
-  static void install(EngineLoop loop) {
-    Replicas replicas = loop.getServices().get(Replicas.class);
-    MoveExecutor executor = new MoveExecutor(loop);
+  static void install(EngineLoop loop, Replicas replicas) {
+    MoveExecutor executor = new MoveExecutor(new HistoryCheck(loop, replicas));
     loop.scheduleRepeating(STEP_INTERVAL_NS, () -> replicas.getAll().forEach(executor::runStep));
   }
 

@@ -1,22 +1,40 @@
 package io.raftgraph.engine.metadata;
 
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.NodeReplicas;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Installs the services of this package on a node. */
+/** Creates the services of this package on a node. */
 public final class ControlPlane {
-  private ControlPlane() {}
+  private final List<MetadataStore> storesByLoop = new ArrayList<>();
+  private final List<StatusService> statusServicesByLoop = new ArrayList<>();
+  private final VersionAnnouncer announcer;
 
-  public static void install(Node node, MetadataImage image) {
+  public ControlPlane(Node node, NodeReplicas replicas, ClusterClock clock, MetadataImage image) {
     for (EngineLoop loop : node.getLoops()) {
-      loop.getServices().add(MetadataStore.class, new MetadataStore(loop, image));
-      loop.getServices().add(StatusService.class, new StatusService(loop));
+      storesByLoop.add(new MetadataStore(loop, image));
+      statusServicesByLoop.add(new StatusService(loop, clock, replicas));
     }
     EngineLoop controlLoop = node.getControlLoop();
-    controlLoop
-        .getServices()
-        .add(
-            VersionAnnouncer.class,
-            new VersionAnnouncer(controlLoop, new MetadataSync(controlLoop, image)));
+    MetadataSync sync =
+        new MetadataSync(controlLoop, image, replicas.get(controlLoop), storesByLoop);
+    announcer = new VersionAnnouncer(controlLoop, sync);
+    replicas.get(controlLoop).addListener(announcer);
+  }
+
+  public MetadataStore getStore(EngineLoop loop) {
+    return storesByLoop.get(loop.getIndex());
+  }
+
+  public StatusService getStatusService(EngineLoop loop) {
+    return statusServicesByLoop.get(loop.getIndex());
+  }
+
+  /** Returns the announcer, which the control loop owns. */
+  public VersionAnnouncer getAnnouncer() {
+    return announcer;
   }
 }

@@ -38,12 +38,17 @@ final class MetadataSync {
   private static final int EPOCH_SHIFT = 48;
 
   private final EngineLoop loop;
+  private final Replicas replicas;
+  private final List<MetadataStore> storesByLoop;
   private MetadataImage image;
   private long announcedVersion;
   private int announcingNode;
   private boolean isUpdating;
 
-  MetadataSync(EngineLoop loop, MetadataImage image) {
+  MetadataSync(
+      EngineLoop loop, MetadataImage image, Replicas replicas, List<MetadataStore> storesByLoop) {
+    this.replicas = replicas;
+    this.storesByLoop = storesByLoop;
     this.loop = loop;
     this.image = image;
     loop.getCalls().register(FETCH, this::onFetch);
@@ -113,7 +118,7 @@ final class MetadataSync {
    * hold.
    */
   private void onFetch(Caller caller, WireReader request) {
-    Replica replica = loop.getServices().get(Replicas.class).get(caller.getShard());
+    Replica replica = replicas.get(caller.getShard());
     long version = image.version();
     Map<String, SystemValue> values = image.values();
     // A replica that is copying a new history can hold entries that the old one replaced at the
@@ -189,8 +194,7 @@ final class MetadataSync {
 
   private void publish(MetadataImage newImage) {
     image = newImage;
-    loop.getNode()
-        .broadcast(target -> target.getServices().get(MetadataStore.class).update(newImage));
+    loop.getNode().broadcast(target -> storesByLoop.get(target.getIndex()).update(newImage));
     isUpdating = false;
     fetchIfOutdated();
   }

@@ -8,8 +8,8 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -40,11 +40,13 @@ public final class StatusService {
   private final EngineLoop loop;
   private final Topology topology;
   private final ClusterClock clock;
+  private final NodeReplicas replicas;
 
-  StatusService(EngineLoop loop) {
+  StatusService(EngineLoop loop, ClusterClock clock, NodeReplicas replicas) {
+    this.replicas = replicas;
     this.loop = loop;
     this.topology = loop.getTopology();
-    this.clock = loop.getServices().get(ClusterClock.class);
+    this.clock = clock;
     loop.getEndpoints()
         .register(RoutingRequest.class, (_, context) -> context.respond(getRouting()));
     loop.getEndpoints()
@@ -154,11 +156,7 @@ public final class StatusService {
     EngineLoop visited = loops.get(loopIndex);
     visited.execute(
         () -> {
-          visited
-              .getServices()
-              .get(Replicas.class)
-              .getAll()
-              .forEach(replica -> statuses.add(describeReplica(replica)));
+          replicas.get(visited).getAll().forEach(replica -> statuses.add(describeReplica(replica)));
           describeReplicas(loopIndex + 1, statuses, caller);
         });
   }

@@ -4,7 +4,6 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.raft.Entry;
 import java.util.HashMap;
@@ -46,7 +45,6 @@ public final class VersionAnnouncer implements ReplicaListener {
             sync.announceCachedVersion();
           }
         });
-    loop.getServices().get(Replicas.class).addListener(this);
   }
 
   /** Returns the metadata replica while it leads. */

@@ -7,6 +7,7 @@ import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,14 +26,14 @@ public final class Mirrors {
   private final LeaderScope<MirrorSender> senders;
   private final LeaderScope<MirrorReceiver> receivers;
 
-  private Mirrors(EngineLoop loop) {
+  public Mirrors(EngineLoop loop, Replicas replicas) {
     AtomicLong outboxBytes = new AtomicLong();
     loop.getMeterRegistry()
         .gauge("raftgraph.outbox.bytes", Tags.of("loop", "" + loop.getIndex()), outboxBytes);
-    senders = new LeaderScope<>(loop, MirrorSender::new, MirrorSender::close);
-    receivers = new LeaderScope<>(loop, MirrorReceiver::new, _ -> {});
+    senders = new LeaderScope<>(replicas, MirrorSender::new, MirrorSender::close);
+    receivers = new LeaderScope<>(replicas, MirrorReceiver::new, _ -> {});
     LeaderCalls.register(
-        loop,
+        replicas,
         MIRROR_BATCH,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
     loop.scheduleRepeating(
@@ -42,10 +43,6 @@ public final class Mirrors {
           outboxBytes.set(current.stream().mapToLong(MirrorSender::getBacklogBytes).sum());
           current.forEach(MirrorSender::runMaintenance);
         });
-  }
-
-  public static void install(EngineLoop loop) {
-    loop.getServices().add(Mirrors.class, new Mirrors(loop));
   }
 
   /** Returns the sender of {@code leader}, which must lead its shard. */

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -47,8 +48,8 @@ public final class Queries {
 
   private Queries() {}
 
-  public static void install(Node node) {
-    ReplicaViews views = node.getServices().get(ReplicaViews.class);
+  public static void install(Node node, NodeReplicas replicas) {
+    ReplicaViews views = replicas.getViews();
     ShardReadCounters shardReadCounters =
         new ShardReadCounters(
             node.getPlatform().getMeterRegistry(),
@@ -56,7 +57,7 @@ public final class Queries {
             node.getControlLoop().getTopology().getShardCount());
     for (EngineLoop loop : node.getLoops()) {
       QueryResources resources = new QueryResources(loop, views, shardReadCounters);
-      new ShardReadHandler(resources).register();
+      new ShardReadHandler(resources, replicas.get(loop)).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
       PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
       PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);

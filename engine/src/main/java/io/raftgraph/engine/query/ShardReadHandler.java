@@ -292,12 +292,12 @@ final class ShardReadHandler {
   /** The approximate work since the current batch of reads began. */
   private long batchCost;
 
-  ShardReadHandler(QueryResources resources) {
+  ShardReadHandler(QueryResources resources, Replicas replicas) {
     this.resources = resources;
     this.loop = resources.loop;
     this.replyMemory = new QueryMemory(loop.getSettings().get(Queries.LOOP_MEMORY));
     this.admission = new LargeReadAdmission(loop, loop.getSettings().get(Queries.LOOP_MEMORY));
-    this.replicas = loop.getServices().get(Replicas.class);
+    this.replicas = replicas;
   }
 
   static void writeRequestHeader(

@@ -31,12 +31,10 @@ final class LeaderOverride {
 
   private LeaderOverride() {}
 
-  static void install(EngineLoop loop) {
+  static void install(EngineLoop loop, Replicas replicas) {
     loop.getEndpoints()
         .register(ForceLeaderRequest.class, (request, context) -> forward(loop, request, context));
-    loop.getServices()
-        .get(Replicas.class)
-        .registerCallHandler(FORCE_LEADER, LeaderOverride::forceLeadership);
+    replicas.registerCallHandler(FORCE_LEADER, LeaderOverride::forceLeadership);
   }
 
   private static void forward(EngineLoop loop, ForceLeaderRequest request, RequestContext context) {

@@ -55,7 +55,7 @@ final class RepairBudgets {
   }
 
   /** Starts to sample the timer delay, the commit latency and the live writes of {@code loop}. */
-  void monitor(EngineLoop loop) {
+  void monitor(EngineLoop loop, Replicas replicas) {
     var counter =
         new ReplicaListener() {
           long byteCount;
@@ -65,7 +65,6 @@ final class RepairBudgets {
             byteCount += replica.getRaft().isRepairing() ? 0 : entry.sizeBytes();
           }
         };
-    Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(counter);
     loop.scheduleRepeating(
         PERIOD_NS,

@@ -2,11 +2,13 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
-import io.raftgraph.engine.shard.PinnedFiles;
-import io.raftgraph.engine.shard.Repairer;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.raft.Configuration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +19,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Queues and runs the repairs of one loop's replicas. */
-public final class RepairService implements Repairer {
+public final class RepairService implements ReplicaListener {
   /** A second repair fills the pauses of the first. */
   private static final int MAX_RUNNING_COUNT = 2;
 
@@ -40,29 +42,37 @@ public final class RepairService implements Repairer {
    *
    * @return the {@link RepairSource#getPinnedIndex} of a replica, to be called on its loop
    */
-  public static ToLongFunction<Replica> install(Node node, BackgroundScheduler scheduler) {
+  public static ToLongFunction<Replica> install(
+      Node node, NodeReplicas nodeReplicas, BackgroundScheduler scheduler) {
     List<RepairSource> sourcesByLoop = new ArrayList<>();
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings(), scheduler);
-    node.getServices().add(PinnedFiles.class, new PinnedFiles());
     node.getPlatform()
         .getMeterRegistry()
         .gauge("raftgraph.repair.sending.limit", budgets.sending, BackgroundQueue::getRate);
 
     for (EngineLoop loop : node.getLoops()) {
+      Replicas replicas = nodeReplicas.get(loop);
       RepairService service = new RepairService(loop, budgets);
-      budgets.monitor(loop);
-      LeaderOverride.install(loop);
-      loop.getServices().add(Repairer.class, service);
+      budgets.monitor(loop, replicas);
+      LeaderOverride.install(loop, replicas);
+      replicas.addListener(service);
 
-      sourcesByLoop.add(new RepairSource(loop, budgets, new Scrubber(loop, budgets.scrub)));
-      new SegmentRestorer(loop, budgets.backfill, service.running::isEmpty).start();
+      Scrubber scrubber = new Scrubber(loop, replicas, budgets.scrub);
+      sourcesByLoop.add(
+          new RepairSource(loop, replicas, budgets, scrubber, nodeReplicas.getPinnedFiles()));
+      new SegmentRestorer(
+              loop,
+              replicas,
+              budgets.backfill,
+              service.running::isEmpty,
+              new HistoryLosses(loop, replicas))
+          .start();
     }
     return replica -> sourcesByLoop.get(replica.getLoop().getIndex()).getPinnedIndex(replica);
   }
 
   @Override
-  public void startRepair(
-      Replica replica, int leaderId, long targetIndex, Configuration configuration) {
+  public void onRepairRequired(Replica replica, int leaderId, Configuration configuration) {
     List<Integer> peers =
         loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER
             ? List.of(leaderId)

@@ -3,7 +3,6 @@ package io.raftgraph.engine.repair;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.AppliedState;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.protocol.v1.RepairProgress;
 import io.raftgraph.storage.segment.LogEntry;
@@ -200,12 +199,7 @@ final class RepairSession {
           earlierRoundBytes + sources.getReceivedBytes(),
           TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
       loop.getMeterRegistry().counter("raftgraph.repairs").increment();
-      replica.getShardLog().recordRepairedPrefix(applied.getIndex(), applied.getTerm());
-      loop.getServices().get(Replicas.class).requestWalFlush();
-      replica
-          .getRaft()
-          .installCommittedPrefix(
-              applied.getIndex(), applied.getTerm(), applied.getConfiguration());
+      replica.installRepairedPrefix();
     }
     replica.getLog().setCopying(false);
     replica.setRepairProgress(null);

@@ -46,14 +46,20 @@ public final class RepairSource implements ReplicaListener {
   private final FileSystem fileSystem;
   private final RepairBudgets budgets;
   private final Scrubber scrubber;
+  private final PinnedFiles pinnedFiles;
   private final Map<Integer, TransferPins> pinsByShard = new TreeMap<>();
 
-  RepairSource(EngineLoop loop, RepairBudgets budgets, Scrubber scrubber) {
+  RepairSource(
+      EngineLoop loop,
+      Replicas replicas,
+      RepairBudgets budgets,
+      Scrubber scrubber,
+      PinnedFiles pinnedFiles) {
+    this.pinnedFiles = pinnedFiles;
     this.scrubber = scrubber;
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
     this.budgets = budgets;
-    Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.registerCallHandler(GET_MANIFEST, this::sendManifest);
     replicas.registerCallHandler(READ_RECORDS, this::sendRecords);
     replicas.registerCallHandler(READ_SNAPSHOT_CHUNK, this::sendSnapshotChunk);
@@ -77,8 +83,7 @@ public final class RepairSource implements ReplicaListener {
 
   private TransferPins getPins(Replica replica) {
     return pinsByShard.computeIfAbsent(
-        replica.getShard(),
-        _ -> new TransferPins(fileSystem, loop.getNode().getServices().get(PinnedFiles.class)));
+        replica.getShard(), _ -> new TransferPins(fileSystem, pinnedFiles));
   }
 
   private void releasePins(TransferPins pins, long nowNs) {

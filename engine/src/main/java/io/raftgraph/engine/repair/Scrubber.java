@@ -27,9 +27,9 @@ final class Scrubber {
   private final ArrayDeque<Replica> remainingReplicas = new ArrayDeque<>();
   private final BitSet suspectedShards = new BitSet();
 
-  Scrubber(EngineLoop loop, BackgroundQueue queue) {
+  Scrubber(EngineLoop loop, Replicas replicas, BackgroundQueue queue) {
     this.loop = loop;
-    this.replicas = loop.getServices().get(Replicas.class);
+    this.replicas = replicas;
     this.queue = queue;
     scrubNextReplica();
   }
@@ -86,7 +86,7 @@ final class Scrubber {
                     },
                     failure -> {
                       if (failure instanceof CorruptFileException corruption) {
-                        replicas.quarantine(replica, corruption);
+                        replica.quarantine(corruption);
                       } else {
                         reportFailure(replica, failure);
                       }

@@ -49,6 +49,7 @@ final class SegmentRestorer implements ReplicaListener {
   private final Replicas replicas;
   private final BackgroundQueue queue;
   private final BooleanSupplier isRepairIdle;
+  private final HistoryLosses losses;
   private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
   private final BitSet runningShards = new BitSet();
 
@@ -80,9 +81,15 @@ final class SegmentRestorer implements ReplicaListener {
     }
   }
 
-  SegmentRestorer(EngineLoop loop, BackgroundQueue queue, BooleanSupplier isRepairIdle) {
+  SegmentRestorer(
+      EngineLoop loop,
+      Replicas replicas,
+      BackgroundQueue queue,
+      BooleanSupplier isRepairIdle,
+      HistoryLosses losses) {
+    this.losses = losses;
     this.loop = loop;
-    this.replicas = loop.getServices().get(Replicas.class);
+    this.replicas = replicas;
     this.queue = queue;
     this.isRepairIdle = isRepairIdle;
   }
@@ -305,7 +312,7 @@ final class SegmentRestorer implements ReplicaListener {
     Misses misses = new Misses(index, configurationIndex, earlierCount + 1);
     missesByShard.put(replica.getShard(), misses);
     if (misses.count() >= MAX_MISS_COUNT) {
-      loop.getServices().get(HistoryLosses.class).reportLostEntry(replica, index);
+      losses.reportLostEntry(replica, index);
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * same data, so the smallest disk decides what a leader admits and retains. A node that stops
  * reporting is ignored.
  */
-public final class ClusterCapacity {
+public final class ClusterCapacity implements ElectionSpaceCheck {
   private static final MessageType DISK_REPORT = new MessageType(124);
   private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
@@ -36,6 +36,7 @@ public final class ClusterCapacity {
   private final EngineLoop loop;
   private final Topology topology;
   private final DiskSpace localDisk;
+  private final List<ClusterCapacity> capacitiesByLoop;
   private final Map<Integer, Report> reportsByNode = new HashMap<>();
   private final BitSet fullPeers = new BitSet();
   private BitSet shardPeers = new BitSet();
@@ -44,11 +45,11 @@ public final class ClusterCapacity {
   private long nextReportNs;
   private boolean hasReportedFull;
 
-  ClusterCapacity(EngineLoop loop, DiskSpace localDisk) {
+  ClusterCapacity(EngineLoop loop, DiskSpace localDisk, List<ClusterCapacity> capacitiesByLoop) {
+    this.capacitiesByLoop = capacitiesByLoop;
     this.loop = loop;
     this.topology = loop.getTopology();
     this.localDisk = localDisk;
-    loop.getServices().add(ElectionSpaceCheck.class, this::lacksSpaceForElection);
     readPlacement();
     topology.addListener(
         new Topology.Listener() {
@@ -111,7 +112,8 @@ public final class ClusterCapacity {
         : failure;
   }
 
-  private boolean lacksSpaceForElection(int shard) {
+  @Override
+  public boolean lacksSpaceForElection(int shard) {
     if (!hasFullNode()) {
       return false;
     }
@@ -167,7 +169,7 @@ public final class ClusterCapacity {
     loop.getNode()
         .broadcast(
             target -> {
-              ClusterCapacity capacity = target.getServices().get(ClusterCapacity.class);
+              ClusterCapacity capacity = capacitiesByLoop.get(target.getIndex());
               capacity.reportsByNode.put(nodeId, report);
               capacity.fullPeers.set(nodeId, isFull);
             });

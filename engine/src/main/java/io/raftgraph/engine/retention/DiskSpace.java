@@ -31,9 +31,9 @@ final class DiskSpace {
   /** Confined to the control loop. */
   private boolean isSampling;
 
-  DiskSpace(Node node) {
+  DiskSpace(Node node, NodeStorage storage) {
     fileSystem = node.getPlatform().getFileSystem();
-    storage = node.getServices().get(NodeStorage.class);
+    this.storage = storage;
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
     walFileBytes = node.getConfig().settings().get(ShardSettings.WAL_FILE_SIZE);
     checkpointBytesByLoop = new AtomicLongArray(node.getLoops().size());

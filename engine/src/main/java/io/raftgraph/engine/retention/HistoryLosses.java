@@ -23,8 +23,10 @@ public final class HistoryLosses {
   private static final MessageType LOSS_REPORT = new MessageType(125);
 
   private final EngineLoop loop;
+  private final Replicas replicas;
 
-  HistoryLosses(EngineLoop loop) {
+  public HistoryLosses(EngineLoop loop, Replicas replicas) {
+    this.replicas = replicas;
     this.loop = loop;
     loop.getMessenger().register(LOSS_REPORT, (_, _, shard, body) -> raiseFloor(shard, body));
   }
@@ -55,7 +57,7 @@ public final class HistoryLosses {
     long term = report.readVarint();
     long configurationIndex = report.readVarint();
     RetentionFloor floor = new RetentionFloor(report.readVarint(), report.readVarint());
-    Replica leader = loop.getServices().get(Replicas.class).get(shard);
+    Replica leader = replicas.get(shard);
     // A reporter with another configuration has not asked every member.
     if (leader == null
         || !leader.isWritable()

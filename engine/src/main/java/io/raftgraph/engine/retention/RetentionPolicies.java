@@ -20,9 +20,9 @@ public final class RetentionPolicies {
   private final Settings settings;
   private final MetadataStore metadata;
 
-  RetentionPolicies(EngineLoop loop) {
+  RetentionPolicies(EngineLoop loop, MetadataStore metadata) {
     settings = loop.getSettings();
-    metadata = loop.getServices().get(MetadataStore.class);
+    this.metadata = metadata;
     loop.getEndpoints().register(UpdateRetentionRequest.class, this::update);
   }
 

@@ -1,13 +1,16 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.RetentionPolicy;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -25,32 +28,57 @@ public final class RetentionService implements ReplicaListener {
   private final RetentionPolicies policies;
   private final Map<Integer, ReplicaRetention> retentionByShard = new LinkedHashMap<>();
   private final ClusterCapacity capacity;
+  private final ClusterClock clock;
 
   private RetentionService(
-      EngineLoop loop, DiskSpace diskSpace, ToLongFunction<Replica> transferPins) {
+      EngineLoop loop,
+      DiskSpace diskSpace,
+      ToLongFunction<Replica> transferPins,
+      ClusterClock clock,
+      ClusterCapacity capacity,
+      RetentionPolicies policies) {
+    this.clock = clock;
     this.transferPins = transferPins;
     this.loop = loop;
     this.diskSpace = diskSpace;
-    this.capacity = new ClusterCapacity(loop, diskSpace);
-    this.policies = new RetentionPolicies(loop);
+    this.capacity = capacity;
+    this.policies = policies;
   }
 
   /**
    * Installs retention on all loops of {@code node}, and its {@link DiskSpace} service.
    *
    * @param transferPins returns the first index that a transfer from a replica needs
+   * @return the services by loop index
    */
-  public static void install(Node node, ToLongFunction<Replica> transferPins) {
-    DiskSpace diskSpace = new DiskSpace(node);
-    node.getServices().add(DiskSpace.class, diskSpace);
+  public static List<RetentionService> install(
+      Node node,
+      NodeReplicas replicas,
+      ControlPlane controlPlane,
+      ClusterClock clock,
+      ToLongFunction<Replica> transferPins) {
+    DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
+    List<ClusterCapacity> capacitiesByLoop = new ArrayList<>();
+    List<RetentionService> servicesByLoop = new ArrayList<>();
     for (EngineLoop loop : node.getLoops()) {
-      RetentionService service = new RetentionService(loop, diskSpace, transferPins);
-      loop.getServices().add(ClusterCapacity.class, service.capacity);
-      loop.getServices().add(HistoryLosses.class, new HistoryLosses(loop));
-      loop.getServices().add(RetentionPolicies.class, service.policies);
-      loop.getServices().get(Replicas.class).addListener(service);
+      ClusterCapacity capacity = new ClusterCapacity(loop, diskSpace, capacitiesByLoop);
+      capacitiesByLoop.add(capacity);
+      RetentionPolicies policies = new RetentionPolicies(loop, controlPlane.getStore(loop));
+      RetentionService service =
+          new RetentionService(loop, diskSpace, transferPins, clock, capacity, policies);
+      servicesByLoop.add(service);
+      replicas.get(loop).addListener(service);
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
+    return servicesByLoop;
+  }
+
+  public ClusterCapacity getCapacity() {
+    return capacity;
+  }
+
+  public RetentionPolicies getPolicies() {
+    return policies;
   }
 
   @Override
@@ -75,8 +103,6 @@ public final class RetentionService implements ReplicaListener {
   }
 
   private void applyPolicy() {
-    ClusterClock clock = loop.getServices().get(ClusterClock.class);
-
     RetentionPolicy policy = policies.getPolicy();
     long timeMs = clock.getExpiryTimeMs();
     long checkpointBytes = 0;

@@ -49,7 +49,6 @@ public final class EngineLoop implements Executor {
   private final int index;
   private final Topology topology;
   private final RandomGenerator random;
-  private final Services services = new Services();
   private final Endpoints endpoints = new Endpoints();
   private final Timers timers = new Timers();
   private final Timers repeatingTimers = new Timers();
@@ -102,11 +101,6 @@ public final class EngineLoop implements Executor {
 
   public RandomGenerator getRandom() {
     return random;
-  }
-
-  /** Returns the services that exist once per loop. */
-  public Services getServices() {
-    return services;
   }
 
   public Endpoints getEndpoints() {

@@ -23,7 +23,6 @@ public final class Node {
 
   private final NodeConfig config;
   private final Platform platform;
-  private final Services services = new Services();
   private final List<EngineLoop> loops = new ArrayList<>();
   private final int[] loopIndexByShard;
   private final Routes routes;
@@ -108,11 +107,6 @@ public final class Node {
 
   public List<Problem> listProblems() {
     return problemSources.stream().flatMap(source -> source.get().stream()).toList();
-  }
-
-  /** Returns the services that exist once per node. */
-  public Services getServices() {
-    return services;
   }
 
   public List<EngineLoop> getLoops() {

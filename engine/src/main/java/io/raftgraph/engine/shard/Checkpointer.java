@@ -83,11 +83,10 @@ final class Checkpointer {
   private @Nullable AtomicBoolean runningCancellation;
   private final List<Runnable> cancellationCallbacks = new ArrayList<>();
 
-  Checkpointer(Replica replica) {
+  Checkpointer(Replica replica, Resources resources) {
     this.replica = replica;
     this.loop = replica.getLoop();
     this.platform = loop.getNode().getPlatform();
-    Resources resources = loop.getNode().getServices().get(Resources.class);
     this.queue = resources.queue();
     this.recycler = resources.recycler();
     this.minLogBytes = loop.getSettings().get(ShardSettings.CHECKPOINT_LOG_SIZE);
@@ -239,7 +238,7 @@ final class Checkpointer {
             endCheckpoint();
           } else if (failure instanceof CorruptFileException corruption) {
             endCheckpoint();
-            loop.getServices().get(Replicas.class).quarantine(replica, corruption);
+            replica.quarantine(corruption);
           } else {
             platform.halt(failure);
           }

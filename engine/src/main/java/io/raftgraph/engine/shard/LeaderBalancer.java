@@ -18,7 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * For the way back, the receiving replica asks, because only it knows whether it is ready. A loop
  * asks for one shard at a time, so its load rises only while its latency stays normal.
  */
-public final class LeaderBalancer {
+final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -57,22 +57,22 @@ public final class LeaderBalancer {
     this.health = loop.getNode().getPeerHealth();
   }
 
-  static void install(EngineLoop loop, Replicas replicas) {
+  static LeaderBalancer install(EngineLoop loop, Replicas replicas) {
     LeaderBalancer balancer = new LeaderBalancer(loop, replicas);
-    loop.getServices().add(LeaderBalancer.class, balancer);
     loop.scheduleRepeating(
         CHECK_INTERVAL_NS, () -> replicas.getAll().forEach(balancer::checkLeader));
     loop.scheduleRepeating(REQUEST_INTERVAL_NS, balancer::requestLeadership);
     loop.getMessenger()
         .register(
             LEADERSHIP_REQUEST, (requester, _, shard, _) -> balancer.onRequest(requester, shard));
+    return balancer;
   }
 
   /**
    * Transfers this loop's leaderships, and runs {@code onDone} when none is left that can be
    * transferred.
    */
-  public void handOver(Runnable onDone) {
+  void handOver(Runnable onDone) {
     isStopping = true;
     continueHandover(loop.getNowNs() + HANDOVER_TIMEOUT_NS, onDone);
   }

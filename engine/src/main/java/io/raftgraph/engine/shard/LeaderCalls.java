@@ -1,7 +1,6 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replicas.ReplicaCallHandler;
 import io.raftgraph.protocol.RaftGraphException;
@@ -18,11 +17,9 @@ public final class LeaderCalls {
    * Registers {@code handler} to run on a writable leader; other replicas redirect. It may throw
    * {@link RaftGraphException} to refuse a call that has had no effect.
    */
-  public static void register(EngineLoop loop, MessageType type, ReplicaCallHandler handler) {
-    loop.getServices()
-        .get(Replicas.class)
-        .registerCallHandler(
-            type, (replica, caller, request) -> dispatchCall(handler, replica, caller, request));
+  public static void register(Replicas replicas, MessageType type, ReplicaCallHandler handler) {
+    replicas.registerCallHandler(
+        type, (replica, caller, request) -> dispatchCall(handler, replica, caller, request));
   }
 
   /** Passes one call to {@code handler}, as described at {@link #register}. */

@@ -20,14 +20,14 @@ final class LeaderNotices implements ReplicaListener, Topology.Listener {
   private final Replicas replicas;
   private final Map<Integer, Long> announcedTermByShard = new HashMap<>();
 
-  private LeaderNotices(EngineLoop loop) {
+  private LeaderNotices(EngineLoop loop, Replicas replicas) {
     this.loop = loop;
-    this.replicas = loop.getServices().get(Replicas.class);
+    this.replicas = replicas;
   }
 
-  static void install(EngineLoop loop) {
-    LeaderNotices notices = new LeaderNotices(loop);
-    notices.replicas.addListener(notices);
+  static void install(EngineLoop loop, Replicas replicas) {
+    LeaderNotices notices = new LeaderNotices(loop, replicas);
+    replicas.addListener(notices);
     loop.getTopology().addListener(notices);
     loop.getMessenger()
         .register(

@@ -2,7 +2,6 @@ package io.raftgraph.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.runtime.EngineLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,18 +16,16 @@ public final class LeaderScope<T> {
   private final Consumer<T> closer;
   private final Int2ObjectHashMap<Scoped<T>> scopedByShard = new Int2ObjectHashMap<>();
 
-  public LeaderScope(EngineLoop loop, Function<Replica, T> factory, Consumer<T> closer) {
+  public LeaderScope(Replicas replicas, Function<Replica, T> factory, Consumer<T> closer) {
     this.factory = factory;
     this.closer = closer;
-    loop.getServices()
-        .get(Replicas.class)
-        .addListener(
-            new ReplicaListener() {
-              @Override
-              public void onRoleChanged(Replica replica) {
-                updateScope(replica);
-              }
-            });
+    replicas.addListener(
+        new ReplicaListener() {
+          @Override
+          public void onRoleChanged(Replica replica) {
+            updateScope(replica);
+          }
+        });
   }
 
   /** Returns the object of {@code leader}, which must lead a graph shard. */

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
@@ -12,12 +13,18 @@ import io.raftgraph.storage.StorageHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Opens a node's storage and installs {@link Replicas} and their services on each loop. */
 public final class NodeReplicas implements StorageHost, AutoCloseable {
   private final Node node;
   private final NodeStorage storage;
+  private final PinnedFiles pinnedFiles = new PinnedFiles();
+  private final ReplicaViews views;
+  private final Checkpointer.Resources checkpointResources;
   private final List<Replicas> replicasByLoop = new ArrayList<>();
+  private final List<LeaderBalancer> balancersByLoop = new ArrayList<>();
 
   /** Recovers the data directory. Blocks. */
   public NodeReplicas(Node node, BackgroundScheduler scheduler) {
@@ -32,14 +39,10 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             platform.createRandom(),
             this);
     storage.getDamagedPaths().forEach(node.getFailures()::recordDamage);
-    node.getServices().add(NodeStorage.class, storage);
-
-    node.getServices().add(ReplicaViews.class, new ReplicaViews(node));
-    node.getServices()
-        .add(
-            Checkpointer.Resources.class,
-            Checkpointer.Resources.create(
-                node.getConfig().settings(), scheduler, new SnapshotRecycler(node)));
+    views = new ReplicaViews(node);
+    checkpointResources =
+        Checkpointer.Resources.create(
+            node.getConfig().settings(), scheduler, new SnapshotRecycler(node, pinnedFiles));
     node.getControlLoop()
         .scheduleRepeating(TimeUnit.SECONDS.toNanos(1), storage::retryStalledWrites);
     node.getControlLoop()
@@ -50,14 +53,30 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             storage.getWal()::purgeFiles);
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas =
-          new Replicas(loop, storage.getLoop(loop.getIndex()), storage.getPeerGenerations());
+          new Replicas(
+              loop, storage.getLoop(loop.getIndex()), storage.getPeerGenerations(), replicasByLoop);
       replicasByLoop.add(replicas);
-      loop.getServices().add(Replicas.class, replicas);
-      LeaderNotices.install(loop);
-      LeaderBalancer.install(loop, replicas);
-      SystemValueCalls.install(loop);
+      LeaderNotices.install(loop, replicas);
+      balancersByLoop.add(LeaderBalancer.install(loop, replicas));
+      SystemValueCalls.install(loop, replicas);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();
+  }
+
+  public Replicas get(EngineLoop loop) {
+    return replicasByLoop.get(loop.getIndex());
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  public ReplicaViews getViews() {
+    return views;
+  }
+
+  public PinnedFiles getPinnedFiles() {
+    return pinnedFiles;
   }
 
   /**
@@ -82,8 +101,29 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
    * Makes each loop open its replicas in its first cycle, so every listener must be added before
    * this call.
    */
-  public void start(boolean isNewCluster) {
-    node.broadcast(loop -> replicasByLoop.get(loop.getIndex()).start(isNewCluster));
+  public void start(
+      boolean isNewCluster,
+      ClusterClock clock,
+      Function<EngineLoop, ElectionSpaceCheck> getSpaceCheck) {
+    node.broadcast(
+        loop ->
+            get(loop)
+                .start(
+                    isNewCluster,
+                    new ReplicaDependencies(
+                        views, checkpointResources, clock, getSpaceCheck.apply(loop))));
+  }
+
+  /** Transfers all leaderships, and then runs {@code onDone} on some loop. */
+  public void handOverLeadership(Runnable onDone) {
+    AtomicInteger remainingLoops = new AtomicInteger(node.getLoops().size());
+    Runnable onLoopDone =
+        () -> {
+          if (remainingLoops.decrementAndGet() == 0) {
+            onDone.run();
+          }
+        };
+    node.broadcast(loop -> balancersByLoop.get(loop.getIndex()).handOver(onLoopDone));
   }
 
   @Override
@@ -135,7 +175,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
   @Override
   public void close() {
     replicasByLoop.forEach(replicas -> replicas.getAll().forEach(Replica::freeMemory));
-    node.getServices().get(ReplicaViews.class).getListCache().close();
+    views.getListCache().close();
     storage.close();
   }
 }

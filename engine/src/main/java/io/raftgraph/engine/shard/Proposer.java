@@ -14,6 +14,7 @@ final class Proposer {
   private final RaftHost host;
   private final boolean compressesBulkEntries;
   private final long entryIntervalNs;
+  private final ClusterClock clock;
   private final ArrayDeque<Waiter> writableWaiters = new ArrayDeque<>();
   private final WaiterQueue commitWaiters = new WaiterQueue();
 
@@ -24,7 +25,8 @@ final class Proposer {
   private long nextProposalNs;
   private long scheduledFlushNs;
 
-  Proposer(Replica replica, RaftHost host) {
+  Proposer(Replica replica, RaftHost host, ClusterClock clock) {
+    this.clock = clock;
     this.host = host;
     this.replica = replica;
     this.entryIntervalNs =
@@ -47,11 +49,7 @@ final class Proposer {
     if (evaluator == null && raft.isLeaderReady()) {
       evaluatorTerm = raft.term();
       evaluator =
-          replica
-              .getState()
-              .beginLeading(
-                  replica.getLoop().getServices().get(ClusterClock.class)::getSynchronizedTimeMs,
-                  replica::requestFlush);
+          replica.getState().beginLeading(clock::getSynchronizedTimeMs, replica::requestFlush);
     }
     while (!raft.isLeader() && !writableWaiters.isEmpty()) {
       writableWaiters.remove().onAborted();

@@ -43,16 +43,21 @@ public final class Replica {
   private boolean isFlushRequested;
   private boolean isClosed;
 
-  Replica(Replicas replicas, EngineLoop loop, ShardLog log, AppliedState applied) {
+  Replica(
+      Replicas replicas,
+      EngineLoop loop,
+      ShardLog log,
+      AppliedState applied,
+      ReplicaDependencies dependencies) {
     this.replicas = replicas;
     this.loop = loop;
     this.shard = applied.getState().getShard();
     this.log = log;
     this.applied = applied;
-    this.views = loop.getNode().getServices().get(ReplicaViews.class);
-    this.host = new ReplicaRaftHost(this, replicas, publishedLog);
-    this.proposer = new Proposer(this, host);
-    this.checkpointer = new Checkpointer(this);
+    this.views = dependencies.views();
+    this.host = new ReplicaRaftHost(this, replicas, publishedLog, dependencies.spaceCheck());
+    this.proposer = new Proposer(this, host, dependencies.clock());
+    this.checkpointer = new Checkpointer(this, dependencies.checkpointResources());
     this.fileTasks = new FileTasks(loop);
     this.raft =
         new RaftNode(
@@ -94,7 +99,7 @@ public final class Replica {
     return log.getSegments();
   }
 
-  /** Returns all files of the replica. Call {@link Replicas#requestWalFlush} after a WAL append. */
+  /** Returns all files of the replica. */
   public ShardLog getShardLog() {
     return log;
   }
@@ -293,6 +298,13 @@ public final class Replica {
     replicas.notifyListeners(listener -> listener.onStateReplaced(this));
     checkpointer.cancel(() -> closeInBackground(previous));
     appliedWaiters.releaseThrough(applied.getIndex());
+  }
+
+  /** Ends a repair: records the applied index in the WAL, and resumes the Raft log after it. */
+  public void installRepairedPrefix() {
+    log.recordRepairedPrefix(applied.getIndex(), applied.getTerm());
+    replicas.requestWalFlush();
+    raft.installCommittedPrefix(applied.getIndex(), applied.getTerm(), applied.getConfiguration());
   }
 
   /**

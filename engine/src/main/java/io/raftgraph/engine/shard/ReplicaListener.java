@@ -1,5 +1,6 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
@@ -26,6 +27,12 @@ public interface ReplicaListener {
    * only the last can change a system value.
    */
   default void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {}
+
+  /**
+   * Called when the log of {@code leaderId} cannot bring {@code replica} up to date, so that it
+   * must copy from the members of {@code configuration}.
+   */
+  default void onRepairRequired(Replica replica, int leaderId, Configuration configuration) {}
 
   /** Called when a repair has replaced {@link Replica#getState}, before the old state is freed. */
   default void onStateReplaced(Replica replica) {}

@@ -26,6 +26,7 @@ final class ReplicaRaftHost implements RaftHost {
   private final ShardLog log;
   private final PeerHealth health;
   private final PublishedLog publishedLog;
+  private final ElectionSpaceCheck spaceCheck;
   private long writtenPosition;
   private long durablePosition;
 
@@ -34,7 +35,12 @@ final class ReplicaRaftHost implements RaftHost {
 
   private long sampleStartNs;
 
-  ReplicaRaftHost(Replica replica, Replicas replicas, PublishedLog publishedLog) {
+  ReplicaRaftHost(
+      Replica replica,
+      Replicas replicas,
+      PublishedLog publishedLog,
+      ElectionSpaceCheck spaceCheck) {
+    this.spaceCheck = spaceCheck;
     this.publishedLog = publishedLog;
     this.replica = replica;
     this.replicas = replicas;
@@ -87,9 +93,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public boolean lacksSpaceForElection() {
-    return loop.getServices()
-        .get(ElectionSpaceCheck.class)
-        .lacksSpaceForElection(replica.getShard());
+    return spaceCheck.lacksSpaceForElection(replica.getShard());
   }
 
   @Override
@@ -186,9 +190,8 @@ final class ReplicaRaftHost implements RaftHost {
   @Override
   public void onRepairRequired(int leaderId, long targetIndex, Configuration configuration) {
     replica.updateView();
-    loop.getServices()
-        .get(Repairer.class)
-        .startRepair(replica, leaderId, targetIndex, configuration);
+    replicas.notifyListeners(
+        listener -> listener.onRepairRequired(replica, leaderId, configuration));
   }
 
   @Override

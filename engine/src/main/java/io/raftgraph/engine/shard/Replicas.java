@@ -42,6 +42,7 @@ public final class Replicas implements Topology.Listener {
   private final RemovalCheck removalCheck;
   private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
+  private final List<Replicas> replicasByLoop;
   private final List<ReplicaListener> listeners = new ArrayList<>();
 
   /** The shards whose files a background task is loading or deleting. */
@@ -51,11 +52,20 @@ public final class Replicas implements Topology.Listener {
   private List<Replica> openReplicas = List.of();
 
   private final CommitLatency commitLatency = new CommitLatency();
+
+  /** Null until {@link #start}, because some of them are constructed from this object. */
+  private @Nullable ReplicaDependencies dependencies;
+
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
 
-  Replicas(EngineLoop loop, LoopStorage storage, PeerGenerations peerGenerations) {
+  Replicas(
+      EngineLoop loop,
+      LoopStorage storage,
+      PeerGenerations peerGenerations,
+      List<Replicas> replicasByLoop) {
+    this.replicasByLoop = replicasByLoop;
     this.peerGenerations = peerGenerations;
     this.loop = loop;
     this.topology = loop.getTopology();
@@ -96,8 +106,7 @@ public final class Replicas implements Topology.Listener {
    * tick.
    */
   public boolean isCatchingUp() {
-    return loop.getNode().getLoops().stream()
-        .anyMatch(other -> other.getServices().get(Replicas.class).isLoopCatchingUp);
+    return replicasByLoop.stream().anyMatch(other -> other.isLoopCatchingUp);
   }
 
   /** Returns whether a replica of this loop is being loaded or deleted. */
@@ -138,7 +147,7 @@ public final class Replicas implements Topology.Listener {
   }
 
   /** Hands the loop's WAL appends to the WAL writer at the end of this cycle. */
-  public void requestWalFlush() {
+  void requestWalFlush() {
     if (!isWalFlushRequested) {
       isWalFlushRequested = true;
       loop.runAtCycleEnd(
@@ -152,7 +161,7 @@ public final class Replicas implements Topology.Listener {
   /**
    * Closes {@code replica}, quarantines its damaged files, and opens an empty, recovering replica.
    */
-  public void quarantine(Replica replica, CorruptFileException cause) {
+  void quarantine(Replica replica, CorruptFileException cause) {
     close(replica, () -> quarantineFiles(replica.getShard(), cause));
   }
 
@@ -168,7 +177,8 @@ public final class Replicas implements Topology.Listener {
     openReplicas.forEach(replica -> replica.getRaft().onPeerDisconnected(nodeId));
   }
 
-  void start(boolean isNewCluster) {
+  void start(boolean isNewCluster, ReplicaDependencies dependencies) {
+    this.dependencies = dependencies;
     topology.addListener(this);
     loop.markActive();
     loop.scheduleRepeating(
@@ -296,7 +306,9 @@ public final class Replicas implements Topology.Listener {
 
   private Replica open(AppliedState applied) {
     int shard = applied.getState().getShard();
-    Replica replica = new Replica(this, loop, storage.getShard(shard), applied);
+    Replica replica =
+        new Replica(
+            this, loop, storage.getShard(shard), applied, Objects.requireNonNull(dependencies));
     setReplica(shard, replica);
     notifyListeners(listener -> listener.onOpened(replica));
     replica.getRaft().start();

@@ -34,10 +34,13 @@ final class SnapshotRecycler {
   /** Deleting such a file costs no more than one truncation step, or than deleting a segment. */
   private final long maxSmallFileBytes;
 
+  private final PinnedFiles pinnedFiles;
+
   private final List<SpareFile> spareFiles = new ArrayList<>();
 
   /** Deletes the files of the previous start. Blocks. */
-  SnapshotRecycler(Node node) {
+  SnapshotRecycler(Node node, PinnedFiles pinnedFiles) {
+    this.pinnedFiles = pinnedFiles;
     this.node = node;
     platform = node.getPlatform();
     fileSystem = platform.getFileSystem();
@@ -62,9 +65,7 @@ final class SnapshotRecycler {
             DIRECTORY + "/" + Long.toHexString(platform.createRandom().nextLong()) + ".spare",
             snapshot.getSizeBytes());
     fileSystem.createDirectories(DIRECTORY);
-    if (!node.getServices()
-        .get(PinnedFiles.class)
-        .renameUnlessPinned(fileSystem, path, spare.path())) {
+    if (!pinnedFiles.renameUnlessPinned(fileSystem, path, spare.path())) {
       return;
     }
     fileSystem.syncDirectory(FileSystem.getParent(path));

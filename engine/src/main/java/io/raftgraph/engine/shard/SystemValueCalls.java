@@ -28,8 +28,7 @@ public final class SystemValueCalls {
 
   private SystemValueCalls() {}
 
-  static void install(EngineLoop loop) {
-    Replicas replicas = loop.getServices().get(Replicas.class);
+  static void install(EngineLoop loop, Replicas replicas) {
     replicas.registerCallHandler(COMPARE_AND_SET, SystemValueCalls::onCompareAndSet);
     replicas.registerCallHandler(
         LIST,

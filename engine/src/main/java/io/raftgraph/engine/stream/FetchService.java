@@ -27,8 +27,11 @@ final class FetchService implements ReplicaListener {
   private final WireWriter output = new WireWriter();
   private final long cacheBytes;
   private final long maxLagMs;
+  private final SnapshotViews views;
 
-  private FetchService(EngineLoop loop, SharedStreamState sharedState, HistoryReader history) {
+  private FetchService(
+      EngineLoop loop, SharedStreamState sharedState, HistoryReader history, SnapshotViews views) {
+    this.views = views;
     this.sharedState = sharedState;
     feedsByShard = new ShardFeed[loop.getTopology().getMetadataShard() + 1];
     this.history = history;
@@ -37,16 +40,20 @@ final class FetchService implements ReplicaListener {
     maxLagMs = loop.getSettings().get(StreamSettings.MAX_LAG).toMillis();
   }
 
-  static void install(
-      EngineLoop loop, Replicas replicas, SharedStreamState sharedState, HistoryReader history) {
-    FetchService service = new FetchService(loop, sharedState, history);
-    loop.getServices().add(FetchService.class, service);
+  static FetchService install(
+      EngineLoop loop,
+      Replicas replicas,
+      SharedStreamState sharedState,
+      HistoryReader history,
+      SnapshotViews views) {
+    FetchService service = new FetchService(loop, sharedState, history, views);
 
     replicas.addListener(service);
     replicas.registerCallHandler(StreamCalls.FETCH, service::handleFetch);
     loop.scheduleRepeating(TICK_INTERVAL_NS, service::runTick);
     loop.scheduleRepeating(
         TICK_INTERVAL_NS, new ReplicaAdvisor(loop, replicas, sharedState)::checkReplicas);
+    return service;
   }
 
   HistoryReader getHistory() {
@@ -126,7 +133,7 @@ final class FetchService implements ReplicaListener {
         && GroupPositions.isFenced(replica, options.group(), options.epoch())) {
       caller.fail(StreamErrors.createFencedError(replica.getShard(), options.epoch()));
     } else if (request.position().isInSnapshot()) {
-      SnapshotFetch.start(replica, caller, request, history);
+      SnapshotFetch.start(replica, caller, request, history, views);
     } else {
       new ChangeFetch(this, openFeed(replica), caller, request).run();
     }

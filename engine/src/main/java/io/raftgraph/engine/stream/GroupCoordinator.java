@@ -63,23 +63,23 @@ final class GroupCoordinator {
   static void install(EngineLoop loop, Replicas replicas) {
 
     GroupCoordinator coordinator = new GroupCoordinator(loop);
-    LeaderCommand.register(loop, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
+    LeaderCommand.register(replicas, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.LEAVE_GROUP,
         (replica, request, _) ->
             coordinator.removeMember(replica, request.readString(), request.readString()));
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.GET_GROUP,
         (replica, request, reply) -> getGroup(replica, request.readString()).writeTo(reply));
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.LIST_GROUPS,
         (replica, _, reply) -> coordinator.listGroups(replica, reply));
-    LeaderCommand.register(loop, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
+    LeaderCommand.register(replicas, StreamCalls.FENCE_GROUP, GroupCoordinator::fenceGroup);
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.DELETE_GROUP,
         (replica, request, _) ->
             coordinator.deleteGroup(replica, request.readString(), request.readVarint()));

@@ -29,13 +29,14 @@ final class GroupDescription {
   private GroupDescription(
       EngineLoop loop,
       ClusterClock clock,
+      RetentionPolicies policies,
       String group,
       Consumer<DescribeGroupResponse> onDone,
       Consumer<ErrorDetail> onFailure) {
     this.loop = loop;
     this.clock = clock;
     this.group = group;
-    this.retentionMs = loop.getServices().get(RetentionPolicies.class).getPolicy().getTimeMs();
+    this.retentionMs = policies.getPolicy().getTimeMs();
     this.counter =
         new CompletionCounter(
             loop.getTopology().getShardCount(), () -> onDone.accept(response.build()), onFailure);
@@ -44,6 +45,7 @@ final class GroupDescription {
   static void describeGroup(
       EngineLoop loop,
       ClusterClock clock,
+      RetentionPolicies policies,
       String group,
       Consumer<DescribeGroupResponse> onDone,
       Consumer<ErrorDetail> onFailure) {
@@ -51,7 +53,7 @@ final class GroupDescription {
         loop,
         StreamCalls.GET_GROUP,
         group,
-        new GroupDescription(loop, clock, group, onDone, onFailure)::describeShards,
+        new GroupDescription(loop, clock, policies, group, onDone, onFailure)::describeShards,
         onFailure);
   }
 

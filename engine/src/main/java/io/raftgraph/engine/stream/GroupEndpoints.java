@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -33,14 +34,16 @@ final class GroupEndpoints {
 
   private final EngineLoop loop;
   private final ClusterClock clock;
+  private final RetentionPolicies policies;
 
-  private GroupEndpoints(EngineLoop loop, ClusterClock clock) {
+  private GroupEndpoints(EngineLoop loop, ClusterClock clock, RetentionPolicies policies) {
+    this.policies = policies;
     this.loop = loop;
     this.clock = clock;
   }
 
-  static void install(EngineLoop loop, ClusterClock clock) {
-    GroupEndpoints groups = new GroupEndpoints(loop, clock);
+  static void install(EngineLoop loop, ClusterClock clock, RetentionPolicies policies) {
+    GroupEndpoints groups = new GroupEndpoints(loop, clock, policies);
     Endpoints endpoints = loop.getEndpoints();
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
@@ -120,7 +123,7 @@ final class GroupEndpoints {
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {
     GroupDescription.describeGroup(
-        loop, clock, request.getGroup(), context::respond, context::fail);
+        loop, clock, policies, request.getGroup(), context::respond, context::fail);
   }
 
   private void resetGroup(ResetGroupRequest request, RequestContext context) {

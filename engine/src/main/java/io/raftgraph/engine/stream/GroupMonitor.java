@@ -3,6 +3,7 @@ package io.raftgraph.engine.stream;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -37,18 +38,21 @@ final class GroupMonitor {
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final Duration processingTimeout;
+  private final RetentionPolicies policies;
   private final List<GroupGauge> gauges = new ArrayList<>();
   private final Map<String, GroupProgress> progressByGroup = new TreeMap<>();
   private boolean isSampling;
 
-  private GroupMonitor(EngineLoop loop, ClusterClock clock) {
+  private GroupMonitor(EngineLoop loop, ClusterClock clock, RetentionPolicies policies) {
+    this.policies = policies;
     this.loop = loop;
     this.clock = clock;
     this.processingTimeout = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT);
   }
 
-  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock) {
-    GroupMonitor monitor = new GroupMonitor(loop, clock);
+  static void install(
+      EngineLoop loop, Replicas replicas, ClusterClock clock, RetentionPolicies policies) {
+    GroupMonitor monitor = new GroupMonitor(loop, clock, policies);
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
     monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
     monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
@@ -109,6 +113,7 @@ final class GroupMonitor {
     GroupDescription.describeGroup(
         loop,
         clock,
+        policies,
         group,
         description -> {
           recordSample(description);

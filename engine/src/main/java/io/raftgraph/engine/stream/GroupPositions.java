@@ -1,7 +1,7 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
@@ -43,8 +43,9 @@ final class GroupPositions {
 
   private GroupPositions() {}
 
-  static void install(EngineLoop loop) {
-    LeaderCommand.register(loop, StreamCalls.UPDATE_GROUP_POSITION, GroupPositions::executeCommand);
+  static void install(Replicas replicas) {
+    LeaderCommand.register(
+        replicas, StreamCalls.UPDATE_GROUP_POSITION, GroupPositions::executeCommand);
   }
 
   /** Returns whether {@code replica} has applied a claim with an epoch above {@code epoch}. */

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -19,19 +18,17 @@ interface LeaderCommand {
   /** Runs the command. A {@link RaftGraphException} is sent to the caller. */
   void execute(Replica replica, WireReader request, WireWriter reply);
 
-  static void register(EngineLoop loop, MessageType type, LeaderCommand command) {
-    loop.getServices()
-        .get(Replicas.class)
-        .registerCallHandler(
-            type,
-            (replica, caller, input) -> {
-              byte[] request = input.readRaw(input.remaining());
-              Runnable execution = () -> executeAndAnswer(command, replica, caller, request);
-              replica.awaitLeaderRead(
-                  Waiter.of(
-                      () -> replica.awaitWritable(Waiter.of(execution, caller::redirect)),
-                      caller::redirect));
-            });
+  static void register(Replicas replicas, MessageType type, LeaderCommand command) {
+    replicas.registerCallHandler(
+        type,
+        (replica, caller, input) -> {
+          byte[] request = input.readRaw(input.remaining());
+          Runnable execution = () -> executeAndAnswer(command, replica, caller, request);
+          replica.awaitLeaderRead(
+              Waiter.of(
+                  () -> replica.awaitWritable(Waiter.of(execution, caller::redirect)),
+                  caller::redirect));
+        });
   }
 
   private static void executeAndAnswer(

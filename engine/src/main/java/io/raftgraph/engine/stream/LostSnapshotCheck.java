@@ -27,17 +27,14 @@ final class LostSnapshotCheck {
     this.remainingCount = memberCount;
   }
 
-  static void install(EngineLoop loop) {
-    loop.getServices()
-        .get(Replicas.class)
-        .registerCallHandler(
-            LACKS_SNAPSHOT,
-            (replica, caller, request) -> {
-              long index = request.readVarint();
-              boolean hasView =
-                  loop.getServices().get(SnapshotViews.class).getViews(replica).containsKey(index);
-              caller.reply().writeBoolean(!hasView && replica.getAppliedIndex() >= index);
-            });
+  static void install(Replicas replicas, SnapshotViews views) {
+    replicas.registerCallHandler(
+        LACKS_SNAPSHOT,
+        (replica, caller, request) -> {
+          long index = request.readVarint();
+          boolean hasView = views.getViews(replica).containsKey(index);
+          caller.reply().writeBoolean(!hasView && replica.getAppliedIndex() >= index);
+        });
   }
 
   /**

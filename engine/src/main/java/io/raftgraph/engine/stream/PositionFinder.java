@@ -24,9 +24,16 @@ import java.util.concurrent.TimeUnit;
 final class PositionFinder {
   private static final long MAX_FUTURE_TIME_MS = TimeUnit.MINUTES.toMillis(1);
 
-  private PositionFinder() {}
+  private final ClusterClock clock;
+  private final FetchService fetches;
 
-  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock) {
+  private PositionFinder(ClusterClock clock, FetchService fetches) {
+    this.clock = clock;
+    this.fetches = fetches;
+  }
+
+  static void install(Replicas replicas, ClusterClock clock, FetchService fetches) {
+    PositionFinder finder = new PositionFinder(clock, fetches);
 
     replicas.registerCallHandler(
         StreamCalls.FIND_LATEST,
@@ -36,13 +43,13 @@ final class PositionFinder {
     replicas.registerCallHandler(
         StreamCalls.FIND_EARLIEST,
         (replica, caller, _) -> {
-          if (loop.getServices().get(FetchService.class).checkServing(replica, caller)) {
+          if (fetches.checkServing(replica, caller)) {
             getEarliest(replica).writeTo(caller.reply());
           }
         });
     replicas.registerCallHandler(
         StreamCalls.FIND_TIME,
-        (replica, caller, input) -> handleFindTime(replica, caller, input.readLong(), clock));
+        (replica, caller, input) -> finder.handleFindTime(replica, caller, input.readLong()));
   }
 
   /**
@@ -73,8 +80,7 @@ final class PositionFinder {
         replica.getState().getNextSequence() - 1);
   }
 
-  private static void handleFindTime(
-      Replica replica, Caller caller, long timeMs, ClusterClock clock) {
+  private void handleFindTime(Replica replica, Caller caller, long timeMs) {
     if (timeMs > clock.getTimeMs() + MAX_FUTURE_TIME_MS) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -86,7 +92,7 @@ final class PositionFinder {
             caller::redirect));
   }
 
-  private static void searchInBackground(Replica replica, Caller caller, long timeMs, long nowMs) {
+  private void searchInBackground(Replica replica, Caller caller, long timeMs, long nowMs) {
     EngineLoop loop = replica.getLoop();
     SegmentLog segments = replica.getLog();
     ErrorDetail unavailable =
@@ -101,7 +107,7 @@ final class PositionFinder {
         Platform.Pool.IO,
         () -> findTime(segments, timeMs, nowMs, latest),
         position -> {
-          if (loop.getServices().get(FetchService.class).checkServing(replica, caller)) {
+          if (fetches.checkServing(replica, caller)) {
             replyIfRetained(replica, caller, position);
           }
         },

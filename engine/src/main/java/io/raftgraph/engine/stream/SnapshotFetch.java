@@ -47,15 +47,14 @@ final class SnapshotFetch implements HistoryReader.Read {
     this.graph = view.retain();
   }
 
-  static void start(Replica replica, Caller caller, FetchRequest request, HistoryReader history) {
+  static void start(
+      Replica replica,
+      Caller caller,
+      FetchRequest request,
+      HistoryReader history,
+      SnapshotViews views) {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
-    SnapshotView view =
-        replica
-            .getLoop()
-            .getServices()
-            .get(SnapshotViews.class)
-            .getViews(replica)
-            .get(snapshotPosition.index());
+    SnapshotView view = views.getViews(replica).get(snapshotPosition.index());
     if (view != null) {
       if (!view.getPosition().equals(snapshotPosition)) {
         throw SnapshotCursor.createInvalidError();

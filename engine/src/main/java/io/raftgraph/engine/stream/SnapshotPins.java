@@ -39,24 +39,21 @@ final class SnapshotPins {
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
   }
 
-  static void install(EngineLoop loop, ClusterClock clock) {
-    SnapshotViews views = new SnapshotViews();
-    loop.getServices().add(SnapshotViews.class, views);
+  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock, SnapshotViews views) {
     SnapshotPins pins = new SnapshotPins(loop, clock, views);
-    Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(views);
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.CREATE_PIN,
         (replica, request, _) ->
             pins.createPin(replica, request.readLong(), request.readBoolean()));
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.UPDATE_PIN,
         (replica, request, _) ->
             pins.updatePin(replica, request.readLong(), request.readBoolean()));
     LeaderCommand.register(
-        loop,
+        replicas,
         StreamCalls.FIND_SNAPSHOT,
         (replica, request, reply) -> pins.findStart(replica, request.readLong()).writeTo(reply));
     loop.scheduleRepeating(EXPIRY_INTERVAL_NS, () -> replicas.getAll().forEach(pins::expirePins));

@@ -5,8 +5,10 @@ import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.background.BackgroundScheduler.Priority;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Services;
+import io.raftgraph.engine.runtime.Node;
+import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the subscriptions of one loop's client connections, and holds what they share. */
@@ -66,29 +69,41 @@ public final class StreamService {
         .forEach(this::getErrorCounter);
   }
 
-  /** Installs streams and consumer groups on {@code loop}. Loops are installed in index order. */
-  public static void install(EngineLoop loop, ClusterClock clock, BackgroundScheduler scheduler) {
-    Services nodeServices = loop.getNode().getServices();
-    if (loop.getIndex() == 0) {
-      nodeServices.add(SharedStreamState.class, SharedStreamState.create(loop));
+  /** Installs streams and consumer groups on {@code node}. Returns the services by loop index. */
+  public static List<StreamService> install(
+      Node node,
+      NodeReplicas replicas,
+      ClusterClock clock,
+      BackgroundScheduler scheduler,
+      Function<EngineLoop, RetentionPolicies> getPolicies) {
+    SharedStreamState sharedState = SharedStreamState.create(node.getControlLoop());
+    for (EngineLoop loop : node.getLoops()) {
+      StreamService service = new StreamService(loop, sharedState, scheduler);
+      sharedState.services().add(service);
+      service.registerHandlers(replicas.get(loop), clock, scheduler, getPolicies.apply(loop));
     }
-    SharedStreamState sharedState = nodeServices.get(SharedStreamState.class);
-    StreamService service = new StreamService(loop, sharedState, scheduler);
-    loop.getServices().add(StreamService.class, service);
-    sharedState.services().add(service);
-    loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, service::runTick);
-    Replicas replicas = loop.getServices().get(Replicas.class);
-    FetchService.install(loop, replicas, sharedState, new HistoryReader(loop, scheduler));
+    return List.copyOf(sharedState.services());
+  }
 
-    PositionFinder.install(loop, replicas, clock);
-    LostSnapshotCheck.install(loop);
-    SnapshotPins.install(loop, clock);
-    GroupPositions.install(loop);
+  private void registerHandlers(
+      Replicas replicas,
+      ClusterClock clock,
+      BackgroundScheduler scheduler,
+      RetentionPolicies policies) {
+    loop.scheduleRepeating(FetchService.TICK_INTERVAL_NS, this::runTick);
+    SnapshotViews views = new SnapshotViews();
+    FetchService fetches =
+        FetchService.install(
+            loop, replicas, sharedState, new HistoryReader(loop, scheduler), views);
+    PositionFinder.install(replicas, clock, fetches);
+    LostSnapshotCheck.install(replicas, views);
+    SnapshotPins.install(loop, replicas, clock, views);
+    GroupPositions.install(replicas);
     if (loop.equals(loop.getNode().getControlLoop())) {
       GroupCoordinator.install(loop, replicas);
-      GroupMonitor.install(loop, replicas, clock);
+      GroupMonitor.install(loop, replicas, clock, policies);
     }
-    GroupEndpoints.install(loop, clock);
+    GroupEndpoints.install(loop, clock, policies);
   }
 
   /** Returns the encoded {@code ERROR} batch of {@code error}. */

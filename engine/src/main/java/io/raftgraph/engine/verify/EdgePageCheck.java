@@ -57,29 +57,33 @@ final class EdgePageCheck {
   private final Replica leader;
   private final Caller caller;
   private final VerifyEdgesRequest request;
+  private final Mirrors mirrors;
   private final VerifyEdgesResponse.Builder response = VerifyEdgesResponse.newBuilder();
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
   private final List<EdgeHalf> unmatchedHalves = new ArrayList<>();
   private int pendingCallCount;
 
-  private EdgePageCheck(Replica leader, Caller caller, VerifyEdgesRequest request) {
+  private EdgePageCheck(
+      Replica leader, Caller caller, VerifyEdgesRequest request, Mirrors mirrors) {
+    this.mirrors = mirrors;
     this.leader = leader;
     this.caller = caller;
     this.request = request;
   }
 
-  static void install(EngineLoop loop) {
-    Replicas replicas = loop.getServices().get(Replicas.class);
+  static void install(Replicas replicas, Mirrors mirrors) {
     replicas.registerCallHandler(
         CHECK_PAGE,
         (replica, caller, input) -> {
           var check =
-              new EdgePageCheck(replica, caller, input.readMessage(VerifyEdgesRequest.parser()));
+              new EdgePageCheck(
+                  replica, caller, input.readMessage(VerifyEdgesRequest.parser()), mirrors);
           awaitLeaderRead(replica, caller, check::startCheck);
         });
-    replicas.registerCallHandler(FIND_UNMATCHED, EdgePageCheck::findUnmatched);
+    replicas.registerCallHandler(
+        FIND_UNMATCHED, (replica, caller, input) -> findUnmatched(mirrors, replica, caller, input));
     LeaderCalls.register(
-        loop,
+        replicas,
         REWRITE_EDGES,
         (leader, caller, input) -> {
           for (EdgeHalf half : decodeHalves(input)) {
@@ -98,6 +102,7 @@ final class EdgePageCheck {
       return;
     }
     awaitMirrors(
+        mirrors,
         leader,
         caller,
         halvesByPeer.keySet(),
@@ -129,7 +134,8 @@ final class EdgePageCheck {
     }
   }
 
-  private static void findUnmatched(Replica replica, Caller caller, WireReader input) {
+  private static void findUnmatched(
+      Mirrors mirrors, Replica replica, Caller caller, WireReader input) {
     int askingShard = input.readVarint32();
     List<EdgeHalf> halves = decodeHalves(input);
     awaitLeaderRead(
@@ -141,6 +147,7 @@ final class EdgePageCheck {
               half ->
                   half.existsIn(replica.getState().getGraph(), half.direction().reverse(), cursor));
           awaitMirrors(
+              mirrors,
               replica,
               caller,
               halves.isEmpty() ? Set.of() : Set.of(askingShard),
@@ -216,12 +223,11 @@ final class EdgePageCheck {
   }
 
   private static void awaitMirrors(
-      Replica leader, Caller caller, Set<Integer> shards, Runnable onSaved) {
+      Mirrors mirrors, Replica leader, Caller caller, Set<Integer> shards, Runnable onSaved) {
     BitSet targets = new BitSet();
     shards.forEach(targets::set);
     EngineLoop loop = leader.getLoop();
-    loop.getServices()
-        .get(Mirrors.class)
+    mirrors
         .getSender(leader)
         .awaitSaved(targets, loop.getNowNs() + TIMEOUT_NS, Waiter.of(onSaved, caller::redirect));
   }

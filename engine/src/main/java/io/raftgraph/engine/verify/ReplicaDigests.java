@@ -48,13 +48,12 @@ final class ReplicaDigests implements ReplicaListener {
   private final Map<Integer, NavigableMap<Long, CompletableFuture<ReplicaDigest>>> digestsByShard =
       new HashMap<>();
 
-  static void install(EngineLoop loop) {
+  static void install(Replicas replicas) {
     ReplicaDigests digests = new ReplicaDigests();
-    Replicas replicas = loop.getServices().get(Replicas.class);
     replicas.addListener(digests);
     replicas.registerCallHandler(GET_DIGEST, digests::handleGetDigest);
     LeaderCalls.register(
-        loop,
+        replicas,
         LOG_MARKER,
         (leader, caller, _) -> {
           leader.getEvaluator().setSystemValue(MARKER_KEY, new byte[0]);

@@ -1,8 +1,10 @@
 package io.raftgraph.engine.verify;
 
+import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.ReplicaDigest;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
@@ -21,10 +23,9 @@ public final class Verification {
 
   private Verification() {}
 
-  /** Requires {@link Mirrors}. */
-  public static void install(EngineLoop loop) {
-    ReplicaDigests.install(loop);
-    EdgePageCheck.install(loop);
+  public static void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
+    ReplicaDigests.install(replicas);
+    EdgePageCheck.install(replicas, mirrors);
     loop.getEndpoints()
         .register(
             VerifyReplicasRequest.class,

@@ -2,7 +2,7 @@ package io.raftgraph.engine.write;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Services;
+import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
 /** Tracks the native memory of a node's replicas against {@code memory.limit}. Thread-safe. */
-final class MemoryLimit {
+public final class MemoryLimit {
   static final Setting<Long> LIMIT =
       new Setting<>(
           "memory.limit",
@@ -28,26 +28,22 @@ final class MemoryLimit {
   private final long limitBytes;
   private volatile long usedBytes;
 
-  private MemoryLimit(EngineLoop loop) {
-    bytesByLoop = new AtomicLongArray(loop.getNode().getConfig().loopCount());
-    limitBytes = loop.getSettings().get(LIMIT);
-    loop.getMeterRegistry()
+  public MemoryLimit(Node node) {
+    bytesByLoop = new AtomicLongArray(node.getConfig().loopCount());
+    limitBytes = node.getConfig().settings().get(LIMIT);
+    node.getPlatform()
+        .getMeterRegistry()
         .gauge(
             "raftgraph.memory.limit.ratio",
             this,
             limit -> (double) limit.usedBytes / limit.limitBytes);
   }
 
-  /** Starts sampling the replicas of {@code loop}. Loop 0 must be installed first. */
-  static MemoryLimit install(EngineLoop loop) {
-    Services nodeServices = loop.getNode().getServices();
-    if (loop.getIndex() == 0) {
-      nodeServices.add(MemoryLimit.class, new MemoryLimit(loop));
-    }
-    MemoryLimit limit = nodeServices.get(MemoryLimit.class);
-    MemoryReclaimer reclaimer = new MemoryReclaimer(loop);
-    loop.scheduleRepeating(SAMPLE_INTERVAL_NS, () -> limit.sampleLoop(loop, reclaimer));
-    return limit;
+  /** Starts sampling the replicas of {@code loop}. */
+  void monitorLoop(EngineLoop loop, Replicas replicas) {
+    MemoryReclaimer reclaimer = new MemoryReclaimer(loop, replicas);
+    loop.scheduleRepeating(
+        SAMPLE_INTERVAL_NS, () -> sampleLoop(loop, replicas.getAll(), reclaimer));
   }
 
   boolean isExceeded() {
@@ -60,8 +56,7 @@ final class MemoryLimit {
         : Setting.parseSize(text);
   }
 
-  private void sampleLoop(EngineLoop loop, MemoryReclaimer reclaimer) {
-    List<Replica> replicas = loop.getServices().get(Replicas.class).getAll();
+  private void sampleLoop(EngineLoop loop, List<Replica> replicas, MemoryReclaimer reclaimer) {
     long deltaBytes = replicas.stream().mapToLong(MemoryReclaimer::getDeltaBytes).sum();
     long outcomeBytes =
         replicas.stream().mapToLong(replica -> replica.getState().getOutcomeBytes()).sum();

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.storage.SnapshotId;
 import java.util.Collections;
@@ -27,10 +28,10 @@ final class MemoryReclaimer {
   private @Nullable SnapshotId previousSnapshot;
   private long deadlineNs;
 
-  MemoryReclaimer(EngineLoop loop) {
+  MemoryReclaimer(EngineLoop loop, Replicas replicas) {
     this.loop = loop;
     LeaderCalls.register(
-        loop,
+        replicas,
         REQUEST_CHECKPOINT,
         (leader, caller, _) -> {
           leader.requestCheckpoint();

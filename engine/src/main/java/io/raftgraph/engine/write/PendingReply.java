@@ -35,6 +35,7 @@ final class PendingReply implements Waiter {
   private final RequestOutcome outcome;
   private final MutationSummary summary;
   private final long deadlineNs;
+  private final Deletions deletions;
   private Slice results;
   private Stage stage = Stage.COMMIT;
 
@@ -45,7 +46,9 @@ final class PendingReply implements Waiter {
       RequestIdentity identity,
       RequestOutcome outcome,
       MutationSummary summary,
-      long deadlineNs) {
+      long deadlineNs,
+      Deletions deletions) {
+    this.deletions = deletions;
     this.leader = leader;
     this.sender = sender;
     this.caller = caller;
@@ -88,11 +91,7 @@ final class PendingReply implements Waiter {
       sendReply(new BitSet());
     } else if (summary.hasDeletion()) {
       stage = Stage.DELETIONS;
-      leader
-          .getLoop()
-          .getServices()
-          .get(Deletions.class)
-          .awaitRequest(leader, identity.key(), deadlineNs, this);
+      deletions.awaitRequest(leader, identity.key(), deadlineNs, this);
     } else {
       awaitMirrors();
     }

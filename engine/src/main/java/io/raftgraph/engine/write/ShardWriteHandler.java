@@ -2,6 +2,7 @@ package io.raftgraph.engine.write;
 
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
@@ -29,15 +30,22 @@ final class ShardWriteHandler {
   private final DeduplicationWindow window;
   private final WriteAdmission admission;
   private final Counter duplicateCounter;
+  private final Deletions deletions;
   private final MutationView mutation = new MutationView();
   private final WireReader mutations = new WireReader();
 
   ShardWriteHandler(
-      EngineLoop loop, ClusterClock clock, Replicas replicas, WriteAdmission admission) {
+      EngineLoop loop,
+      ClusterClock clock,
+      Replicas replicas,
+      WriteAdmission admission,
+      Mirrors mirrors,
+      Deletions deletions) {
+    this.deletions = deletions;
     this.loop = loop;
     this.clock = clock;
     window = new DeduplicationWindow(clock, loop.getSettings().get(Writes.DEDUPLICATION_WINDOW));
-    mirrors = loop.getServices().get(Mirrors.class);
+    this.mirrors = mirrors;
     this.admission = admission;
     duplicateCounter = loop.getMeterRegistry().counter("raftgraph.write.duplicates");
     loop.scheduleRepeating(
@@ -75,7 +83,8 @@ final class ShardWriteHandler {
       return;
     }
     leader.awaitCommit(
-        new PendingReply(leader, sender, caller, identity, outcome, summary, deadlineNs));
+        new PendingReply(
+            leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
   }
 
   private static @Nullable RequestOutcome evaluateRequest(

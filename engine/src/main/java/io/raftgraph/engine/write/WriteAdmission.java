@@ -2,7 +2,6 @@ package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.retention.ClusterCapacity;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Settings;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MutationSummary;
@@ -21,11 +20,8 @@ final class WriteAdmission {
   private final long maxUncommittedBytes;
   private final long maxOutboxBytes;
 
-  WriteAdmission(EngineLoop loop) {
-    Settings settings = loop.getSettings();
-
-    capacity = loop.getServices().get(ClusterCapacity.class);
-    capacity.setMemoryCheck(MemoryLimit.install(loop)::isExceeded);
+  WriteAdmission(Settings settings, ClusterCapacity capacity) {
+    this.capacity = capacity;
 
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
     maxUncommittedBytes = settings.get(Writes.UNCOMMITTED_SIZE);

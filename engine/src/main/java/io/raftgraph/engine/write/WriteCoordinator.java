@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.query.FilterValidator;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.FieldChecks;
@@ -42,9 +43,12 @@ final class WriteCoordinator {
   /** The parts of the request that is being split. */
   private final @Nullable ShardPart[] partsByShard;
 
+  private final ClusterCapacity capacity;
+
   private long inFlightBytes;
 
-  WriteCoordinator(EngineLoop loop, ClusterClock clock) {
+  WriteCoordinator(EngineLoop loop, ClusterClock clock, ClusterCapacity capacity) {
+    this.capacity = capacity;
     this.loop = loop;
     claims = new RequestIdClaims(loop);
     this.clock = clock;
@@ -80,6 +84,10 @@ final class WriteCoordinator {
     } else {
       claims.claimRequestId(operation, identity, timeoutNs);
     }
+  }
+
+  ClusterCapacity getCapacity() {
+    return capacity;
   }
 
   EngineLoop getLoop() {

@@ -2,7 +2,6 @@ package io.raftgraph.engine.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.ResultReader;
@@ -118,11 +117,7 @@ final class WriteOperation {
   }
 
   ErrorDetail explainFailure(int shard, ErrorDetail failure) {
-    return coordinator
-        .getLoop()
-        .getServices()
-        .get(ClusterCapacity.class)
-        .explainFailure(shard, failure);
+    return coordinator.getCapacity().explainFailure(shard, failure);
   }
 
   void onPartCompleted() {

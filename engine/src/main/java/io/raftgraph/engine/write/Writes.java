@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Setting;
@@ -64,21 +65,29 @@ public final class Writes {
 
   private Writes() {}
 
-  public static void install(EngineLoop loop, ClusterClock clock) {
+  public static void install(
+      EngineLoop loop,
+      Replicas replicas,
+      ClusterClock clock,
+      Mirrors mirrors,
+      ClusterCapacity capacity,
+      MemoryLimit memoryLimit) {
     EntryCompression.loadLibrary();
-    Mirrors.install(loop);
-    Deletions.install(loop);
-    WriteCoordinator coordinator = new WriteCoordinator(loop, clock);
+    Deletions deletions = new Deletions(replicas, mirrors);
+    WriteCoordinator coordinator = new WriteCoordinator(loop, clock, capacity);
     loop.getEndpoints()
         .registerEncoded(
             WriteRequest.class,
             (bytes, offset, length, _, context) ->
                 coordinator.handleRequest(bytes, offset, length, context));
-    Replicas replicas = loop.getServices().get(Replicas.class);
-    WriteAdmission admission = new WriteAdmission(loop);
+    memoryLimit.monitorLoop(loop, replicas);
+    capacity.setMemoryCheck(memoryLimit::isExceeded);
+    WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity);
     LeaderCalls.register(
-        loop, ClaimHandler.CLAIM_ID, new ClaimHandler(loop, replicas, admission)::handleCall);
+        replicas, ClaimHandler.CLAIM_ID, new ClaimHandler(loop, replicas, admission)::handleCall);
     LeaderCalls.register(
-        loop, SHARD_WRITE, new ShardWriteHandler(loop, clock, replicas, admission)::handleCall);
+        replicas,
+        SHARD_WRITE,
+        new ShardWriteHandler(loop, clock, replicas, admission, mirrors, deletions)::handleCall);
   }
 }

@@ -3,7 +3,6 @@ package io.raftgraph.server.grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
@@ -245,7 +244,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     EngineLoop engineLoop = loop.getEngineLoop();
     response.writeVarintField(
         BatchResponse.CLUSTER_TIME_MS_FIELD_NUMBER,
-        engineLoop.getServices().get(ClusterClock.class).getSynchronizedTimeMs());
+        loop.getEngine().getClock().getSynchronizedTimeMs());
     response.writeVarintField(
         BatchResponse.ROUTING_VERSION_FIELD_NUMBER, engineLoop.getTopology().getRoutingVersion());
     Slice encoded = new Slice().wrap(response);

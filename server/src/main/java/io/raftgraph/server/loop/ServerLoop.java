@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -44,6 +45,7 @@ public final class ServerLoop {
   private boolean isBusy;
   private long cycleCount;
   private volatile boolean wakeRequested;
+  private @Nullable Engine attachedEngine;
   private @Nullable EngineLoop engineLoop;
 
   ServerLoop(int index, Pacer pacer) {
@@ -125,6 +127,11 @@ public final class ServerLoop {
     return engineLoop;
   }
 
+  /** Returns the engine. Requires that {@link #getEngineLoop} has succeeded. */
+  public Engine getEngine() {
+    return requireNonNull(attachedEngine);
+  }
+
   /** Runs {@code task} after the current or next engine cycle. Called on this thread. */
   public void runAfterCycle(Runnable task) {
     afterCycleTasks.add(task);
@@ -150,9 +157,13 @@ public final class ServerLoop {
     }
   }
 
-  /** Starts to drive {@code loop}. Thread-safe. */
-  public void attach(EngineLoop loop) {
-    ioLoop.execute(() -> engineLoop = loop);
+  /** Starts to drive its loop of {@code engine}. Thread-safe. */
+  public void attach(Engine engine) {
+    ioLoop.execute(
+        () -> {
+          attachedEngine = engine;
+          engineLoop = engine.getNode().getLoops().get(index);
+        });
   }
 
   boolean tryAcquire() {

@@ -2,6 +2,7 @@ package io.raftgraph.server.metrics;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.Replica;
@@ -25,15 +26,15 @@ public final class ReplicaMetrics {
   private final Map<EngineLoop, Replicas> replicasByLoop = new LinkedHashMap<>();
   private final MeterRegistry registry;
 
-  private ReplicaMetrics(Node node) {
+  private ReplicaMetrics(Engine engine) {
+    Node node = engine.getNode();
     registry = node.getPlatform().getMeterRegistry();
-    node.getLoops()
-        .forEach(loop -> replicasByLoop.put(loop, loop.getServices().get(Replicas.class)));
+    node.getLoops().forEach(loop -> replicasByLoop.put(loop, engine.getReplicas(loop)));
   }
 
   /** Registers the gauges. Called before the loops run. */
-  public static void install(Node node, ShardMetrics shardMetrics) {
-    ReplicaMetrics metrics = new ReplicaMetrics(node);
+  public static void install(Engine engine, ShardMetrics shardMetrics) {
+    ReplicaMetrics metrics = new ReplicaMetrics(engine);
     metrics.registerGauges();
     metrics.replicasByLoop.forEach(
         (loop, replicas) ->

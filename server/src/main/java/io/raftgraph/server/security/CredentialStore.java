@@ -2,6 +2,7 @@ package io.raftgraph.server.security;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
@@ -37,17 +38,18 @@ public final class CredentialStore {
   private final MetadataStore metadata;
   private final Authenticator authenticator;
 
-  private CredentialStore(EngineLoop loop, Authenticator authenticator) {
-    this.metadata = loop.getServices().get(MetadataStore.class);
+  private CredentialStore(MetadataStore metadata, Authenticator authenticator) {
+    this.metadata = metadata;
     this.authenticator = authenticator;
   }
 
   /**
    * Registers the endpoints, and keeps {@code authenticator} current. Called before the loops run.
    */
-  public static void install(Node node, Authenticator authenticator) {
+  public static void install(Engine engine, Authenticator authenticator) {
+    Node node = engine.getNode();
     for (EngineLoop loop : node.getLoops()) {
-      CredentialStore store = new CredentialStore(loop, authenticator);
+      CredentialStore store = new CredentialStore(engine.getMetadataStore(loop), authenticator);
       loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
       loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
       loop.getEndpoints()

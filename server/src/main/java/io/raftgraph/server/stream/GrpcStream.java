@@ -4,6 +4,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.graph.store.Slice;
@@ -28,7 +29,9 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
 
   /** Throws {@code UNAVAILABLE} until the engine has started. */
   static StreamService getStreamService() {
-    return ServerLoop.getCurrent().getEngineLoop().getServices().get(StreamService.class);
+    ServerLoop loop = ServerLoop.getCurrent();
+    EngineLoop engineLoop = loop.getEngineLoop();
+    return loop.getEngine().getStreamService(engineLoop);
   }
 
   @Override

@@ -16,8 +16,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
 import io.raftgraph.graph.store.Slice;
@@ -28,7 +26,6 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.server.http.HttpResponses;
-import io.raftgraph.server.loop.ServerLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,9 +68,7 @@ public final class HttpSubscriber implements StreamSubscriber {
   public static void openStream(Channel channel, QueryStringDecoder uri) {
     SubscribeRequest request = StreamQuery.parseRequest(uri);
     HttpSubscriber subscriber = new HttpSubscriber(channel, request.getShard());
-    EngineLoop loop = ServerLoop.getCurrent().getEngineLoop();
-    Subscription subscription =
-        loop.getServices().get(StreamService.class).subscribe(request, subscriber);
+    Subscription subscription = GrpcStream.getStreamService().subscribe(request, subscriber);
     subscriber.subscription = subscription;
     channel.closeFuture().addListener(_ -> subscription.cancel());
   }

@@ -2,7 +2,6 @@ package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.HashMap;
 import java.util.List;
@@ -131,7 +130,7 @@ final class DiskDamage {
     // A stale witness makes rolled-back replicas look current until a peer refuses it.
     long generation = process.getEngine().getWal().getWitnessGeneration();
     if (cluster.getProcesses().stream()
-        .map(peer -> peer.getEngine().getNode().getServices().get(NodeStorage.class))
+        .map(peer -> peer.getEngine().getStorage())
         .anyMatch(
             storage -> storage.getPeerGenerations().getGeneration(machine.nodeId) > generation)) {
       return false;

@@ -1,6 +1,5 @@
 package io.raftgraph.testing.simulation;
 
-import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
@@ -222,14 +221,7 @@ final class FaultInjector {
    */
   private boolean shiftClocks(Machine machine, long durationNs) {
     if (!cluster.getProcesses().stream()
-        .allMatch(
-            process ->
-                process
-                    .getLoops()
-                    .getFirst()
-                    .getServices()
-                    .get(ClusterClock.class)
-                    .isConfirmed())) {
+        .allMatch(process -> process.getEngine().getClock().isConfirmed())) {
       return false;
     }
     long errorMs =

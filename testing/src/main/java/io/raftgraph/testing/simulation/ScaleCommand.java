@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.ShardRouting;
@@ -145,8 +143,9 @@ final class ScaleCommand implements Runnable {
     process.runOnLoop(
         loop,
         () ->
-            loop.getServices()
-                .get(StreamService.class)
+            process
+                .getEngine()
+                .getStreamService(loop)
                 .subscribe(request, new CountingSubscriber()));
   }
 
@@ -165,8 +164,8 @@ final class ScaleCommand implements Runnable {
 
   private static long countLeaders(SimulatedCluster cluster) {
     return cluster.getProcesses().stream()
-        .flatMap(process -> process.getLoops().stream())
-        .flatMap(loop -> loop.getServices().get(Replicas.class).getAll().stream())
+        .flatMap(process -> process.getLoops().stream().map(process.getEngine()::getReplicas))
+        .flatMap(replicas -> replicas.getAll().stream())
         .filter(Replica::isLeader)
         .count();
   }

@@ -3,7 +3,6 @@ package io.raftgraph.testing.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
 import io.raftgraph.graph.store.Slice;
@@ -185,8 +184,7 @@ final class SimulatedConsumer {
       process.getExitListeners().add(exitListener);
       process.runOnLoop(
           loop,
-          () ->
-              subscription = loop.getServices().get(StreamService.class).subscribe(request, this));
+          () -> subscription = process.getEngine().getStreamService(loop).subscribe(request, this));
     }
 
     void stall(long durationNs) {

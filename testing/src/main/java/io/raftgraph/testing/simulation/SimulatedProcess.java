@@ -13,7 +13,6 @@ import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -88,7 +87,7 @@ final class SimulatedProcess implements Platform {
         () -> {
           engine = factory.get();
           for (EngineLoop loop : getLoops()) {
-            loop.getServices().get(Replicas.class).addListener(cluster.observer);
+            getEngine().getReplicas(loop).addListener(cluster.observer);
             wakeLoop(loop.getIndex());
           }
         });
@@ -107,7 +106,7 @@ final class SimulatedProcess implements Platform {
   }
 
   @Nullable Replica findReplica(int shard) {
-    return getEngine().getNode().getShardLoop(shard).getServices().get(Replicas.class).get(shard);
+    return getEngine().getReplicas(getEngine().getNode().getShardLoop(shard)).get(shard);
   }
 
   boolean hasReplicaMatching(int shard, Predicate<Replica> condition) {

@@ -3,7 +3,6 @@ package io.raftgraph.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.Subscription;
 import io.raftgraph.graph.store.Slice;
@@ -40,7 +39,11 @@ final class RecordingSubscriber implements StreamSubscriber {
         loop,
         () ->
             subscription =
-                loop.getServices().get(StreamService.class).subscribe(request.build(), this));
+                machine
+                    .process
+                    .getEngine()
+                    .getStreamService(loop)
+                    .subscribe(request.build(), this));
   }
 
   void setStalled(boolean stalled) {

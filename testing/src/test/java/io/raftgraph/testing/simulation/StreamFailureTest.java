@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
@@ -21,6 +22,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -342,7 +344,7 @@ class StreamFailureTest {
   }
 
   @Test
-  void exceptionInAScanFailsOnlyTheStreamAndIsReported() throws ClassNotFoundException {
+  void exceptionInAScanFailsOnlyTheStreamAndIsReported() throws ReflectiveOperationException {
     RecordingSubscriber subscriber = subscribe(follower, From.LATEST);
     for (Machine machine : cluster.getMachines()) {
       subscribe(machine, From.LATEST);
@@ -350,11 +352,15 @@ class StreamFailureTest {
     for (Machine machine : cluster.getMachines()) {
       // Only the tail cache gets the malformed entry.
       Replica replica = machine.process.findReplica(0);
+      Field listeners = Replicas.class.getDeclaredField("listeners");
+      listeners.setAccessible(true);
+      Replicas replicas = machine.process.getEngine().getReplicas(replica.getLoop());
       Object fetchService =
-          replica
-              .getLoop()
-              .getServices()
-              .get(Class.forName("io.raftgraph.engine.stream.FetchService"));
+          ((List<?>) listeners.get(replicas))
+              .stream()
+                  .filter(Class.forName("io.raftgraph.engine.stream.FetchService")::isInstance)
+                  .findAny()
+                  .orElseThrow();
       Entry entry =
           new Entry(
               replica.getAppliedIndex() + 1, replica.getTerm(), Entry.COMMAND, new byte[] {1, -1});

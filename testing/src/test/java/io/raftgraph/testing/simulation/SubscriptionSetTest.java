@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Message;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
-import io.raftgraph.engine.stream.StreamService;
 import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.engine.stream.SubscriptionSet;
 import io.raftgraph.graph.store.Slice;
@@ -67,10 +66,8 @@ class SubscriptionSetTest {
     process = cluster.getMachines().getFirst().process;
     subscriptions =
         process
-            .getLoops()
-            .getLast()
-            .getServices()
-            .get(StreamService.class)
+            .getEngine()
+            .getStreamService(process.getLoops().getLast())
             .createSubscriptionSet(transport);
   }
 
