@@ -6,7 +6,7 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.ReplicaView;
 import io.raftgraph.engine.shard.ReplicaViews;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.ListHeadReader;
+import io.raftgraph.graph.traversal.CacheReader;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
@@ -25,7 +25,7 @@ import java.util.ArrayDeque;
 final class NodeReadHandler {
   static final MessageType READ = new MessageType(84);
 
-  /** Followed by the applied index, the number of examined edges, and the record. */
+  /** Followed by the number of examined edges and the record. */
   static final int ANSWERED = 0;
 
   /** The node has no current replica of the item's shard, or that replica is behind. */
@@ -37,8 +37,11 @@ final class NodeReadHandler {
   /** The item exceeds two slices or the size limit, or its operator failed. */
   static final int TOO_LARGE = 3;
 
-  /** Followed by a claim for {@link LeaderClaims}, and then by one of the statuses above. */
-  static final int CLAIMED = 4;
+  /**
+   * Like {@link #ANSWERED}, but first followed by an optional claim for {@link LeaderClaims} and by
+   * the applied index. They also hold for the later items with {@link #ANSWERED}.
+   */
+  static final int ANSWERED_WITH_HEADER = 4;
 
   /** A call starts no further item after this many slices of work. */
   private static final int MAX_SLICE_COUNT = 4;
@@ -103,7 +106,7 @@ final class NodeReadHandler {
   private final int shardCount;
   private final ReadBarrier barrier;
   private final LocalRead operator = new LocalRead();
-  private final ListHeadReader heads;
+  private final CacheReader cacheReader;
   private final NodeReadPrefetcher prefetcher;
   private final Runnable batchTask = this::runBatch;
 
@@ -120,6 +123,13 @@ final class NodeReadHandler {
   private final WireReader request = new WireReader();
   private final Slice item = new Slice();
   private long itemHash;
+
+  /** Whether {@link #item} needs {@link #ANSWERED_WITH_HEADER}. */
+  private boolean needsHeader;
+
+  /** The term that the leader of {@link #item} claims, or 0. */
+  private long claimedTerm;
+
   private boolean isBatchScheduled;
 
   NodeReadHandler(EngineLoop loop, ReplicaViews views, ReadBarrier barrier, int sliceCost) {
@@ -127,7 +137,7 @@ final class NodeReadHandler {
     this.sliceCost = sliceCost;
     this.shardCount = loop.getTopology().getShardCount();
 
-    this.heads = new ListHeadReader(operator, views.getListCache(), loop.getIndex());
+    this.cacheReader = new CacheReader(operator, views.getListCache(), loop.getIndex());
     this.prefetcher = new NodeReadPrefetcher(views, shardCount, loop.getNode().getFailures());
     this.barrier = barrier;
     loop.getCalls().register(READ, this::onCall);
@@ -203,6 +213,7 @@ final class NodeReadHandler {
     return LocalRead.readArgument(request);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void writeReply(NodeRead read) {
     int maxReplySize = request.readInt();
     int completeSize = 0;
@@ -212,15 +223,15 @@ final class NodeReadHandler {
       for (int index = 0; request.hasRemaining() && remainingCost > 0; index++) {
         long argument = readItem();
         ReplicaView view = read.views[index];
+        long term = read.claimedTerms == null ? 0 : read.claimedTerms[index];
+        needsHeader |= index == 0 || view != read.views[index - 1] || term != claimedTerm;
+        claimedTerm = term;
         if (index >= read.decidedCount) {
           reply.writeByte(DECLINED);
         } else if (view == null) {
           reply.writeByte(LAGGING);
         } else {
-          if (read.claimedTerms != null && read.claimedTerms[index] > 0) {
-            LeaderClaims.writeClaim(
-                read.claimedTerms[index], view.getConfiguration(), reply.writeByte(CLAIMED));
-          }
+
           remainingCost -= answerItem(view, argument, maxReplySize);
         }
         completeSize = reply.size();
@@ -238,7 +249,7 @@ final class NodeReadHandler {
   /** Writes the status of {@link #item} and what follows it, and returns the cost. */
   private int answerItem(ReplicaView view, long argument, int maxReplySize) {
     int statusOffset = reply.size();
-    int cost = operator.readsListHeads() ? readCache(view, argument) : -1;
+    int cost = operator.readsCache() ? readCache(view, argument) : -1;
     boolean isBusy =
         cost < 0 && !prefetcher.tryBeginRead(ShardRouting.getShard(itemHash, shardCount), view);
     if (cost < 0 && !isBusy) {
@@ -246,6 +257,7 @@ final class NodeReadHandler {
       cost = readStore(view, argument, maxReplySize);
     }
     if (cost >= 0 && reply.size() <= maxReplySize) {
+      needsHeader = false;
       return cost;
     }
     reply.truncate(statusOffset);
@@ -255,27 +267,32 @@ final class NodeReadHandler {
 
   /** Answers without the lock. Returns the cost, or -1. */
   private int readCache(ReplicaView view, long argument) {
-    long appliedIndex = writeAnswerHeader(view);
-    int cost = heads.readCachedItem(view.getListHeads(), item, itemHash, argument, reply);
+    long appliedIndex = view.getAppliedIndex();
+    writeAnswerStatus(view, appliedIndex);
+    int cost = cacheReader.readCachedItem(view.getCache(), item, itemHash, argument, reply);
     return view.getAppliedIndex() == appliedIndex && !view.isRevoked() ? cost : -1;
   }
 
   /** Answers, and ends the read of {@code view}. Returns the cost, or -1. */
   private int readStore(ReplicaView view, long argument, int maxReplySize) {
     try {
-      writeAnswerHeader(view);
-      return operator.readsListHeads()
-          ? heads.loadItem(view.getListHeads(), item, itemHash, argument, reply)
+      writeAnswerStatus(view, view.getAppliedIndex());
+      return operator.readsCache()
+          ? cacheReader.loadItem(view.getCache(), item, itemHash, argument, reply)
           : operator.readItem(view.getGraph(), item, argument, 2 * sliceCost, maxReplySize, reply);
     } finally {
       view.endRead();
     }
   }
 
-  /** Returns the applied index that it wrote. */
-  private long writeAnswerHeader(ReplicaView view) {
-    long appliedIndex = view.getAppliedIndex();
-    reply.writeByte(ANSWERED).writeLong(appliedIndex);
-    return appliedIndex;
+  private void writeAnswerStatus(ReplicaView view, long appliedIndex) {
+    reply.writeByte(needsHeader ? ANSWERED_WITH_HEADER : ANSWERED);
+    if (needsHeader) {
+      reply.writeBoolean(claimedTerm > 0);
+      if (claimedTerm > 0) {
+        LeaderClaims.writeClaim(claimedTerm, view.getConfiguration(), reply);
+      }
+      reply.writeVarint(appliedIndex);
+    }
   }
 }

@@ -67,13 +67,13 @@ final class NodeReadPrefetcher {
       long vertexHash = request.readLong();
       request.skip(request.readVarint32());
       LocalRead.readArgument(request);
-      if (namesLists && !lists.selectsListHeads()) {
+      if (namesLists && !lists.readsCache()) {
         addStoreItem(parameterOffset, itemOffset);
       } else if (namesLists) {
         if (headCount == headHashes.length) {
           loadHeads();
         }
-        headHashes[headCount] = lists.hashListHead(vertexHash);
+        headHashes[headCount] = lists.hashCacheEntry(vertexHash);
         parameterOffsets[headCount] = parameterOffset;
         itemOffsets[headCount++] = itemOffset;
       }
@@ -148,8 +148,8 @@ final class NodeReadPrefetcher {
       return;
     }
     item.readDelimited(request);
-    if (lists.selectsListHeads()) {
-      lists.addListHead(view.getGraph(), item);
+    if (lists.readsCache()) {
+      lists.addCacheMiss(view.getGraph(), item);
     } else {
       lists.addListsOfVertex(view.getGraph(), item, LocalRead.readArgument(request));
     }

@@ -112,7 +112,7 @@ final class NodeScatter implements Runnable {
         return;
       }
       long[] hashes = vertexHashes;
-      if (itemCount < vertexHashes.length) {
+      if (vertexHashes.length > 1) {
         hashes = new long[itemCount];
         for (int item = firstItem, index = 0; item != NO_ITEM; item = nextItems[item]) {
           hashes[index++] = vertexHashes[item];
@@ -142,6 +142,9 @@ final class NodeScatter implements Runnable {
   private final EngineLoop loop;
   private final long[] vertexHashes;
 
+  /** All items, with those of one shard adjacent, so that they share its routing and its claim. */
+  private final short[] groupedItems;
+
   /** By item: the node of its last attempt, {@link Topology#NO_NODE} or {@link #TOO_LARGE}. */
   private final int[] itemNodes;
 
@@ -164,6 +167,7 @@ final class NodeScatter implements Runnable {
     for (int item = 0; item < vertexHashes.length; item++) {
       vertexHashes[item] = items.get(item).hash64();
     }
+    this.groupedItems = resources.shardGrouper.groupItems(vertexHashes);
     this.itemNodes = new int[items.size()];
     this.startNs = loop.getNowNs();
     this.hedger = resources.localHopHedger;
@@ -253,18 +257,27 @@ final class NodeScatter implements Runnable {
   private boolean sendAttempt(boolean isHedge) {
     Part earlierParts = parts;
     short[] nextItems = new short[vertexHashes.length];
-    for (int item = vertexHashes.length - 1; item >= 0; item--) {
+    int shard = -1;
+    Part shardPart = null;
+    for (int item : groupedItems) {
       if (itemNodes[item] == TOO_LARGE || scatter.hasRecord(item)) {
         continue;
       }
-      int node = execution.selectNode(getShard(item), itemNodes[item]);
-      if (node != Topology.NO_NODE
-          && (!isHedge || loop.getNode().getPeerHealth().canTakeLoad(node))) {
-        itemNodes[item] = node;
-        Part part = getPart(node, nextItems);
-        nextItems[item] = (short) part.firstItem;
-        part.firstItem = item;
-        part.itemCount++;
+      if (getShard(item) != shard) {
+        shard = getShard(item);
+        int node = execution.selectNode(shard, itemNodes[item]);
+        boolean isUsable =
+            node != Topology.NO_NODE
+                && (!isHedge || loop.getNode().getPeerHealth().canTakeLoad(node));
+        shardPart = isUsable ? getPart(node, nextItems) : null;
+      } else if (shardPart != null && shardPart.itemCount == MAX_ITEMS_PER_CALL) {
+        shardPart = getPart(shardPart.node, nextItems);
+      }
+      if (shardPart != null) {
+        itemNodes[item] = shardPart.node;
+        nextItems[item] = (short) shardPart.firstItem;
+        shardPart.firstItem = item;
+        shardPart.itemCount++;
       }
     }
     for (Part part = parts; part != null && part != earlierParts; part = part.next) {
@@ -297,21 +310,25 @@ final class NodeScatter implements Runnable {
   }
 
   private void readReply(Part part, WireReader reply) {
+    LeaderClaims.Claim claim = null;
+    long appliedIndex = 0;
+    boolean isHeaderUnused = false;
     for (int item = part.firstItem; reply.hasRemaining(); item = part.nextItems[item]) {
       int status = reply.readByte();
-      if (status == NodeReadHandler.CLAIMED) {
-        LeaderClaims.Claim claim =
-            resources
-                .barrier
-                .getClaims()
-                .readClaim(getShard(item), part.node, execution.getStart().round(), reply);
-        status = reply.readByte();
-        if (claim != null && status == NodeReadHandler.ANSWERED && !scatter.hasRecord(item)) {
-          execution.addOpenClaim(claim);
-        }
+      if (status == NodeReadHandler.ANSWERED_WITH_HEADER) {
+        claim = reply.readBoolean() ? readClaim(getShard(item), part.node, reply) : null;
+        appliedIndex = reply.readVarint();
+        isHeaderUnused = true;
+        status = NodeReadHandler.ANSWERED;
       }
       if (status == NodeReadHandler.ANSWERED) {
-        readRecord(item, reply);
+        if (readRecord(item, reply) && isHeaderUnused) {
+          isHeaderUnused = false;
+          execution.addShardRead(getShard(item), appliedIndex, 0, 0);
+          if (claim != null) {
+            execution.addOpenClaim(claim);
+          }
+        }
       } else if (status == NodeReadHandler.TOO_LARGE) {
         hasLargeItem = true;
         itemNodes[item] = TOO_LARGE;
@@ -324,16 +341,24 @@ final class NodeScatter implements Runnable {
     }
   }
 
-  private void readRecord(int item, WireReader reply) {
-    long appliedIndex = reply.readLong();
+  private LeaderClaims.@Nullable Claim readClaim(int shard, int node, WireReader reply) {
+    return resources
+        .barrier
+        .getClaims()
+        .readClaim(shard, node, execution.getStart().round(), reply);
+  }
+
+  /** Returns false if another reply has already answered {@code item}. */
+  private boolean readRecord(int item, WireReader reply) {
     int examinedEdgeCount = reply.readInt();
     int length = reply.readInt();
     int offset = reply.skip(length);
-    if (!scatter.hasRecord(item)) {
-      execution.addShardRead(getShard(item), appliedIndex, 0, 0);
-      execution.getBudget().addExaminedEdges(examinedEdgeCount);
-      scatter.getRecords().set(item, reply.array(), offset, length, execution.getBudget());
+    if (scatter.hasRecord(item)) {
+      return false;
     }
+    execution.getBudget().addExaminedEdges(examinedEdgeCount);
+    scatter.getRecords().set(item, reply.array(), offset, length, execution.getBudget());
+    return true;
   }
 
   private int getShard(int item) {

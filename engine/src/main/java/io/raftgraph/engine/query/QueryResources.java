@@ -38,6 +38,7 @@ final class QueryResources {
   /** Scratch space of {@link NodeScatter}. */
   final WireReader replyReader = new WireReader();
 
+  final ShardGrouper shardGrouper;
   final ReadBarrier barrier;
   final NodeReadHandler nodeReads;
   final ReplicaSelector replicaSelector;
@@ -67,6 +68,7 @@ final class QueryResources {
         (int) Math.min(settings.get(Queries.MAX_MEMORY), Math.min(loopBytes / 2, MAX_QUERY_BYTES));
     this.memory = new QueryMemory(loopBytes);
     this.admission = new LargeReadAdmission(loop, loopBytes);
+    this.shardGrouper = new ShardGrouper(loop.getTopology().getShardCount());
     this.barrier = new ReadBarrier(loop, views);
     this.nodeReads = new NodeReadHandler(loop, views, barrier, sliceEdgeCount);
     this.replicaSelector = new ReplicaSelector(loop);

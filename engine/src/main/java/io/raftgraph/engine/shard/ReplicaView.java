@@ -2,7 +2,7 @@ package io.raftgraph.engine.shard;
 
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.OffHeapCache;
-import io.raftgraph.graph.traversal.ListHeads;
+import io.raftgraph.graph.traversal.StoreCache;
 import io.raftgraph.raft.Configuration;
 
 /**
@@ -14,7 +14,7 @@ public final class ReplicaView {
   private final PublishedLog log;
   private final GraphStore graph;
   private final Configuration configuration;
-  private final ListHeads listHeads;
+  private final StoreCache cache;
   private volatile boolean isRevoked;
 
   ReplicaView(AppliedState applied, PublishedLog log, OffHeapCache listCache) {
@@ -22,7 +22,7 @@ public final class ReplicaView {
     this.log = log;
     this.graph = applied.getState().getGraph();
     this.configuration = applied.getConfiguration();
-    this.listHeads = new ListHeads(graph, listCache);
+    this.cache = new StoreCache(graph, listCache);
   }
 
   /** Starts a read, unless the view is revoked or its owner is applying a large entry. */
@@ -46,16 +46,19 @@ public final class ReplicaView {
     return graph;
   }
 
-  /** Returns the cached list heads. One is current if the view is not revoked after its use. */
-  public ListHeads getListHeads() {
-    return listHeads;
+  /**
+   * Returns the cached heads and rows. An entry is current if the view is not revoked after its
+   * use.
+   */
+  public StoreCache getCache() {
+    return cache;
   }
 
   public boolean isRevoked() {
     return isRevoked;
   }
 
-  /** Returns the index that the graph and the cached list heads reflect. */
+  /** Returns the index that the graph and the cache reflect. */
   public long getAppliedIndex() {
     return applied.getSharedIndex();
   }
@@ -71,7 +74,7 @@ public final class ReplicaView {
   void revoke() {
     isRevoked = true;
     applied.stopSharing();
-    listHeads.close();
+    cache.close();
     log.notifyListeners();
   }
 }

@@ -13,7 +13,7 @@ public final class ReplicaViews {
       Setting.ofSize(
           "query.list_cache.size",
           "256MiB",
-          "Native memory per node for the newest neighbors of recently read edge lists.");
+          "Native memory per node for recently read vertices, and the newest neighbors of edge lists.");
   private final AtomicReferenceArray<@Nullable ReplicaView> views;
 
   /** By shard; null unless this node has a current replica. */
@@ -30,7 +30,7 @@ public final class ReplicaViews {
   }
 
   /**
-   * Returns the cache that holds the {@link ListHeads} of all views. Each loop is one of its
+   * Returns the cache that holds the {@link StoreCache} of all views. Each loop is one of its
    * writers.
    */
   public OffHeapCache getListCache() {

@@ -25,7 +25,7 @@ public final class GraphStore extends GraphView implements AutoCloseable {
   private final StoreLock lock = new StoreLock();
   private final MutationQueue queue;
   private final RowFinder rowFinder = new RowFinder();
-  private final List<EdgeListener> edgeListeners = new CopyOnWriteArrayList<>();
+  private final List<MutationListener> listeners = new CopyOnWriteArrayList<>();
 
   private Snapshot snapshot;
 
@@ -137,17 +137,17 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     lock.unlockRead();
   }
 
-  public void addEdgeListener(EdgeListener listener) {
-    edgeListeners.add(listener);
+  public void addMutationListener(MutationListener listener) {
+    listeners.add(listener);
   }
 
-  public void removeEdgeListener(EdgeListener listener) {
-    edgeListeners.remove(listener);
+  public void removeMutationListener(MutationListener listener) {
+    listeners.remove(listener);
   }
 
   /** Applies {@code mutations}, or returns false if the caller must pass them singly instead. */
   public boolean tryApplyBatch(MutationBatch.Range mutations) {
-    if (!mutations.batch().isValidFor(this) || !edgeListeners.isEmpty()) {
+    if (!mutations.batch().isValidFor(this) || !listeners.isEmpty()) {
       return false;
     }
     runUpdate(
@@ -282,10 +282,16 @@ public final class GraphStore extends GraphView implements AutoCloseable {
 
   void notifyListeners(
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {
-    if (!edgeListeners.isEmpty()) {
-      for (EdgeListener listener : edgeListeners) {
+    if (!listeners.isEmpty()) {
+      for (MutationListener listener : listeners) {
         listener.beforeEdgeChange(vertex, direction, label, neighbor, key);
       }
+    }
+  }
+
+  void notifyListeners(Slice vertex) {
+    for (MutationListener listener : listeners) {
+      listener.beforeVertexChange(vertex);
     }
   }
 

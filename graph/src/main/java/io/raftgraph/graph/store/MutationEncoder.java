@@ -112,7 +112,7 @@ abstract sealed class MutationEncoder implements GraphMutations
       Slice vertex, EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
 
   /** Runs before a mutation of a row is encoded. */
-  void beforeVertexChange() {}
+  void beforeVertexChange(Slice vertex) {}
 
   /** Runs after each mutation is appended to {@link #output}. */
   abstract void finishMutation(byte kind, int vertexHash);
@@ -123,7 +123,7 @@ abstract sealed class MutationEncoder implements GraphMutations
   }
 
   private void beginVertex(Slice vertex) {
-    beforeVertexChange();
+    beforeVertexChange(vertex);
     idOffset = ListId.writeId(vertex, ROW_KEY, output.writeByte(SET_VERTEX));
     bodyOffset = output.beginDelimited();
   }

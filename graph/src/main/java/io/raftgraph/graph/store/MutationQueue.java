@@ -26,8 +26,9 @@ final class MutationQueue extends MutationEncoder {
   }
 
   @Override
-  void beforeVertexChange() {
+  void beforeVertexChange(Slice vertex) {
     store.checkMutable();
+    store.notifyListeners(vertex);
   }
 
   @Override

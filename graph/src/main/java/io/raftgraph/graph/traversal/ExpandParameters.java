@@ -203,7 +203,7 @@ public final class ExpandParameters {
 
   /** Returns the hash of a vertex's list head. Requires {@link #readsListHead}. */
   long hashList(long vertexHash) {
-    return ListHeads.hashList(vertexHash, selectionHash);
+    return StoreCache.hashList(vertexHash, selectionHash);
   }
 
   /**
@@ -217,7 +217,8 @@ public final class ExpandParameters {
     readsListHead = (flags & READS_LIST_HEAD) != 0;
     fallsInTime = (flags & FALLS_IN_TIME) != 0;
     labels.read(input);
-    selectionHash = readsListHead ? ListHeads.hashSelection(getFirstDirection(), labels.get(0)) : 0;
+    selectionHash =
+        readsListHead ? StoreCache.hashSelection(getFirstDirection(), labels.get(0)) : 0;
     limit = input.readVarint();
     expectedEdgeCount = (flags & HAS_EDGE_FILTER) != 0 ? Math.max(limit, 2 * limit) : limit;
     fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;

@@ -4,7 +4,6 @@ import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
-import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.Degree;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Filter;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GetVertexOperator implements LocalOperator {
 
-  private final VertexCursor cursor = new VertexCursor();
+  private final StoredVertexRow storedRow = new StoredVertexRow();
   private final Projection projection = new Projection();
   private final PropertyFilter filter = new PropertyFilter();
   private boolean includesDegrees;
@@ -66,29 +65,44 @@ public final class GetVertexOperator implements LocalOperator {
     Varints.wrapDelimited(record.array(), Varints.skip(record.array(), record.offset()), result);
   }
 
+  /** Reads the first parameter. */
+  static boolean readIncludesDegrees(WireReader parameters) {
+    return parameters.readBoolean();
+  }
+
   @Override
   public void configure(WireReader parameters) {
-    includesDegrees = parameters.readBoolean();
+    includesDegrees = readIncludesDegrees(parameters);
     filter.readProgram(parameters);
     projection.read(parameters);
   }
 
   @Override
   public void beginRecord(GraphStore store, Slice vertex, long argument, WireWriter output) {
-    cursor.find(store, vertex);
-    if (!filter.matches(cursor)) {
-      return;
-    }
-    int start = output.writeVarint(cursor.version()).beginDelimited();
-    cursor.writeProperties(projection.getNameFilter(), output);
-    output.endDelimited(start);
-    if (includesDegrees) {
+    storedRow.cursor.find(store, vertex);
+    if (writeRow(storedRow, output) && includesDegrees) {
       writeDegrees(output);
     }
   }
 
+  /** Returns whether {@link #writeRow} writes the whole record. */
+  boolean readsOnlyRow() {
+    return !includesDegrees;
+  }
+
+  /** Appends the record up to its degrees, and returns whether the filter accepts {@code row}. */
+  boolean writeRow(VertexRow row, WireWriter output) {
+    if (!filter.matches(row)) {
+      return false;
+    }
+    int start = output.writeVarint(row.version()).beginDelimited();
+    row.writeProperties(projection, output);
+    output.endDelimited(start);
+    return true;
+  }
+
   private void writeDegrees(WireWriter output) {
-    for (var list : cursor.edgeLists()) {
+    for (var list : storedRow.cursor.edgeLists()) {
       int start = output.beginDelimitedField(GetResponse.DEGREES_FIELD_NUMBER);
       if (list.direction() == EdgeDirection.IN) {
         output.writeVarintField(Degree.DIRECTION_FIELD_NUMBER, Direction.IN_VALUE);

@@ -17,12 +17,12 @@ import io.raftgraph.protocol.wire.WireWriter;
  * <pre>
  * head = edge*, key, (timestamp:i64, end offset of the edge:u24)*, padding, offset of the key:i32
  * edge = as in {@link EdgeListReader}, without details
- * key  = id of the ListHeads:i64, direction:i8, delimited label, delimited vertex, degree:i64, edge count:i8
+ * key  = id of the StoreCache:i64, direction:i8, delimited label, delimited vertex, degree:i64, edge count:i8
  * </pre>
  *
  * <p>Most results are therefore a prefix of a head, which is copied to the output and truncated.
  */
-public final class ListHeadReader {
+final class ListHeadReader {
   /** The largest limit of a step that reads heads. */
   static final int MAX_LIMIT = 64;
 
@@ -43,29 +43,22 @@ public final class ListHeadReader {
   private final VertexCursor vertexCursor = new VertexCursor();
   private final EdgeRun run = new EdgeRun();
 
-  /** Creates a reader for the operators that {@code read} is configured with. */
-  public ListHeadReader(LocalRead read, OffHeapCache cache, int writerIndex) {
+  ListHeadReader(LocalRead read, OffHeapCache cache, OffHeapCache.Writer cacheWriter) {
     this.parameters = read.getExpandParameters();
     this.read = read;
     this.cache = cache;
-    this.cacheWriter = cache.createWriter(writerIndex);
+    this.cacheWriter = cacheWriter;
   }
 
-  /**
-   * Appends what {@link LocalRead#readItem} does, without using the store. Returns the number of
-   * examined edges, or -1 if no sufficient head is cached; the appended bytes are then incomplete.
-   */
-  public int readCachedItem(
-      ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
+  int readCachedItem(
+      StoreCache heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
     int start = beginRecord(output);
     return cache.appendEntry(parameters.hashList(vertexHash), output)
         ? selectEdges(heads, vertex, argument, start, output)
         : -1;
   }
 
-  /** Like {@link #readCachedItem}, but loads and caches the head. Requires a shared read. */
-  public int loadItem(
-      ListHeads heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
+  int loadItem(StoreCache heads, Slice vertex, long vertexHash, long argument, WireWriter output) {
     Slice label = parameters.labels.get(0);
     cursor.setExpectedEdgeCount(parameters.limit);
     cursor.open(heads.store, vertex, parameters.getFirstDirection(), label);
@@ -90,10 +83,7 @@ public final class ListHeadReader {
     label.writeDelimited(head.writeLong(heads.id).writeBoolean(parameters.followsOut));
     vertex.writeDelimited(head);
     head.writeLong(degree).writeByte(edgeCount).writeRaw(positions, 0, edgeCount * POSITION_BYTES);
-    head.reserve(Math.floorMod(-(head.size() + Integer.BYTES), OffHeapCache.UNIT_BYTES));
-    head.writeInt(keyOffset);
-    heads.markUsed();
-    cacheWriter.putEntry(parameters.hashList(vertexHash), head);
+    heads.putEntry(cacheWriter, parameters.hashList(vertexHash), head, keyOffset);
     int start = beginRecord(output);
     return selectEdges(
         heads, vertex, argument, start, output.writeRaw(head.array(), 0, head.size()));
@@ -141,10 +131,11 @@ public final class ListHeadReader {
    * their number, or -1 if the head belongs to another list or is too short.
    */
   private int selectEdges(
-      ListHeads heads, Slice vertex, long argument, int start, WireWriter output) {
+      StoreCache heads, Slice vertex, long argument, int start, WireWriter output) {
     byte[] bytes = output.array();
     int keyOffset = start + ShortRanges.getInt(bytes, output.size() - Integer.BYTES);
-    if (input.wrap(bytes, keyOffset, output.size() - keyOffset).readLong() != heads.id
+    if (keyOffset == start + StoreCache.ROW_TRAILER
+        || input.wrap(bytes, keyOffset, output.size() - keyOffset).readLong() != heads.id
         || input.readBoolean() != parameters.followsOut
         || !field.readDelimited(input).equals(parameters.labels.get(0))
         || !field.readDelimited(input).equals(vertex)) {

@@ -100,9 +100,19 @@ public final class LocalRead {
     operator.configure(parameters);
   }
 
-  /** Returns whether {@link ListHeadReader} can run the configured operator. */
-  public boolean readsListHeads() {
-    return operator.equals(expand) && expand.getParameters().readsListHead;
+  /** Returns whether {@link CacheReader} can run the configured operator. */
+  public boolean readsCache() {
+    return readsVertices()
+        ? getVertex.readsOnlyRow()
+        : operator instanceof ExpandOperator && expand.getParameters().readsListHead;
+  }
+
+  boolean readsVertices() {
+    return operator instanceof GetVertexOperator;
+  }
+
+  GetVertexOperator getVertexOperator() {
+    return getVertex;
   }
 
   ExpandParameters getExpandParameters() {

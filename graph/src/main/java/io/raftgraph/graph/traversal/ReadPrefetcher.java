@@ -18,6 +18,7 @@ public final class ReadPrefetcher {
   private final Slice item = new Slice();
   private int vertexCount;
   private boolean readsVertices;
+  private boolean readsCache;
 
   /**
    * Adds the lists that a request names. {@code store} must not change until {@link #loadLists}.
@@ -43,22 +44,22 @@ public final class ReadPrefetcher {
     int operatorId = parameters.readByte();
     readsVertices = operatorId == LocalOperator.GET_VERTEX;
     if (operatorId != LocalOperator.EXPAND) {
+      readsCache = readsVertices && !GetVertexOperator.readIncludesDegrees(parameters);
       return readsVertices;
     }
     selection.readListSelection(parameters);
+    readsCache = selection.readsListHead;
     return !selection.labels.isEmpty();
   }
 
-  /**
-   * Returns whether {@link ListHeadReader} can run the operator of the last {@link #selectLists}.
-   */
-  public boolean selectsListHeads() {
-    return !readsVertices && selection.readsListHead;
+  /** Returns whether {@link CacheReader} can run the operator of the last {@link #selectLists}. */
+  public boolean readsCache() {
+    return readsCache;
   }
 
-  /** Returns the cache's hash of a vertex's head. Requires {@link #selectsListHeads}. */
-  public long hashListHead(long vertexHash) {
-    return selection.hashList(vertexHash);
+  /** Returns the cache's hash of a vertex's entry. Requires {@link #readsCache}. */
+  public long hashCacheEntry(long vertexHash) {
+    return readsVertices ? StoreCache.hashRow(vertexHash) : selection.hashList(vertexHash);
   }
 
   /** Returns whether the lists of a further request might not fit the batch. */
@@ -75,9 +76,13 @@ public final class ReadPrefetcher {
     lists.loadLists();
   }
 
-  /** Adds what {@link ListHeadReader#loadItem} reads. Requires {@link #selectsListHeads}. */
-  public void addListHead(GraphStore store, Slice vertex) {
-    addLists(store, vertex, Long.MIN_VALUE);
+  /** Adds what {@link CacheReader#loadItem} reads. Requires {@link #readsCache}. */
+  public void addCacheMiss(GraphStore store, Slice vertex) {
+    if (readsVertices) {
+      lists.addRowRead(store, vertex);
+    } else {
+      addLists(store, vertex, Long.MIN_VALUE);
+    }
   }
 
   /** Adds the row or the lists of {@code vertex} that the last {@link #selectLists} named. */

@@ -2,8 +2,8 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.EdgeListener;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MutationListener;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * so that the edge is missed or returned twice. This class hides the store's version of every
  * changed edge, and returns a copy of the original if that was ahead of the position.
  */
-final class ScanIsolation implements EdgeListener {
+final class ScanIsolation implements MutationListener {
   private record EdgeIdentity(EdgeDirection direction, Slice label, Slice neighbor, Slice key) {}
 
   private record OriginalEdge(
@@ -67,7 +67,7 @@ final class ScanIsolation implements EdgeListener {
     this.merge = merge;
     this.fromMs = fromMs;
     this.position = lastRow.getPosition().copy();
-    store.addEdgeListener(this);
+    store.addMutationListener(this);
   }
 
   void suspendAfter(EdgeRow lastRow) {
@@ -80,7 +80,7 @@ final class ScanIsolation implements EdgeListener {
   }
 
   void close() {
-    store.removeEdgeListener(this);
+    store.removeMutationListener(this);
   }
 
   long getMemoryBytes() {

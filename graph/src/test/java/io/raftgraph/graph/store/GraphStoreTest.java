@@ -292,7 +292,7 @@ class GraphStoreTest {
   @Test
   void edgeListenerReadsTheStateBeforeEachChange() {
     List<Long> degrees = new ArrayList<>();
-    store.addEdgeListener(
+    store.addMutationListener(
         (vertex, direction, label, _, _) ->
             degrees.add(edges.open(store, vertex, direction, label).degree()));
     store.getMutations().putEdge(SOURCE, OUT, LABEL, TARGET, EMPTY, 5, 1, EMPTY);

@@ -151,8 +151,8 @@ final class LocalReadTest {
     Random random = new Random(cacheBytes);
     int hitCount = 0;
     try (OffHeapCache cache = new OffHeapCache(cacheBytes, 1);
-        ListHeads heads = new ListHeads(store, cache)) {
-      ListHeadReader reader = new ListHeadReader(read, cache, 0);
+        StoreCache heads = new StoreCache(store, cache)) {
+      CacheReader reader = new CacheReader(read, cache, 0);
       for (int round = 0; round < 6000; round++) {
         if (round % 20 == 19) {
           putIrregularEdge(random);
@@ -184,9 +184,9 @@ final class LocalReadTest {
     beginExpansion(
         Step.newBuilder().addLabels("paid").build(), 5, null, new ExpandOutput.Neighbors(), 1000);
     try (OffHeapCache cache = new OffHeapCache(1 << 20, 1)) {
-      ListHeadReader reader = new ListHeadReader(read, cache, 0);
+      CacheReader reader = new CacheReader(read, cache, 0);
       for (int term = 0; term < 2; term++) {
-        try (ListHeads heads = new ListHeads(store, cache)) {
+        try (StoreCache heads = new StoreCache(store, cache)) {
           assertThat(reader.readCachedItem(heads, HUB, HUB.hash64(), 0, new WireWriter()))
               .isNegative();
           reader.loadItem(heads, HUB, HUB.hash64(), 0, new WireWriter());
@@ -216,7 +216,7 @@ final class LocalReadTest {
             ? new ExpandOutput.Timestamps()
             : new ExpandOutput.Neighbors(),
         Integer.MAX_VALUE);
-    assertThat(read.readsListHeads()).isTrue();
+    assertThat(read.readsCache()).isTrue();
   }
 
   /** Returns the examined edge count, the status, and the neighbors with their timestamps. */

@@ -13,14 +13,14 @@ import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.CacheReader;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.graph.traversal.GetVertexOperator;
-import io.raftgraph.graph.traversal.ListHeadReader;
-import io.raftgraph.graph.traversal.ListHeads;
 import io.raftgraph.graph.traversal.LocalRead;
 import io.raftgraph.graph.traversal.ReadPrefetcher;
+import io.raftgraph.graph.traversal.StoreCache;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Direction;
@@ -99,10 +99,10 @@ final class RiskCheckReads {
   private final WireWriter replies = new WireWriter();
   private final EdgeListReader edges = new EdgeListReader();
   private final OffHeapCache cache = new OffHeapCache(64 << 20, 1);
-  private final ListHeadReader headReader = new ListHeadReader(read, cache, 0);
+  private final CacheReader headReader = new CacheReader(read, cache, 0);
   private final CacheLineLoader loader = new CacheLineLoader();
   private final long[] headHashes = new long[Long.SIZE];
-  private final List<ListHeads> heads;
+  private final List<StoreCache> heads;
   private List<Request> requests = new ArrayList<>();
 
   /** {@code shards} must hold {@code dataSet}. */
@@ -112,7 +112,7 @@ final class RiskCheckReads {
     this.mode = mode;
     encoder = new RequestEncoder(dataSet.getKeys());
     minAmount = mode == Mode.FILTER_PASSING_HALF ? sampleMedianAmount(shards[0].getGraph()) : 0;
-    heads = Stream.of(shards).map(shard -> new ListHeads(shard.getGraph(), cache)).toList();
+    heads = Stream.of(shards).map(shard -> new StoreCache(shard.getGraph(), cache)).toList();
   }
 
   void addCheck(RiskCheck check) {
@@ -177,10 +177,8 @@ final class RiskCheckReads {
     int count = 0;
     for (Request request : batch) {
       prefetcher.selectLists(openParameters(request));
-      for (int index = 0;
-          prefetcher.selectsListHeads() && index < request.vertices.size();
-          index++) {
-        headHashes[count++] = prefetcher.hashListHead(request.vertexHashes[index]);
+      for (int index = 0; prefetcher.readsCache() && index < request.vertices.size(); index++) {
+        headHashes[count++] = prefetcher.hashCacheEntry(request.vertexHashes[index]);
       }
     }
     return cache.prefetchEntries(headHashes, count, loader);
@@ -192,7 +190,7 @@ final class RiskCheckReads {
       prefetcher.selectLists(openParameters(request));
       for (int index = 0; index < request.vertices.size(); index++) {
         GraphStore graph = shards[getShard(request, index)].getGraph();
-        boolean isCached = prefetcher.selectsListHeads() && (cachedHeads >>> headIndex++) % 2 != 0;
+        boolean isCached = prefetcher.readsCache() && (cachedHeads >>> headIndex++) % 2 != 0;
         if (!isCached) {
           prefetcher.addListsOfVertex(graph, request.vertices.get(index), Long.MIN_VALUE);
         }
@@ -209,7 +207,7 @@ final class RiskCheckReads {
     for (int index = 0; index < request.vertices.size(); index++) {
       int shard = getShard(request, index);
       Slice vertex = request.vertices.get(index);
-      if (mode == Mode.CACHED && read.readsListHeads()) {
+      if (mode == Mode.CACHED && read.readsCache()) {
         readHead(heads.get(shard), vertex, request.vertexHashes[index]);
       } else {
         read.readItem(
@@ -218,7 +216,7 @@ final class RiskCheckReads {
     }
   }
 
-  private void readHead(ListHeads shardHeads, Slice vertex, long vertexHash) {
+  private void readHead(StoreCache shardHeads, Slice vertex, long vertexHash) {
     int offset = replies.size();
     if (headReader.readCachedItem(shardHeads, vertex, vertexHash, Long.MIN_VALUE, replies) >= 0) {
       cacheHitCount++;

@@ -1,18 +1,22 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.EdgeListener;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.MutationListener;
 import io.raftgraph.graph.store.OffHeapCache;
 import io.raftgraph.graph.store.ShortRanges;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The cached heads of one store's edge lists. It removes a head before its list changes, until it
- * is closed. Heads that another instance has cached are never used.
+ * The cached list heads and vertex rows of one store. It removes an entry before its list or row
+ * changes, until it is closed. Entries that another instance has cached are never used.
  */
-public final class ListHeads implements EdgeListener, AutoCloseable {
+public final class StoreCache implements MutationListener, AutoCloseable {
+  /** The last integer of a row's entry. That of a head is not negative. */
+  static final int ROW_TRAILER = -1;
+
   private static final AtomicLong NEXT_ID = new AtomicLong();
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -27,10 +31,10 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
   private boolean hasEntries;
 
   /** Called by the owner of {@code store}, as is {@link #close}. */
-  public ListHeads(GraphStore store, OffHeapCache cache) {
+  public StoreCache(GraphStore store, OffHeapCache cache) {
     this.store = store;
     this.cache = cache;
-    store.addEdgeListener(this);
+    store.addMutationListener(this);
   }
 
   /** {@code vertexHash} is the {@link Slice#hash64} of the vertex id. */
@@ -38,15 +42,31 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
     return (vertexHash + selectionHash) * MULTIPLIER;
   }
 
+  static long hashRow(long vertexHash) {
+    return vertexHash * MULTIPLIER;
+  }
+
   static long hashSelection(EdgeDirection direction, Slice label) {
     return 2L * ShortRanges.hashRange(label.array(), label.offset(), label.length())
         + direction.ordinal();
   }
 
-  /** Must precede the caching of a head, within the shared read that loaded it. */
-  void markUsed() {
+  /**
+   * Pads {@code entry}, appends {@code trailer} and caches it, within the shared read that loaded
+   * it.
+   */
+  void putEntry(OffHeapCache.Writer writer, long hash, WireWriter entry, int trailer) {
+    entry.reserve(Math.floorMod(-(entry.size() + Integer.BYTES), OffHeapCache.UNIT_BYTES));
     if (!hasEntries) {
       hasEntries = true;
+    }
+    writer.putEntry(hash, entry.writeInt(trailer));
+  }
+
+  @Override
+  public void beforeVertexChange(Slice vertex) {
+    if (hasEntries) {
+      cache.removeEntries(hashRow(vertex.hash64()));
     }
   }
 
@@ -60,6 +80,6 @@ public final class ListHeads implements EdgeListener, AutoCloseable {
 
   @Override
   public void close() {
-    store.removeEdgeListener(this);
+    store.removeMutationListener(this);
   }
 }
