@@ -39,8 +39,11 @@ final class ProgressBars {
             .clearDisplayOnFinish()
             .setConsumer(new DelegatingProgressBarConsumer(drawLine, WIDTH))
             .build();
-    // The library does not erase a bar that is closed before its thread has drawn the first frame.
-    firstFrame.join();
+    if (isVisible) {
+      // The library does not erase a bar that is closed before its thread has drawn the first
+      // frame.
+      firstFrame.join();
+    }
     return bar;
   }
 }

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
 import org.junit.jupiter.api.Test;
 
 class ProgressBarsTest {
@@ -27,6 +32,34 @@ class ProgressBarsTest {
   @Test
   void nothingIsWrittenWithoutATerminal() {
     assertThat(drawBar(200, false)).isEmpty();
+  }
+
+  @Test
+  void invisibleBarIsCreatedWhileTheDrawingThreadIsBlocked() throws Exception {
+    CompletableFuture<String> firstFrame = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    Consumer<String> blockThread =
+        frame -> {
+          firstFrame.complete(frame);
+          release.join();
+        };
+    try (ProgressBar _ =
+        new ProgressBarBuilder()
+            .setConsumer(new DelegatingProgressBarConsumer(blockThread, 79))
+            .build()) {
+      firstFrame.join();
+      CompletableFuture<ProgressBar> bar =
+          CompletableFuture.supplyAsync(
+              () ->
+                  ProgressBars.createBar(
+                      "Importing", 200, new PrintWriter(new StringWriter()), false));
+      try {
+        assertThat(bar.get(1, TimeUnit.MINUTES).getMax()).isEqualTo(200);
+      } finally {
+        release.complete(true);
+        bar.join().close();
+      }
+    }
   }
 
   private static String drawBar(long rowCount, boolean isTerminal) {
