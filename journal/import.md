@@ -44,6 +44,9 @@ got advice that would have put it in 1970; and a short row "had 1 fields". Two d
 another spelling of a value (`1.2505E3`, `TRUE`) gives another edge key; hashing parsed values instead would change
 the keys of earlier imports. An empty `:TYPE` gives the default label.
 
+243 variants of four further samples found no crash and no silent misread. The only unambiguous form that was rejected, the minus
+sign U+2212, is now read. `(20.5)` and `20.5-` still reject their row.
+
 ## Speed of the first version
 
 Rows of seven columns, on 16 vCPUs that other work shared.

@@ -27,6 +27,9 @@ final class ValueParser {
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
   private static final int MAX_GROUPED_LENGTH = 40;
 
+  /** U+2212, with which locales such as Swedish format negative numbers. */
+  private static final char UNICODE_MINUS_SIGN = '−';
+
   /** A double holds every integer with this many digits. */
   private static final int EXACT_DOUBLE_DIGITS = 15;
 
@@ -105,9 +108,11 @@ final class ValueParser {
   }
 
   /**
-   * Removes digit grouping from a number and gives it a decimal point. Other text stays invalid.
+   * Removes digit grouping from a number, and gives it a decimal point and an ASCII sign. Other
+   * text stays invalid.
    */
-  String normalizeNumber(String text) {
+  String normalizeNumber(String field) {
+    String text = field.replace(UNICODE_MINUS_SIGN, '-');
     if (decimalSeparator == null) {
       return text;
     }

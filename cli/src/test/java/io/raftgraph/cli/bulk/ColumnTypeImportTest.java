@@ -66,6 +66,14 @@ class ColumnTypeImportTest {
   }
 
   @Test
+  void unicodeMinusSignNegatesNumbersAndStaysInStrings() throws IOException {
+    assertThat(importText("id,x,y,note\na,−20.5,−3,a−b\n", "").getVertexProperties())
+        .containsExactly(Map.of("x", -20.5, "y", -3L, "note", "a−b"));
+    assertThat(importText("id;x\na;−1 234,5\n", "--decimal-separator , ").getVertexProperties())
+        .containsExactly(Map.of("x", -1234.5));
+  }
+
+  @Test
   void numberThatWouldChangeIsRejected() throws IOException {
     DryRun result =
         importText(
