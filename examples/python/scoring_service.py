@@ -6,6 +6,8 @@ import time
 
 from raftgraph import Client, put_edge
 
+if len(sys.argv) != 2:
+    sys.exit(__doc__)
 with Client(sys.argv[1]) as client:
     for transfer in map(json.loads, sys.stdin):
         payer, payee = ("account", transfer["payer"]), ("account", transfer["payee"])

@@ -5,6 +5,8 @@ import sys
 
 from raftgraph import Client
 
+if len(sys.argv) < 3:
+    sys.exit(__doc__)
 database = sqlite3.connect(sys.argv[2])
 database.execute("CREATE TABLE IF NOT EXISTS tokens (shard PRIMARY KEY, token)")
 database.execute("CREATE TABLE IF NOT EXISTS words (shard, vertex, word, UNIQUE (vertex, word))")
