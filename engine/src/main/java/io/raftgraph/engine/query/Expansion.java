@@ -62,6 +62,7 @@ final class Expansion {
   private final long fetchLimit;
 
   private final byte[] parameters;
+  private final int conditionHash;
 
   /** Evaluates the step's {@code vertex_filter}. */
   private final @Nullable VertexLookup neighborLookup;
@@ -89,6 +90,8 @@ final class Expansion {
     this.fetchLimit =
         FilteredExpansion.isNeeded(step) ? FilteredExpansion.getFirstFetchLimit(limit) : limit;
     this.parameters = encodeParameters(fetchLimit);
+    this.conditionHash =
+        FilteredExpansion.isNeeded(step) ? FilteredExpansion.hashConditions(step) : 0;
     this.neighborLookup =
         step.hasVertexFilter()
             ? new VertexLookup(step.getVertexFilter(), neighborProperties)
@@ -103,6 +106,7 @@ final class Expansion {
     this.input = original.input;
     this.fetchLimit = fetchLimit;
     this.parameters = parameters;
+    this.conditionHash = original.conditionHash;
     this.neighborLookup = original.neighborLookup;
   }
 
@@ -118,8 +122,19 @@ final class Expansion {
             this, fetchLimit, ExpandParameters.restrictToNeighbor(parameters, neighbor));
   }
 
-  Expansion multiplyFetchLimit(int factor) {
-    return new Expansion(this, factor * fetchLimit, encodeParameters(factor * fetchLimit));
+  Expansion withFetchLimit(long newFetchLimit) {
+    return newFetchLimit == fetchLimit
+        ? this
+        : new Expansion(this, newFetchLimit, encodeParameters(newFetchLimit));
+  }
+
+  long getFetchLimit() {
+    return fetchLimit;
+  }
+
+  /** Returns a hash of the conditions that the coordinator evaluates, and of the edges' labels. */
+  int getConditionHash() {
+    return conditionHash;
   }
 
   Step getStep() {

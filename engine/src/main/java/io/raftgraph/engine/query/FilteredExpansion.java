@@ -5,7 +5,6 @@ import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,11 @@ import org.jspecify.annotations.Nullable;
  * starts again at the newest edge, so that each edge list comes from one instant.
  */
 final class FilteredExpansion {
-  /** One round suffices if about 40% of the edges pass. */
-  private static final int FIRST_CANDIDATE_FACTOR = 3;
 
   private static final int CANDIDATE_GROWTH_FACTOR = 4;
 
   /** Copies one round's accepted edges to {@link #edgeLists}. */
-  private final class Round implements BooleanSupplier, Runnable {
+  private final class Round implements QueryExecution.SlicedWork, Runnable {
     private final Hop candidates;
     private final WireWriter output;
     private final IntArrayList neighborIds = neighborFilter.getCandidateIds();
@@ -34,6 +31,7 @@ final class FilteredExpansion {
     private int edgeIndex;
     private int recordOffset;
     private long matchCount;
+    private long totalMatchCount;
 
     Round(Hop candidates) {
       this.candidates = candidates;
@@ -43,14 +41,22 @@ final class FilteredExpansion {
               (int) candidates.edgeLists().getByteCount() + Integer.BYTES * neighborIds.size());
     }
 
-    /** Examines the next edge or opens the next list. Returns false at the end. */
     @Override
-    public boolean getAsBoolean() {
-      if (edge.next()) {
-        examineEdge(neighborIds.getInt(edgeIndex++));
-        return true;
+    public boolean runSlice(int maxCount) {
+      for (int count = 0; count < maxCount; count++) {
+        if (edge.next()) {
+          examineEdge(neighborIds.getInt(edgeIndex++));
+        } else if (!openNextList()) {
+          return false;
+        }
       }
+      return true;
+    }
+
+    /** Returns false at the end. */
+    private boolean openNextList() {
       if (candidateIndex >= 0) {
+        totalMatchCount += matchCount;
         finishVertex();
       }
       if (++candidateIndex == candidates.vertices().size()) {
@@ -101,8 +107,12 @@ final class FilteredExpansion {
     @Override
     public void run() {
       candidates.edgeLists().release(budget);
+      execution
+          .getResources()
+          .passRates
+          .addSamples(expansion.getConditionHash(), edgeIndex, totalMatchCount);
       if (unfinishedVertices != null) {
-        expansion = expansion.multiplyFetchLimit(CANDIDATE_GROWTH_FACTOR);
+        expansion = expansion.withFetchLimit(CANDIDATE_GROWTH_FACTOR * expansion.getFetchLimit());
         startRound(unfinishedVertices);
       } else {
         onComplete.accept(new Hop(vertices, edgeLists, neighborFilter));
@@ -141,10 +151,33 @@ final class FilteredExpansion {
 
   /** The match after the limit tells whether the result is truncated. */
   static long getFirstFetchLimit(long limit) {
-    return limit == Expansion.NO_LIMIT ? limit : FIRST_CANDIDATE_FACTOR * (limit + 1);
+    return limit == Expansion.NO_LIMIT ? limit : PassRates.getDefaultCandidateCount(limit + 1);
+  }
+
+  /** Hashes the encoded fields, because a message's hash code differs between processes. */
+  static int hashConditions(Step step) {
+    WireWriter conditions = new WireWriter().writeByte(step.getDirectionValue());
+    step.getLabelsList().forEach(conditions::writeString);
+    step.getNeighborEdgesList().forEach(conditions::writeMessage);
+    return new Slice()
+        .wrap(conditions.writeMessage(step.getVertexFilter()).writeMessage(step.getMinShare()))
+        .hashCode();
   }
 
   void start() {
+    // Whether a request exceeds its own budget must not depend on earlier requests.
+    if (expansion.getLimit() != Expansion.NO_LIMIT
+        && execution.getOptions().maxEdgesExamined() == 0) {
+      long candidateCount =
+          execution
+              .getResources()
+              .passRates
+              .estimateCandidateCount(expansion.getConditionHash(), expansion.getLimit() + 1);
+      long maxCandidateCount =
+          Math.max(
+              expansion.getFetchLimit(), NodeScatter.MAX_ITEM_COUNT / Math.max(1, vertices.size()));
+      expansion = expansion.withFetchLimit(Math.min(candidateCount, maxCandidateCount));
+    }
     if (expansion.getStep().hasMinShare()) {
       shareFilter = new ShareFilter(expansion.getStep().getMinShare(), vertices);
       shareFilter.readTotals(execution, () -> startRound(vertices));
@@ -162,7 +195,7 @@ final class FilteredExpansion {
         candidates,
         () -> {
           Round round = new Round(candidates);
-          execution.repeat(round, round);
+          execution.runSlices(round, round);
         });
   }
 }

@@ -31,6 +31,7 @@ final class QueryResources {
   final LargeReadAdmission admission;
 
   final ScratchBuffers scratch = new ScratchBuffers();
+  final PassRates passRates = new PassRates();
 
   /** Scratch space of {@link Scatter}. */
   final WireWriter parameterBuffer = new WireWriter();

@@ -22,7 +22,7 @@ public final class OffHeapCache implements AutoCloseable {
   public static final int UNIT_BYTES = 32;
 
   // A slot is 0, or these fields from its lowest bit on. Sizes and positions are in units.
-  private static final int SIZE_BITS = 7;
+  private static final int SIZE_BITS = 8;
   private static final int RING_BITS = 8;
   private static final int TAG_BITS = 12;
   private static final int POSITION_SHIFT = SIZE_BITS + RING_BITS + TAG_BITS;

@@ -24,7 +24,7 @@ import io.raftgraph.protocol.wire.WireWriter;
  */
 final class ListHeadReader {
   /** The largest limit of a step that reads heads. */
-  static final int MAX_LIMIT = 64;
+  static final int MAX_LIMIT = 128;
 
   private static final int POSITION_BYTES = Long.BYTES + 3;
 
