@@ -36,8 +36,15 @@ public final class PropertyReader {
   /** Moves to the property named {@code propertyName}, searching from the first property. */
   public boolean find(Slice propertyName) {
     wrap(map);
-    while (next()) {
-      if (name.equals(propertyName)) {
+    byte[] array = map.array();
+    while (entries.hasRemaining()) {
+      entries.skip(1);
+      int offset = encoded.readDelimited(entries).offset();
+      boolean hasOtherNameLength =
+          encoded.length() > 1
+              && array[offset] == PropertyCodec.NAME_TAG
+              && Varints.readInt(array, offset + 1) != propertyName.length();
+      if (!hasOtherNameLength && moveToMessage(encoded).name.equals(propertyName)) {
         return true;
       }
     }
