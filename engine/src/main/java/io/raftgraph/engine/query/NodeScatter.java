@@ -130,6 +130,9 @@ final class NodeScatter implements Runnable {
       reply = bytes;
       replyLength = bytes == null ? 0 : bytes.length;
       isPending = false;
+      if (!isComplete) {
+        scatter.chargeStoredReply(replyLength);
+      }
       if ((--pendingCallCount == 0 || isHedged) && !isComplete) {
         loop.runAfterOutput(NodeScatter.this);
       }
@@ -300,6 +303,7 @@ final class NodeScatter implements Runnable {
   }
 
   private void readReplies() {
+    scatter.releaseStoredReplies();
     for (Part part = parts; part != null; part = part.next) {
       if (part.reply != null) {
         readReply(part, resources.replyReader.wrap(part.reply, 0, part.replyLength));

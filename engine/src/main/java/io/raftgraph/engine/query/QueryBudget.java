@@ -70,8 +70,16 @@ final class QueryBudget {
   }
 
   void releaseAll() {
+    releaseAllExcept(0);
+  }
+
+  /**
+   * Releases the buffers and the permit, and keeps a reservation of up to {@code retainedBytes}.
+   */
+  void releaseAllExcept(long retainedBytes) {
     releaseScratchBuffers();
-    reservedBytes = resources.memory.resizeReservation(reservedBytes, 0);
+    reservedBytes =
+        resources.memory.resizeReservation(reservedBytes, Math.min(reservedBytes, retainedBytes));
     if (permit != null) {
       permit.release();
       permit = null;

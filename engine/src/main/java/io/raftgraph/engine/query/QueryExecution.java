@@ -359,8 +359,8 @@ final class QueryExecution {
     } else {
       // The next request reuses the buffers while they are in the processor's cache.
       byte[] copy = response.toByteArray();
-      budget.releaseAll();
-      awaitClaims(() -> context.respond(copy, 0, copy.length));
+      budget.releaseAllExcept(copy.length);
+      awaitClaims(() -> sendResponse(copy, copy.length));
     }
   }
 

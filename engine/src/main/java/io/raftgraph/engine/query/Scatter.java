@@ -33,10 +33,8 @@ final class Scatter {
   /** The parallel calls together may return this fraction of the request's memory limit. */
   private static final int PARALLEL_BUDGET_DIVISOR = 64;
 
-  /**
-   * Stored replies up to this total size are not charged to the budget while others are pending.
-   */
-  private static final int MAX_UNCHARGED_BYTES = 4 << 10;
+  /** Stored replies up to this total size do not update the reservation of memory. */
+  private static final int MAX_UNRESERVED_BYTES = 4 << 10;
 
   /**
    * The calls in flight carry at most about this many items, which bounds the time to encode them.
@@ -91,12 +89,14 @@ final class Scatter {
 
     @Override
     protected void onReply(WireReader input) {
-      unchargedBytes += input.remaining();
       reply = input.readRaw(input.remaining());
       if (--pendingCallCount == 0) {
         execution.run(Scatter.this::readReplies);
-      } else if (unchargedBytes > MAX_UNCHARGED_BYTES) {
-        chargeStoredReplies();
+        return;
+      }
+      chargeStoredReply(reply.length);
+      if (execution.isFinished()) {
+        cancelCalls();
       }
     }
 
@@ -126,8 +126,7 @@ final class Scatter {
   private long maxEdgesPerCall;
   private int maxItemsPerCall;
   private int partitionedCount;
-  private int unchargedBytes;
-  private int chargedBytes;
+  private int storedReplyBytes;
   private boolean usesBarrier = true;
 
   /**
@@ -269,20 +268,23 @@ final class Scatter {
     }
   }
 
-  private void chargeStoredReplies() {
-    execution.getBudget().addMemory(unchargedBytes);
-    chargedBytes += unchargedBytes;
-    unchargedBytes = 0;
-    execution.run(execution.getBudget()::checkMemory);
-    if (execution.isFinished()) {
-      cancelCalls();
+  /** Charges a reply until {@link #releaseStoredReplies}. May fail the request. */
+  void chargeStoredReply(int byteCount) {
+    execution.getBudget().addMemory(byteCount);
+    storedReplyBytes += byteCount;
+    if (storedReplyBytes > MAX_UNRESERVED_BYTES) {
+      execution.run(QueryBudget::checkMemory, execution.getBudget());
     }
+  }
+
+  void releaseStoredReplies() {
+    execution.getBudget().addMemory(-storedReplyBytes);
+    storedReplyBytes = 0;
   }
 
   private void readReplies() {
     QueryBudget budget = execution.getBudget();
-    budget.addMemory(-chargedBytes);
-    chargedBytes = 0;
+    releaseStoredReplies();
     boolean hadWholeEdgeBudget = sentCount - readCount == 1 && budget.hasPermit();
     while (readCount < sentCount) {
       readReply(partitions.get(readCount++), getRecords(), hadWholeEdgeBudget);

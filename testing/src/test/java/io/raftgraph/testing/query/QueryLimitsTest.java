@@ -231,6 +231,48 @@ final class QueryLimitsTest {
   }
 
   @Test
+  void repliesThatWaitForASilentNodeCountTowardTheLoopMemory() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of("query.loop_memory", "4MiB"))) {
+      TraverseRequest request =
+          writeLargeEdge(cluster).addStart(BlockingCluster.findVertex("account", 1)).build();
+      cluster.isolateNode(cluster.findLeader(1).orElseThrow());
+      assertWaitingReadsExhaustTheLoopMemory(cluster, request);
+    }
+  }
+
+  @Test
+  void responsesThatWaitForAMajorityCountTowardTheLoopMemory() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of("query.loop_memory", "4MiB"))) {
+      TraverseRequest request = writeLargeEdge(cluster).build();
+      cluster.isolateNode(cluster.findLeader(0).orElseThrow());
+      assertWaitingReadsExhaustTheLoopMemory(cluster, request);
+    }
+  }
+
+  /** Writes an edge of 12 KB in shard 0, and returns a request that reads it. */
+  private static TraverseRequest.Builder writeLargeEdge(BlockingCluster cluster) {
+    VertexId source = BlockingCluster.findVertex("account", 0);
+    cluster.write(
+        List.of(
+            Mutations.putEdge(source, "transfer", source, "", Map.of("note", "n".repeat(12_000)))));
+    return parseTraversal("'steps': [{}], 'result': 'EDGES'").toBuilder().setStart(0, source);
+  }
+
+  private static void assertWaitingReadsExhaustTheLoopMemory(
+      BlockingCluster cluster, TraverseRequest request) {
+    int nodeId = cluster.findLeader(0).orElseThrow();
+    List<CompletableFuture<byte[]>> reads =
+        Stream.generate(() -> cluster.send(nodeId, request)).limit(500).toList();
+    // No call has timed out yet.
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeBetween(200, (4 << 20) / 12_000);
+    assertThat(reads)
+        .filteredOn(CompletableFuture::isDone)
+        .allSatisfy(read -> assertThat(read.exceptionNow()).hasMessageStartingWith("OVERLOADED"));
+  }
+
+  @Test
   void pageTokenOfAnotherQueryIsRefused() {
     TraverseRequest.Builder request =
         parseTraversal("'steps': [{}], 'result': 'EDGES', 'page_size': 2").toBuilder();
