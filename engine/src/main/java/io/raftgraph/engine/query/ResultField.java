@@ -1,10 +1,15 @@
 package io.raftgraph.engine.query;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +19,7 @@ import java.util.List;
  *
  * @param propertyName the rest of the path if {@code fields} lead to properties; otherwise empty
  */
-record ResultField(String path, List<FieldDescriptor> fields, String propertyName) {
+record ResultField(Slice path, List<FieldDescriptor> fields, Slice propertyName) {
   /**
    * Resolves {@code path} in {@code elementType}, or throws INVALID_ARGUMENT about {@code subject}.
    */
@@ -39,33 +44,75 @@ record ResultField(String path, List<FieldDescriptor> fields, String propertyNam
       if (hasType(fields.getLast(), Property.getDescriptor())) {
         QueryValidator.require(
             !remainder.isEmpty(), subject, "must end with the name of a property");
-        return new ResultField(path, fields, remainder);
+        return new ResultField(Slice.of(path), fields, Slice.of(remainder));
       }
       if (field.isRepeated() || field.getType() != FieldDescriptor.Type.MESSAGE) {
         QueryValidator.require(parts.length == 1, subject, "must end with " + parts[0]);
-        return new ResultField(path, fields, "");
+        return new ResultField(Slice.of(path), fields, new Slice());
       }
     }
   }
 
-  /** Returns a property that is named by the path. It has no value if {@code element} has none. */
-  Property readValue(Message element) {
-    Object value = element;
-    for (FieldDescriptor field : fields) {
-      value = ((Message) value).getField(field);
+  /**
+   * Returns the value in the encoded {@code element}, for {@link PropertyReader#moveToMessage}. It
+   * is empty if the element lacks the property, and may view the bytes of {@code element}.
+   */
+  Slice readValue(Slice element, PropertyReader reader) {
+    Slice message = element;
+    for (int index = 0; index < fields.size() - 1; index++) {
+      message = findDelimitedField(message, fields.get(index));
     }
-    Property.Builder result = Property.newBuilder();
-    switch (value) {
-      case List<?> list when propertyName.isEmpty() -> result.setIntegerValue(list.size());
-      case List<?> properties ->
-          properties.stream()
-              .map(Property.class::cast)
-              .filter(property -> property.getName().equals(propertyName))
-              .forEach(result::mergeFrom);
-      case Number number -> result.setIntegerValue(number.longValue());
-      default -> result.setStringValue((String) value);
+    FieldDescriptor field = fields.getLast();
+    WireReader input = new WireReader(message.array(), message.offset(), message.length());
+    if (!propertyName.isEmpty()) {
+      while (seekField(input, field)) {
+        Slice property = new Slice().readDelimited(input);
+        if (reader.moveToMessage(property).name().equals(propertyName)) {
+          return property;
+        }
+      }
+      return new Slice();
     }
-    return result.setName(path).build();
+    WireWriter value = new WireWriter(4 * Long.BYTES);
+    if (field.getType() == FieldDescriptor.Type.STRING) {
+      findDelimitedField(message, field).writeField(value, Property.STRING_VALUE_FIELD_NUMBER);
+    } else {
+      value.writeVarintField(
+          Property.INTEGER_VALUE_FIELD_NUMBER,
+          CodedOutputStream.encodeZigZag64(readInteger(input, field)));
+    }
+    return new Slice().wrap(value);
+  }
+
+  /** Returns the value of a varint field, or the length of a list. */
+  private static long readInteger(WireReader input, FieldDescriptor field) {
+    if (!field.isRepeated()) {
+      return seekField(input, field) ? input.readVarint() : 0;
+    }
+    int count = 0;
+    for (; seekField(input, field); count++) {
+      input.skip(input.readVarint32());
+    }
+    return count;
+  }
+
+  /** Returns the content of {@code field}, which is empty if {@code message} lacks it. */
+  private static Slice findDelimitedField(Slice message, FieldDescriptor field) {
+    WireReader input = new WireReader(message.array(), message.offset(), message.length());
+    return seekField(input, field) ? new Slice().readDelimited(input) : new Slice();
+  }
+
+  /** Moves after the next tag of {@code field}, or returns false at the end of {@code input}. */
+  private static boolean seekField(WireReader input, FieldDescriptor field) {
+    int fieldNumber = field.getNumber();
+    while (input.hasRemaining()) {
+      int tag = input.readVarint32();
+      if (WireFormat.getTagFieldNumber(tag) == fieldNumber) {
+        return true;
+      }
+      input.skipField(tag);
+    }
+    return false;
   }
 
   private static boolean hasType(FieldDescriptor field, Descriptor type) {

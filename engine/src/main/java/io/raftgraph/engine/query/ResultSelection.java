@@ -1,7 +1,7 @@
 package io.raftgraph.engine.query;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.Numbers;
 import io.raftgraph.graph.traversal.PropertyFilter;
@@ -11,8 +11,6 @@ import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.GraphPath;
-import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.Vertex;
 import java.util.ArrayList;
@@ -34,6 +32,8 @@ final class ResultSelection {
   private final List<ResultField> fields = new ArrayList<>();
 
   private final @Nullable PropertyFilter filter;
+  private final PropertyReader leftValue = new PropertyReader();
+  private final PropertyReader rightValue = new PropertyReader();
 
   /** Throws INVALID_ARGUMENT unless the elements of the result have all named fields. */
   ResultSelection(TraverseRequest request, boolean hasHopRange) {
@@ -62,53 +62,54 @@ final class ResultSelection {
   }
 
   /** Returns the values by which the encoded {@code element} is filtered and ordered. */
-  List<Property> readValues(Slice element) {
-    Message decoded = element.parseMessage(prototype.getParserForType());
-    return fields.stream().map(field -> field.readValue(decoded)).toList();
+  List<Slice> readValues(Slice element) {
+    List<Slice> values = new ArrayList<>(fields.size());
+    for (ResultField field : fields) {
+      values.add(field.readValue(element, leftValue));
+    }
+    return values;
   }
 
-  boolean acceptsElement(List<Property> values) {
-    if (filter == null) {
-      return true;
-    }
-    PropertyMap.Builder presentValues = PropertyMap.newBuilder();
-    values.stream().filter(value -> !isAbsent(value)).forEach(presentValues::addProperties);
-    Slice encoded = Slice.of(presentValues.build().toByteArray());
-    return filter.matches((name, reader) -> reader.wrap(encoded).find(name));
+  boolean acceptsElement(List<Slice> values) {
+    return filter == null
+        || filter.matches(
+            (path, reader) -> {
+              Slice value = values.get(findField(path));
+              reader.moveToMessage(value);
+              return !value.isEmpty();
+            });
   }
 
   /** Compares the results of {@link #readValues}. An absent value is last in both directions. */
-  int compareElements(List<Property> left, List<Property> right) {
+  int compareElements(List<Slice> left, List<Slice> right) {
     int order = 0;
     for (int index = 0; order == 0 && index < request.getOrderByCount(); index++) {
-      order = Boolean.compare(isAbsent(left.get(index)), isAbsent(right.get(index)));
+      order = Boolean.compare(left.get(index).isEmpty(), right.get(index).isEmpty());
       if (order == 0) {
         order =
-            compareValues(left.get(index), right.get(index))
+            compareValues(
+                    leftValue.moveToMessage(left.get(index)),
+                    rightValue.moveToMessage(right.get(index)))
                 * (request.getOrderBy(index).getDescending() ? -1 : 1);
       }
     }
     return order;
   }
 
-  private static int compareValues(Property left, Property right) {
+  private static int compareValues(PropertyReader left, PropertyReader right) {
     if (getTypeRank(left) != getTypeRank(right)) {
       return getTypeRank(left) - getTypeRank(right);
     }
-    return switch (left.getKindCase()) {
-      case INTEGER_VALUE, DOUBLE_VALUE ->
-          Numbers.compare(
-              left.hasDoubleValue(), getBits(left), right.hasDoubleValue(), getBits(right));
-      case STRING_VALUE ->
-          ByteString.unsignedLexicographicalComparator()
-              .compare(left.getStringValueBytes(), right.getStringValueBytes());
-      case BOOLEAN_VALUE -> Boolean.compare(left.getBooleanValue(), right.getBooleanValue());
+    return switch (left.kind()) {
+      case INTEGER_VALUE, DOUBLE_VALUE -> Numbers.compare(left, right);
+      case STRING_VALUE -> left.bytesValue().compareTo(right.bytesValue());
+      case BOOLEAN_VALUE -> Boolean.compare(left.booleanValue(), right.booleanValue());
       case LIST_VALUE, KIND_NOT_SET -> 0;
     };
   }
 
-  private static int getTypeRank(Property value) {
-    return switch (value.getKindCase()) {
+  private static int getTypeRank(PropertyReader value) {
+    return switch (value.kind()) {
       case INTEGER_VALUE, DOUBLE_VALUE -> 0;
       case STRING_VALUE -> 1;
       case BOOLEAN_VALUE -> 2;
@@ -116,19 +117,18 @@ final class ResultSelection {
     };
   }
 
-  private static long getBits(Property number) {
-    return number.hasDoubleValue()
-        ? Double.doubleToRawLongBits(number.getDoubleValue())
-        : number.getIntegerValue();
-  }
-
-  private static boolean isAbsent(Property value) {
-    return value.getKindCase() == Property.KindCase.KIND_NOT_SET;
+  /** Returns the index of {@code path} in {@link #fields}, or -1. */
+  private int findField(Slice path) {
+    int index = fields.size() - 1;
+    while (index >= 0 && !fields.get(index).path().equals(path)) {
+      index--;
+    }
+    return index;
   }
 
   private void addFilterFields(Filter condition) {
     String path = condition.getProperty();
-    if (!path.isEmpty() && fields.stream().noneMatch(field -> field.path().equals(path))) {
+    if (!path.isEmpty() && findField(Slice.of(path)) < 0) {
       addField(path, "result_filter.property");
     }
     condition.getAndList().forEach(this::addFilterFields);
@@ -153,7 +153,7 @@ final class ResultSelection {
 
   private boolean isReturned(ResultField field) {
     AggregateRequest aggregates = request.getAggregates();
-    String name = field.propertyName();
+    String name = field.propertyName().toUtf8String();
     return switch (field.fields().getFirst().getName()) {
       case "properties", "version" -> isProjected(name);
       case "hops" -> hasHopRange || aggregates.getGroupByHops();
@@ -178,9 +178,9 @@ final class ResultSelection {
   private static boolean isAggregated(
       AggregateRequest.NeighborEdges aggregates, ResultField field) {
     return switch (field.fields().getLast().getName()) {
-      case "sum" -> aggregates.getSumList().contains(field.propertyName());
-      case "min" -> aggregates.getMinList().contains(field.propertyName());
-      case "max" -> aggregates.getMaxList().contains(field.propertyName());
+      case "sum" -> aggregates.getSumList().contains(field.propertyName().toUtf8String());
+      case "min" -> aggregates.getMinList().contains(field.propertyName().toUtf8String());
+      case "max" -> aggregates.getMaxList().contains(field.propertyName().toUtf8String());
       default -> true;
     };
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
-import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -23,8 +22,8 @@ final class ResultWriter implements Runnable {
   /** The estimated heap size of a held element without its bytes, and of each of its sort keys. */
   private static final int OBJECT_BYTES = 128;
 
-  private record Element(List<Property> values, long sequence, byte[] field) {
-    /** A sort key is a copy of a part of the field. */
+  private record Element(List<Slice> values, long sequence, byte[] field) {
+    /** A sort key may be a copy of a part of the field. */
     long getMemoryBytes() {
       return OBJECT_BYTES * (1L + values.size()) + 2L * field.length;
     }
@@ -77,11 +76,15 @@ final class ResultWriter implements Runnable {
 
   private void holdElement(
       ResultSelection criteria, SortedSet<Element> heldElements, byte[] field) {
-    List<Property> values = criteria.readValues(Varints.wrapDelimited(field, 1, new Slice()));
+    List<Slice> values = criteria.readValues(Varints.wrapDelimited(field, 1, new Slice()));
     if (!criteria.acceptsElement(values)) {
       return;
     }
     Element element = new Element(values, matchCount++, field);
+    if (heldElements.size() == criteria.getLimit()
+        && criteria.compareElements(values, heldElements.last().values()) >= 0) {
+      return;
+    }
     heldElements.add(element);
     QueryBudget budget = execution.getBudget();
     budget.addMemory(element.getMemoryBytes());

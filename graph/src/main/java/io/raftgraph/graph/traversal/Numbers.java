@@ -22,8 +22,13 @@ public final class Numbers {
         : number.integerValue();
   }
 
+  /** Compares the current values of two readers, which must be numbers. */
+  public static int compare(PropertyReader left, PropertyReader right) {
+    return compare(isDouble(left), getBits(left), isDouble(right), getBits(right));
+  }
+
   /** Compares by exact value, also for an integer that a double cannot represent. */
-  public static int compare(boolean isLeftDouble, long left, boolean isRightDouble, long right) {
+  static int compare(boolean isLeftDouble, long left, boolean isRightDouble, long right) {
     if (!isLeftDouble && !isRightDouble) {
       return Long.compare(left, right);
     }

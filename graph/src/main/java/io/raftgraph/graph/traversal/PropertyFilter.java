@@ -130,12 +130,7 @@ public final class PropertyFilter {
 
   private static int compareOtherKinds(PropertyReader left, PropertyReader right) {
     if (Numbers.isNumber(left.kind()) && Numbers.isNumber(right.kind())) {
-      return toOutcome(
-          Numbers.compare(
-              Numbers.isDouble(left),
-              Numbers.getBits(left),
-              Numbers.isDouble(right),
-              Numbers.getBits(right)));
+      return toOutcome(Numbers.compare(left, right));
     }
     if (left.kind() != right.kind()) {
       return INCOMPARABLE;
