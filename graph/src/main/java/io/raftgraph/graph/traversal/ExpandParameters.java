@@ -158,7 +158,6 @@ public final class ExpandParameters {
         && limit <= ListHeadReader.MAX_LIMIT
         && step.getLabelsCount() == 1
         && step.getDirection() != Direction.BOTH
-        && !step.hasToMs()
         && !TimeOrders.isFalling(step.getTimeOrder())
         && !step.hasNeighbors()
         && !step.hasEdgeFilter()

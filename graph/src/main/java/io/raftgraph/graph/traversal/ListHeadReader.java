@@ -12,7 +12,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /**
  * Answers expansions from list heads: the neighbors and timestamps of a list's newest edges. A head
- * does not depend on the step's window, and serves every smaller limit. Not thread-safe.
+ * serves every smaller limit, and every window that ends after its newest edge. Not thread-safe.
  *
  * <pre>
  * head = edge*, key, (timestamp:i64, end offset of the edge:u24)*, padding, offset of the key:i32
@@ -73,7 +73,8 @@ final class ListHeadReader {
           output.writeByte(exists ? EdgeListReader.COMPLETE : EdgeListReader.MISSING));
       return 0;
     }
-    if (parameters.needsWindowCount(degree)) {
+    if (parameters.needsWindowCount(degree)
+        || (cursor.next() && cursor.timestampMs() >= parameters.toMs)) {
       return read.readItem(
           heads.store, vertex, argument, MAX_COUNTED_EDGES, Integer.MAX_VALUE, output);
     }
@@ -96,12 +97,13 @@ final class ListHeadReader {
   }
 
   /**
-   * Fills {@link #head} and {@link #positions} from the cursor, and returns the number of edges.
+   * Fills {@link #head} and {@link #positions} from the cursor's current edge on, and returns the
+   * number of edges.
    */
   private int loadEdges(int maxCount) {
     head.clear();
     int count = 0;
-    while (count < maxCount && cursor.next()) {
+    while (count < maxCount && (count == 0 || cursor.next())) {
       cursor.neighbor().writeDelimited(head);
       ShortRanges.setLong(positions, count * POSITION_BYTES, cursor.timestampMs());
       endEdge(count++);
@@ -147,6 +149,9 @@ final class ListHeadReader {
     }
     int edgeCount = input.readByte();
     int positionsOffset = input.position();
+    if (edgeCount > 0 && ShortRanges.getLong(bytes, positionsOffset) >= parameters.toMs) {
+      return -1;
+    }
     int count =
         countMatches(bytes, positionsOffset, edgeCount, Math.max(parameters.fromMs, argument));
     if (degree > parameters.maxDegree) {

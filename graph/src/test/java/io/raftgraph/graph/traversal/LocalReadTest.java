@@ -205,6 +205,9 @@ final class LocalReadTest {
       step.setFromMs(random.nextLong(version + 2));
     }
     if (random.nextInt(4) == 0) {
+      step.setToMs(Math.max(step.getFromMs(), version + random.nextInt(-10, 3)));
+    }
+    if (random.nextInt(4) == 0) {
       step.setMaxDegree(random.nextInt(50));
     }
     onlyNeighbor = random.nextInt(5) == 0 ? createVertex(3) : new Slice();
