@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The operator that applies one step to a table of vertices. Immutable. */
+/** The operator that applies one step to a table of vertices. Owned by one loop. */
 final class Expansion {
   static final long NO_LIMIT = Long.MAX_VALUE;
 
@@ -61,8 +61,8 @@ final class Expansion {
    */
   private final long fetchLimit;
 
-  private final byte[] parameters;
-  private final int conditionHash;
+  /** Encoded on first use. */
+  private byte @Nullable [] parameters;
 
   /** Evaluates the step's {@code vertex_filter}. */
   private final @Nullable VertexLookup neighborLookup;
@@ -89,16 +89,14 @@ final class Expansion {
     this.input = input;
     this.fetchLimit =
         FilteredExpansion.isNeeded(step) ? FilteredExpansion.getFirstFetchLimit(limit) : limit;
-    this.parameters = encodeParameters(fetchLimit);
-    this.conditionHash =
-        FilteredExpansion.isNeeded(step) ? FilteredExpansion.hashConditions(step) : 0;
+
     this.neighborLookup =
         step.hasVertexFilter()
             ? new VertexLookup(step.getVertexFilter(), neighborProperties)
             : null;
   }
 
-  private Expansion(Expansion original, long fetchLimit, byte[] parameters) {
+  private Expansion(Expansion original, long fetchLimit, byte @Nullable [] parameters) {
     this.step = original.step;
     this.limit = original.limit;
     this.after = original.after;
@@ -106,7 +104,7 @@ final class Expansion {
     this.input = original.input;
     this.fetchLimit = fetchLimit;
     this.parameters = parameters;
-    this.conditionHash = original.conditionHash;
+
     this.neighborLookup = original.neighborLookup;
   }
 
@@ -119,22 +117,15 @@ final class Expansion {
     return FilteredExpansion.isNeeded(step)
         ? this
         : new Expansion(
-            this, fetchLimit, ExpandParameters.restrictToNeighbor(parameters, neighbor));
+            this, fetchLimit, ExpandParameters.restrictToNeighbor(getParameters(), neighbor));
   }
 
   Expansion withFetchLimit(long newFetchLimit) {
-    return newFetchLimit == fetchLimit
-        ? this
-        : new Expansion(this, newFetchLimit, encodeParameters(newFetchLimit));
+    return new Expansion(this, newFetchLimit, null);
   }
 
   long getFetchLimit() {
     return fetchLimit;
-  }
-
-  /** Returns a hash of the conditions that the coordinator evaluates, and of the edges' labels. */
-  int getConditionHash() {
-    return conditionHash;
   }
 
   Step getStep() {
@@ -180,15 +171,18 @@ final class Expansion {
               execution,
               vertices,
               input == Input.RANKED_VERTICES,
-              parameters,
+              getParameters(),
               new HopBuilder(vertices, onComplete))
           .start(Scatter.SHARD_OF_ITEM);
     }
   }
 
-  private byte[] encodeParameters(long shardLimit) {
-    WireWriter encoded = new WireWriter();
-    ExpandParameters.write(step, shardLimit, after, output, input == Input.START, encoded);
-    return encoded.toByteArray();
+  private byte[] getParameters() {
+    if (parameters == null) {
+      WireWriter encoded = new WireWriter();
+      ExpandParameters.write(step, fetchLimit, after, output, input == Input.START, encoded);
+      parameters = encoded.toByteArray();
+    }
+    return parameters;
   }
 }

@@ -107,10 +107,7 @@ final class FilteredExpansion {
     @Override
     public void run() {
       candidates.edgeLists().release(budget);
-      execution
-          .getResources()
-          .passRates
-          .addSamples(expansion.getConditionHash(), edgeIndex, totalMatchCount);
+      execution.getResources().passRates.addSamples(conditionHash, edgeIndex, totalMatchCount);
       if (unfinishedVertices != null) {
         expansion = expansion.withFetchLimit(CANDIDATE_GROWTH_FACTOR * expansion.getFetchLimit());
         startRound(unfinishedVertices);
@@ -126,6 +123,7 @@ final class FilteredExpansion {
   private final Records edgeLists;
   private final Consumer<Hop> onComplete;
   private final NeighborFilter neighborFilter;
+  private final int conditionHash;
   private Expansion expansion;
   private @Nullable ShareFilter shareFilter;
 
@@ -137,6 +135,7 @@ final class FilteredExpansion {
     this.execution = execution;
     this.budget = execution.getBudget();
     this.expansion = expansion;
+    this.conditionHash = hashConditions(expansion.getStep());
     this.vertices = vertices;
     this.edgeLists = new Records(vertices.size());
     this.onComplete = onComplete;
@@ -155,7 +154,7 @@ final class FilteredExpansion {
   }
 
   /** Hashes the encoded fields, because a message's hash code differs between processes. */
-  static int hashConditions(Step step) {
+  private static int hashConditions(Step step) {
     WireWriter conditions = new WireWriter().writeByte(step.getDirectionValue());
     step.getLabelsList().forEach(conditions::writeString);
     step.getNeighborEdgesList().forEach(conditions::writeMessage);
@@ -172,7 +171,7 @@ final class FilteredExpansion {
           execution
               .getResources()
               .passRates
-              .estimateCandidateCount(expansion.getConditionHash(), expansion.getLimit() + 1);
+              .estimateCandidateCount(conditionHash, expansion.getLimit() + 1);
       long maxCandidateCount =
           Math.max(
               expansion.getFetchLimit(), NodeScatter.MAX_ITEM_COUNT / Math.max(1, vertices.size()));

@@ -7,11 +7,9 @@ import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.TimeOrder;
-import io.raftgraph.protocol.v1.VertexId;
-import java.util.List;
 
 /** The operators of a {@link FindPathsRequest}. */
-final class PathPlan implements QueryPlan {
+final class PathPlan {
   /** The expansions of a {@link PathSearch}. */
   record Expansions(Expansion firstHop, Expansion laterHop, boolean returnsEdges) {
     static Expansions of(FindPathsRequest request, ExpandOutput output) {
@@ -26,7 +24,6 @@ final class PathPlan implements QueryPlan {
   final boolean isCycle;
   final ExpandOutput edgeOutput;
   final Expansions edgeExpansions;
-  private final ReadOptions options;
 
   /**
    * Few vertices lie on a short cycle. So a cycle search first reads only the cached list heads,
@@ -35,8 +32,8 @@ final class PathPlan implements QueryPlan {
   private final Expansions initialExpansions;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
-  PathPlan(FindPathsRequest received) {
-    this.options = ReadOptions.from(received);
+  private PathPlan(FindPathsRequest received) {
+
     QueryValidator.validate(received);
     this.request =
         received.getRisingTimestamps()
@@ -51,7 +48,7 @@ final class PathPlan implements QueryPlan {
     ExpandOutput timestamps = new ExpandOutput.Timestamps();
     this.initialExpansions =
         isCycle
-                && options.consistency() == Consistency.LEADER
+                && request.getConsistency() == Consistency.LEADER
                 && ExpandParameters.canReadListHead(
                     request.getStep(), edgeExpansions.firstHop.getLimit(), timestamps)
                 && !FilteredExpansion.isNeeded(request.getStep())
@@ -59,27 +56,14 @@ final class PathPlan implements QueryPlan {
             : edgeExpansions;
   }
 
-  @Override
-  public ReadOptions getOptions() {
-    return options;
-  }
-
-  @Override
-  public List<VertexId> getStartVertices() {
-    return List.of(request.getStart());
-  }
-
-  @Override
-  public boolean isReusable() {
-    return !request.hasTarget();
-  }
-
-  @Override
-  public void start(QueryExecution execution, List<Slice> startIds) {
-    if (BidirectionalSearch.canAnswer(request)) {
-      new BidirectionalSearch(execution, this).expandStart();
+  static void start(QueryExecution execution, FindPathsRequest request) {
+    PathPlan plan = new PathPlan(request);
+    if (BidirectionalSearch.canAnswer(plan.request)) {
+      new BidirectionalSearch(execution, plan).expandStart();
     } else {
-      new PathSearch(execution, this, initialExpansions, startIds.getFirst()).startHop();
+      new PathSearch(
+              execution, plan, plan.initialExpansions, Slice.of(request.getStart().toByteArray()))
+          .startHop();
     }
   }
 }

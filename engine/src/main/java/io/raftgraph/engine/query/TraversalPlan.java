@@ -1,22 +1,17 @@
 package io.raftgraph.engine.query;
 
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
-import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
- * Owned by one loop.
- */
-final class TraversalPlan implements QueryPlan {
+/** The operators of a validated {@link TraverseRequest}. */
+final class TraversalPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
   private static final ExpandOutput TIMESTAMPS = new ExpandOutput.Timestamps();
 
@@ -27,17 +22,15 @@ final class TraversalPlan implements QueryPlan {
   /** Reads the properties of the returned vertices. */
   final @Nullable VertexLookup vertexLookup;
 
-  private final ReadOptions options;
   private final boolean tracksPaths;
 
   // Created on first use.
   private final @Nullable Expansion[] expansions;
   private @Nullable Expansion aggregatingExpansion;
-  private byte @Nullable [] aggregatorParameters;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
-  TraversalPlan(TraverseRequest request) {
-    this.options = ReadOptions.from(request);
+  private TraversalPlan(TraverseRequest request) {
+
     TraversalValidator.validate(request);
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
@@ -56,32 +49,17 @@ final class TraversalPlan implements QueryPlan {
             request.getIncludeVertexProperties(), request.getVertexPropertiesList());
   }
 
-  @Override
-  public ReadOptions getOptions() {
-    return options;
-  }
-
-  @Override
-  public List<VertexId> getStartVertices() {
-    return request.getStartList();
-  }
-
-  @Override
-  public boolean isReusable() {
-    return request.getPageSize() == 0;
-  }
-
-  @Override
-  public void start(QueryExecution execution, List<Slice> startIds) {
-    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
-    for (int index = 0; index < startIds.size(); index++) {
-      int startIndex = startVertices.intern(startIds.get(index));
+  static void start(QueryExecution execution, TraverseRequest request) {
+    TraversalPlan plan = new TraversalPlan(request);
+    SliceTable startVertices = execution.getBudget().createTable(request.getStartCount());
+    for (int index = 0; index < request.getStartCount(); index++) {
+      int startIndex = startVertices.intern(Slice.of(request.getStart(index).toByteArray()));
       startVertices.setValue(startIndex, 1L << startIndex);
     }
-    if (tracksPaths) {
-      new PathTracker(execution, this, startVertices).expandStart();
+    if (plan.tracksPaths) {
+      new PathTracker(execution, plan, startVertices).expandStart();
     } else {
-      new Traversal(execution, this, startVertices).expandStart();
+      new Traversal(execution, plan, startVertices).expandStart();
     }
   }
 
@@ -133,13 +111,6 @@ final class TraversalPlan implements QueryPlan {
       aggregatingExpansion = createExpansion(expansions.length - 1, output, expansions.length == 1);
     }
     return aggregatingExpansion;
-  }
-
-  byte[] getAggregatorParameters() {
-    if (aggregatorParameters == null) {
-      aggregatorParameters = Aggregator.encodeParameters(request.getAggregates());
-    }
-    return aggregatorParameters;
   }
 
   ExpandOutput selectOutput(int stepIndex) {
