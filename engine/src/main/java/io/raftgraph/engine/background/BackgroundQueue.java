@@ -25,6 +25,14 @@ public final class BackgroundQueue {
 
   private static final long MAX_TIME_PER_CYCLE_NS = TimeUnit.MICROSECONDS.toNanos(250);
 
+  /**
+   * The disk transfers of a busy node's queue take at most one part in this many of the time,
+   * because a WAL sync waits for each of them. See journal/checkpoint-latency.md.
+   */
+  private static final int TRANSFER_TIME_DIVISOR = 10;
+
+  private static final long MAX_TRANSFER_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
   private record Task(EngineLoop loop, long byteCount, Runnable action) {}
 
   private final BackgroundScheduler scheduler;
@@ -46,6 +54,10 @@ public final class BackgroundQueue {
   private long backlogNs;
 
   private long backlogTimeNs;
+  private long taskStartNs;
+
+  /** The end of the pause after the last disk transfer. */
+  private volatile long transferEndNs;
 
   /** Whether a call, a timer or the running serial task will start the next task. */
   private boolean isDispatching;
@@ -125,6 +137,32 @@ public final class BackgroundQueue {
     }
   }
 
+  /**
+   * Runs {@code transfer}, which occupies the disk, for the running task of a serial queue. On a
+   * busy node, then pauses the calling thread in proportion to the duration of {@code transfer}.
+   *
+   * @return whether the node is busy
+   */
+  public boolean runDiskTransfer(Runnable transfer) {
+    long startNs = platform.getMonotonicTimeNs();
+    transfer.run();
+    long pauseNs = computePauseNs(startNs, platform.getMonotonicTimeNs());
+    boolean isBusy = platform.isBusy();
+    if (isBusy && pauseNs > 0) {
+      platform.pauseBackgroundTask(pauseNs);
+    }
+    transferEndNs = platform.getMonotonicTimeNs();
+    return isBusy;
+  }
+
+  /** Returns the pause, which shrinks as the backlog or the task gets older, so that both end. */
+  private synchronized long computePauseNs(long startNs, long endNs) {
+    double growth = 1 + growthPerNs * Math.max(backlogNs, endNs - taskStartNs);
+    long periodNs = (long) (TRANSFER_TIME_DIVISOR * (endNs - startNs) / growth);
+    long elapsedNs = endNs - Math.max(transferEndNs, taskStartNs);
+    return Math.min(periodNs - elapsedNs, MAX_TRANSFER_PAUSE_NS);
+  }
+
   private void addTask(SequencedMap<Runnable, Task> queue, Task task) {
     synchronized (this) {
       refillBucket();
@@ -169,6 +207,7 @@ public final class BackgroundQueue {
     }
     Task task = (urgentTasks.isEmpty() ? tasks : urgentTasks).pollFirstEntry().getValue();
     availableBytes -= task.byteCount();
+    taskStartNs = refillTimeNs;
     return task;
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.engine.shard;
 
+import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.graph.state.FrozenState;
 import io.raftgraph.graph.store.SnapshotSection;
 import io.raftgraph.graph.store.SnapshotWriter;
@@ -12,7 +13,6 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 
 /** A shard's state, frozen at an index that the log names, and not yet written as a snapshot. */
 record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozenState) {
@@ -28,10 +28,10 @@ record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozen
   /**
    * Writes the snapshot file, and returns false if that was cancelled. Blocks.
    *
-   * @param throttle called with the size of each part of the file, after it was written
+   * @param queue paces the writes and the syncs
    */
   boolean write(
-      FileSystem fileSystem, ShardLog log, LongConsumer throttle, BooleanSupplier isCancelled)
+      FileSystem fileSystem, ShardLog log, BackgroundQueue queue, BooleanSupplier isCancelled)
       throws IOException {
     Map<String, SnapshotSection> sections = frozenState.sections();
     sections.put(CONFIGURATION_SECTION, output -> output.write(configuration.encode()));
@@ -39,14 +39,15 @@ record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozen
         new ChecksummedFileWriter(
             fileSystem,
             log.getSnapshots().preparePath(id),
-            ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
+            ChecksummedFileWriter.DEFAULT_CHUNK_SIZE,
+            queue::runDiskTransfer)) {
       log.getSegments().sync();
       var throttledFile =
           new FilterOutputStream(file) {
             @Override
             public void write(byte[] source, int offset, int length) {
               file.write(source, offset, length);
-              throttle.accept(length);
+              queue.throttleThread(length);
             }
           };
       SnapshotWriter writer = new SnapshotWriter(frozenState.graph(), sections, throttledFile);

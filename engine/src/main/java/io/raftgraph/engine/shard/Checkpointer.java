@@ -262,7 +262,7 @@ final class Checkpointer {
     recycler.reuseFile(
         log.getSnapshots().preparePath(checkpoint.id()) + ChecksummedFileWriter.TEMPORARY_SUFFIX,
         previous.getSizeBytes());
-    if (!checkpoint.write(platform.getFileSystem(), log, queue::throttleThread, isCancelled::get)) {
+    if (!checkpoint.write(platform.getFileSystem(), log, queue, isCancelled::get)) {
       return Optional.empty();
     }
     if (previousId.index() < checkpoint.id().index()) {

@@ -110,6 +110,37 @@ class BackgroundQueueTest {
     assertThat(platform.nowNs).isBetween(98 * MILLISECOND_NS, 101 * MILLISECOND_NS);
   }
 
+  @Test
+  void slowDiskTransferPausesOnlyABusyNode() {
+    assertThat(measurePauseMs(20)).isZero();
+    platform.isBusy = true;
+    assertThat(measurePauseMs(20)).isEqualTo(180);
+    platform.nowNs += 50 * MILLISECOND_NS;
+    assertThat(measurePauseMs(5)).isZero();
+    assertThat(measurePauseMs(5000)).isEqualTo(1000);
+  }
+
+  @Test
+  void pauseAfterADiskTransferShrinksWithTheAgeOfItsTask() {
+    platform.isBusy = true;
+    queue.setRateGrowth(Duration.ofSeconds(1), Long.MAX_VALUE);
+    platform.nowNs = 5000 * MILLISECOND_NS;
+    queue.submitTask(loop, 0, createTask("first"));
+    loop.runCycle();
+    assertThat(measurePauseMs(20)).isGreaterThan(170);
+    while (platform.nowNs < 14_000 * MILLISECOND_NS) {
+      measurePauseMs(20);
+    }
+    assertThat(measurePauseMs(20)).isZero();
+  }
+
+  private long measurePauseMs(long transferMs) {
+    long startNs = platform.nowNs;
+    assertThat(queue.runDiskTransfer(() -> platform.nowNs += transferMs * MILLISECOND_NS))
+        .isEqualTo(platform.isBusy);
+    return (platform.nowNs - startNs) / MILLISECOND_NS - transferMs;
+  }
+
   private Runnable createTask(String name) {
     return () -> startedTasks.add(name);
   }

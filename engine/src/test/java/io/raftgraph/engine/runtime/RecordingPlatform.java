@@ -20,6 +20,7 @@ public final class RecordingPlatform implements Platform {
 
   final List<SentBatch> sentBatches = new ArrayList<>();
   public long nowNs;
+  public boolean isBusy;
   private final MeterRegistry meterRegistry = new SimpleMeterRegistry();
 
   /** Returns the loops of node 1 of a cluster with default settings. */
@@ -42,7 +43,7 @@ public final class RecordingPlatform implements Platform {
 
   @Override
   public boolean isBusy() {
-    return false;
+    return isBusy;
   }
 
   @Override

@@ -25,10 +25,25 @@ public final class ChecksummedFileWriter extends OutputStream {
    */
   private static final int WRITE_BYTES = 2 << 20;
 
+  /**
+   * Replaces {@link #SYNC_INTERVAL_BYTES} beside live writes; see journal/checkpoint-latency.md.
+   */
+  public static final int LIVE_SYNC_INTERVAL_BYTES = 512 << 10;
+
+  /** Paces the syncs of a file. */
+  @FunctionalInterface
+  public interface SyncRunner {
+    /**
+     * Runs {@code sync} on the calling thread. Returns whether the disk also serves live writes.
+     */
+    boolean runSync(Runnable sync);
+  }
+
   private final FileSystem fileSystem;
   private final String path;
   private final int chunkSize;
   private final StorageFile file;
+  private final SyncRunner syncRunner;
   private final IntArrayList checksums = new IntArrayList();
 
   /** A multiple of the chunk size. */
@@ -36,6 +51,7 @@ public final class ChecksummedFileWriter extends OutputStream {
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long writtenLength;
+  private boolean hasLiveWrites = true;
   private boolean committed;
 
   /**
@@ -43,6 +59,19 @@ public final class ChecksummedFileWriter extends OutputStream {
    * place.
    */
   public ChecksummedFileWriter(FileSystem fileSystem, String path, int chunkSize) {
+    this(
+        fileSystem,
+        path,
+        chunkSize,
+        sync -> {
+          sync.run();
+          return false;
+        });
+  }
+
+  public ChecksummedFileWriter(
+      FileSystem fileSystem, String path, int chunkSize, SyncRunner syncRunner) {
+    this.syncRunner = syncRunner;
     this.fileSystem = fileSystem;
     this.path = path;
     this.chunkSize = chunkSize;
@@ -78,7 +107,6 @@ public final class ChecksummedFileWriter extends OutputStream {
   private int reserveSpace(int length) {
     if (buffer.position() == maxBufferSize) {
       flushBuffer();
-      file.sync();
     } else if (!buffer.hasRemaining()) {
       buffer =
           ByteBuffer.allocate((int) Math.min(maxBufferSize, 8L * buffer.capacity() + length))
@@ -93,7 +121,15 @@ public final class ChecksummedFileWriter extends OutputStream {
       checksums.addInt(
           Buffers.computeChecksum(buffer, offset, Math.min(chunkSize, length - offset)));
     }
-    file.write(writtenLength, buffer);
+    for (int offset = 0; offset < length; ) {
+      int partLength = Math.min(length - offset, hasLiveWrites ? LIVE_SYNC_INTERVAL_BYTES : length);
+      file.write(writtenLength + offset, buffer.slice(offset, partLength));
+      offset += partLength;
+      // The sync of commit covers the end of the file.
+      if (offset < length || length == maxBufferSize) {
+        hasLiveWrites = syncRunner.runSync(file::sync);
+      }
+    }
     writtenLength += length;
     buffer.clear();
   }

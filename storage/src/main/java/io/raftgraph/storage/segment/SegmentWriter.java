@@ -60,7 +60,7 @@ final class SegmentWriter {
     }
     encoded.position(encoded.position() + length);
     segment.setEnd(end);
-    if (unsyncedBytes >= ChecksummedFileWriter.SYNC_INTERVAL_BYTES) {
+    if (unsyncedBytes >= ChecksummedFileWriter.LIVE_SYNC_INTERVAL_BYTES) {
       sync();
     }
     return end;

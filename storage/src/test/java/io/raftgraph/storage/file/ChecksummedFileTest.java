@@ -7,6 +7,7 @@ import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -39,6 +40,31 @@ class ChecksummedFileTest {
       assertThatThrownBy(() -> ChecksummedFile.map(disk, "file", arena).verify())
           .isInstanceOf(CorruptFileException.class);
     }
+  }
+
+  @Property
+  void syncsAreSmallerBesideLiveWrites(@ForAll boolean hasLiveWrites) {
+    SimulatedFileSystem disk = new SimulatedFileSystem();
+    byte[] content = new byte[(4 << 20) + (600 << 10)];
+    new Random(1).nextBytes(content);
+    List<Integer> syncedKibibytes = new ArrayList<>();
+    ChecksummedFileWriter.SyncRunner syncRunner =
+        sync -> {
+          sync.run();
+          syncedKibibytes.add((int) (disk.getUsedBytes() >> 10));
+          return hasLiveWrites;
+        };
+    try (var writer = new ChecksummedFileWriter(disk, "file", 4096, syncRunner)) {
+      writer.write(content);
+      writer.commit();
+    }
+    assertThat(syncedKibibytes)
+        .isEqualTo(
+            hasLiveWrites
+                ? List.of(512, 1024, 1536, 2048, 2560, 3072, 3584, 4096, 4608)
+                : List.of(512, 2048, 4096));
+    disk.losePower(new Random(1));
+    assertThat(SmallFiles.read(disk, "file")).isEqualTo(content);
   }
 
   @Property(tries = 300, seed = "1")

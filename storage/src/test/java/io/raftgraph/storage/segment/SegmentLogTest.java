@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,6 +36,21 @@ class SegmentLogTest {
           .containsExactly((long) index);
     }
     assertThat(source.readEntries(204, 100)).isEmpty();
+  }
+
+  @Test
+  void appendedEntriesAreSyncedBeforeOneMebibyteAccumulates() {
+    List<RuntimeException> failures = new ArrayList<>();
+    SegmentLog log =
+        new SegmentLog(
+            new SegmentLog.Environment(disk, 16 << 20, Runnable::run, failures::add), "live");
+    appendThrough(log, 1);
+    log.sync();
+    disk.failNextSync();
+    while (log.getEnd().offset() < 800 << 10) {
+      log.append(new LogEntry(log.getLastIndex() + 1, 1, (byte) 0, new byte[1000]), 0);
+    }
+    assertThat(failures).hasSize(1);
   }
 
   @Test
