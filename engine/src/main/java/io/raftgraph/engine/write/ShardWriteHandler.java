@@ -82,9 +82,12 @@ final class ShardWriteHandler {
       caller.reply();
       return;
     }
-    leader.awaitCommit(
-        new PendingReply(
-            leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
+    PendingReply reply =
+        new PendingReply(leader, sender, caller, identity, outcome, summary, deadlineNs, deletions);
+    if (leader.getEvaluator().isOverlapped() && !summary.hasDeletion()) {
+      reply.overlapMirrors();
+    }
+    leader.awaitCommit(reply);
   }
 
   private static @Nullable RequestOutcome evaluateRequest(
