@@ -38,8 +38,6 @@ final class PendingReply implements Waiter {
   private final Deletions deletions;
   private Slice results;
   private Stage stage = Stage.COMMIT;
-  private boolean isOverlapped;
-  private int readyCount;
 
   PendingReply(
       Replica leader,
@@ -67,18 +65,8 @@ final class PendingReply implements Waiter {
         "request_id was already used with other mutations; use a new id for each request");
   }
 
-  void overlapMirrors() {
-    isOverlapped = true;
-    leader
-        .getLoop()
-        .runAtCycleEnd(() -> sender.awaitSaved(summary.targetShards(), deadlineNs, this));
-  }
-
   @Override
   public void onReady() {
-    if (isOverlapped && ++readyCount < 2) {
-      return;
-    }
     switch (stage) {
       case COMMIT -> onCommitted();
       case DELETIONS -> {
@@ -111,10 +99,6 @@ final class PendingReply implements Waiter {
 
   private void awaitMirrors() {
     stage = Stage.MIRRORS;
-    if (isOverlapped) {
-      onReady();
-      return;
-    }
     sender.awaitSaved(summary.targetShards(), deadlineNs, this);
   }
 

@@ -82,12 +82,9 @@ final class ShardWriteHandler {
       caller.reply();
       return;
     }
-    PendingReply reply =
-        new PendingReply(leader, sender, caller, identity, outcome, summary, deadlineNs, deletions);
-    if (leader.getEvaluator().isOverlapped() && !summary.hasDeletion()) {
-      reply.overlapMirrors();
-    }
-    leader.awaitCommit(reply);
+    leader.awaitCommit(
+        new PendingReply(
+            leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
   }
 
   private static @Nullable RequestOutcome evaluateRequest(

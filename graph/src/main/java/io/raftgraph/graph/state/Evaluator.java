@@ -1,6 +1,5 @@
 package io.raftgraph.graph.state;
 
-import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.log.EntryCompression;
 import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.log.HiddenRecord;
@@ -55,9 +54,6 @@ public final class Evaluator {
   private long loggedTimeMs;
   private long lastSystemValueVersion;
   private long proposedBytes;
-  private final ChangeView mirrored = new ChangeView();
-  private long mirroredSequence;
-  private boolean isOverlapped;
 
   /** The requests and batches that the open entry holds. */
   private int callCount;
@@ -87,10 +83,6 @@ public final class Evaluator {
     }
   }
 
-  public boolean isOverlapped() {
-    return isOverlapped;
-  }
-
   public boolean hasOpenEntry() {
     return entry.size() > 0;
   }
@@ -113,21 +105,6 @@ public final class Evaluator {
     byte[] payload = entry.buildPayload();
     changes.onEntryClosed(payload);
     proposedBytes += payload.length;
-    if (isOverlapped) {
-      for (long sequence = Math.max(mirroredSequence, state.getNextSequence());
-          sequence < changes.getNextSequence();
-          sequence++) {
-        Slice encoded = changes.getChange(sequence);
-        if (!mirrored.decode(encoded).isVertex() && !mirrored.isInEdge()) {
-          int peerShard = state.getShardOf(mirrored.target);
-          if (peerShard != state.getShard()) {
-            state.appendMirror(peerShard, sequence, encoded);
-          }
-        }
-      }
-      mirroredSequence = changes.getNextSequence();
-    }
-    isOverlapped = OverlapExperiment.isEnabled();
     if (!isCompressionEnabled || (!isBulk && entry.changeCount() < MIN_PACKED_CHANGE_COUNT)) {
       return payload;
     }

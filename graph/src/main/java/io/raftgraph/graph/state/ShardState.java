@@ -339,8 +339,6 @@ public final class ShardState implements AutoCloseable {
     }
     if (isInEdge) {
       getLink(peerShard).setReceivedVersion(edgeVersion);
-    } else if (getLink(peerShard).getTailVersion() >= edgeVersion) {
-      return;
     } else if (evaluator == null) {
       links.deferMirror(peerShard, edgeVersion);
     } else {
@@ -349,7 +347,7 @@ public final class ShardState implements AutoCloseable {
     }
   }
 
-  void appendMirror(int peerShard, long version, Slice change) {
+  private void appendMirror(int peerShard, long version, Slice change) {
     MirrorLink link = getLink(peerShard);
     link.advanceTail(version);
     int byteCount = link.append(version, change);
