@@ -22,7 +22,7 @@ public final class ClusterReadiness {
   }
 
   /** Returns whether the node at {@code address} reports every shard as complete. */
-  static boolean isClusterComplete(ClientBuilder client, String address) {
+  public static boolean isClusterComplete(ClientBuilder client, String address) {
     return tryCall(
             () ->
                 client.callNode(

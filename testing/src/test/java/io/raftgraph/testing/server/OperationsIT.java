@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,6 +136,22 @@ class OperationsIT {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory)))
         .isEqualTo("rwx------");
+  }
+
+  @Test
+  void initReturnsWhenEveryShardHasALeader(@TempDir Path launcherDirectory) {
+    try (TestCluster launcher =
+        TestCluster.start(launcherDirectory, options -> options.setNodeCount(1))) {
+      String addresses =
+          IntStream.rangeClosed(1, 3)
+              .mapToObj(rack -> launcher.launchSpareNode("rack-" + rack).grpcAddress())
+              .collect(Collectors.joining(","));
+
+      CommandResult.run("admin", "init", "--timeout=60s", "--address", addresses).requireSuccess();
+
+      assertThat(CommandResult.run("status", "--timeout=60s", "--address", addresses).output())
+          .contains("64 of 64 shards have a leader");
+    }
   }
 
   @Test
