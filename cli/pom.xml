@@ -10,7 +10,7 @@
   <description>The raftgraph command.</description>
 
   <properties>
-    <native.artifacts>zstd-jni,netty-transport-native-epoll,grpc-netty-shaded</native.artifacts>
+    <native.artifacts>zstd-jni,netty-tcnative-boringssl-static,netty-transport-native-epoll,grpc-netty-shaded</native.artifacts>
   </properties>
 
   <dependencies>
