@@ -3,7 +3,6 @@ package io.raftgraph.server;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -105,8 +104,7 @@ final class ServerPlatform implements Platform {
         .register(registry);
     FunctionCounter.builder("raftgraph.peer.batches", sockets.getSentFrames(), LongAdder::sum)
         .register(registry);
-    Gauge.builder("raftgraph.loop.threads", loops.getLoad(), LoadMonitor::getThreadCount)
-        .register(registry);
+
     engine
         .getNode()
         .getLoops()

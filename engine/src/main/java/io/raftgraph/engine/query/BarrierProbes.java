@@ -152,7 +152,7 @@ final class BarrierProbes {
         loop.getNowNs()
             + Math.clamp(
                 health.getLatencyNs(peer.nodeId) / 2, MIN_PROBE_GAP_NS, RETRANSMISSION_TIMEOUT_NS);
-    WireWriter probe = loop.getMessenger().sendToLoop(peer.nodeId, loop.getIndex(), PROBE);
+    WireWriter probe = loop.getMessenger().sendToLoop(peer.nodeId, Messenger.ANY_LOOP, PROBE);
     probe.writeLong(incarnation).writeVarint(round);
     for (int index = 0; index < peer.queuedReplicas.size(); index++) {
       RemoteReplica replica = peer.queuedReplicas.get(index);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Messenger {
 
+  /** As a target loop: the loop that receives the batch, which saves a hand-off. */
+  public static final int ANY_LOOP = Short.MAX_VALUE;
+
   /** Bounds the messages that wait for a stalled loop. Further ones are lost, as on a network. */
   static final long MAX_QUEUED_BYTES = 128 << 20;
 
@@ -102,6 +105,9 @@ public final class Messenger {
   }
 
   private int resolveLoop(int address) {
+    if (address == ~ANY_LOOP) {
+      return loopIndex;
+    }
     // A reply may name a loop of an earlier start of this node that had more loops.
     return address >= 0
         ? node.getShardLoopIndex(address)

@@ -113,7 +113,7 @@ public final class ShardCalls {
    * it.
    */
   public void callAnyLoop(int nodeId, MessageType type, long deadlineNs, ShardCall call) {
-    callNode(nodeId, ~loop.getIndex(), type, deadlineNs, call);
+    callNode(nodeId, ~Messenger.ANY_LOOP, type, deadlineNs, call);
   }
 
   /** Forgets {@code call} if it is pending; neither of its callbacks runs. */

@@ -6,7 +6,7 @@ import java.util.function.IntToLongFunction;
 
 /**
  * Divides the reads of one stream among the loops. They stay on the loop of the connection, which
- * needs no hand-off, unless another has more spare time. Not thread-safe.
+ * needs no hand-off, unless it is short of time and another has more. Not thread-safe.
  */
 final class LoopBalancer {
   static final long UPDATE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -17,6 +17,9 @@ final class LoopBalancer {
 
   /** Spare times that differ by less than this fraction of the elapsed time count as equal. */
   private static final int TOLERANCE_DIVISOR = 40;
+
+  /** A loop with more spare time than this keeps the reads of its connections. */
+  private static final double SUFFICIENT_SPARE_SHARE = 0.3;
 
   private final IntToLongFunction spareTimeNs;
   private final int homeLoop;
@@ -50,6 +53,10 @@ final class LoopBalancer {
       if (recentSpareNs[loop] > recentSpareNs[idlestLoop]) {
         idlestLoop = loop;
       }
+    }
+    if (recentSpareNs[homeLoop] > SUFFICIENT_SPARE_SHARE * elapsedNs) {
+      recentSpareNs[homeLoop] = Long.MAX_VALUE;
+      idlestLoop = homeLoop;
     }
     int busiestSlot = 0;
     for (int candidate = 1; candidate < SLOT_COUNT; candidate++) {

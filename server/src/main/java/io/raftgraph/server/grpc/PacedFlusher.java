@@ -4,7 +4,8 @@ import io.raftgraph.server.loop.ServerLoop;
 
 /**
  * Runs the flush of one connection or stream at the end of a cycle. A socket write costs about 30
- * µs, so a busy node flushes at most in every other cycle. Confined to the calling loop.
+ * µs, so a busy node flushes at most in every other cycle, and less often in a large cluster.
+ * Confined to the calling loop.
  */
 final class PacedFlusher {
   private static final int MIN_BUSY_CYCLE_COUNT = 2;
@@ -13,6 +14,7 @@ final class PacedFlusher {
   private final Runnable flush;
   private final Runnable cycleEndTask = this::onCycleEnd;
   private long lastFlushCycle;
+  private long lastFlushNs = System.nanoTime();
   private boolean isRequested;
 
   PacedFlusher(Runnable flush) {
@@ -27,11 +29,15 @@ final class PacedFlusher {
   }
 
   private void onCycleEnd() {
-    if (loop.isBusy() && loop.getCycleCount() - lastFlushCycle < MIN_BUSY_CYCLE_COUNT) {
+    long nowNs = System.nanoTime();
+    if (loop.isBusy()
+        && (loop.getCycleCount() - lastFlushCycle < MIN_BUSY_CYCLE_COUNT
+            || nowNs - lastFlushNs < loop.getPacer().getPacketGapNs() * 3 / 4)) {
       loop.runAfterNextCycle(cycleEndTask);
       return;
     }
     lastFlushCycle = loop.getCycleCount();
+    lastFlushNs = nowNs;
     isRequested = false;
     flush.run();
   }

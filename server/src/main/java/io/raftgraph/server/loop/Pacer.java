@@ -19,7 +19,13 @@ public final class Pacer {
   private static final long BUSY_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long REPORT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** Limits a node's frames to all of its peers to 10,000 per second. */
+  private static final long PACKET_GAP_PER_PEER_NS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private static final long MAX_PACKET_GAP_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
   private final long cycleIntervalNs;
+  private volatile long packetGapNs;
 
   /** The counts that the loops have reported since {@code periodStartNs}. */
   private final Int2IntHashMap requestCountsByLoop = new Int2IntHashMap(-1);
@@ -49,6 +55,19 @@ public final class Pacer {
     }
     requestCountSum += requestCount - Math.max(0, requestCountsByLoop.put(loopIndex, requestCount));
     return requestCountSum;
+  }
+
+  public void setPeerCount(int peerCount) {
+    long gapNs = Math.min(peerCount * PACKET_GAP_PER_PEER_NS, MAX_PACKET_GAP_NS);
+    packetGapNs = gapNs > cycleIntervalNs ? gapNs : 0;
+  }
+
+  /**
+   * Returns the least time between a busy node's packets on one connection, or 0 if the cycles
+   * limit them enough.
+   */
+  public long getPacketGapNs() {
+    return packetGapNs;
   }
 
   public boolean isBusy(long nowNs) {

@@ -4,34 +4,36 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.raftgraph.engine.Engine;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
-import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop: its sockets and its engine loop. One {@link LoopRunner} at a time runs it, which
- * the methods below call "this thread".
+ * The thread of one event loop. Each iteration polls its sockets, runs one cycle of the engine and
+ * writes the output. It blocks in the poll while nothing is due; on a busy node it sleeps between
+ * iterations instead.
  */
-public final class ServerLoop {
+public final class ServerLoop extends FastThreadLocalThread {
   /** Data that waits to be written to a peer. */
   public interface Output {
     /** Returns false if the data is to be offered again in the next cycle. */
     boolean tryWrite(long nowNs, boolean isBusy);
   }
 
+  private static final long TIME_SLICE_US = 700;
   private static final long NON_BLOCKING = -1;
   private static final long UNATTACHED_POLL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final int index;
+  private final int loopCount;
 
   private final Pacer pacer;
   private final ManualIoEventLoop ioLoop;
@@ -40,37 +42,40 @@ public final class ServerLoop {
   private final ArrayDeque<Runnable> afterNextCycleTasks = new ArrayDeque<>();
   private final Queue<Output> addedOutputs = new ConcurrentLinkedQueue<>();
   private final ArrayDeque<Output> outputs = new ArrayDeque<>();
-  private final AtomicReference<@Nullable Thread> owner;
-  private long delayNs;
+
   private boolean isBusy;
+
+  /**
+   * Whether the last cycle was paced and finished its reads. Output then follows the reads, so that
+   * one frame answers all of a peer's. Otherwise writes would wait for a backlog of reads.
+   */
+  private boolean hasSpareTime;
+
   private long cycleCount;
   private volatile boolean wakeRequested;
   private @Nullable Engine attachedEngine;
   private @Nullable EngineLoop engineLoop;
 
-  ServerLoop(int index, Pacer pacer) {
+  ServerLoop(int index, int loopCount, Pacer pacer) {
+    super("loop-" + index);
+    this.loopCount = loopCount;
     this.pacer = pacer;
     this.index = index;
 
     this.ioLoop =
-        new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
+        new ManualIoEventLoop(this, Sockets.createIoHandlerFactory()) {
           // Netty calls this after it has published that it may block, so no wake-up is lost.
           @Override
           protected boolean canBlock() {
             return !wakeRequested;
           }
         };
-    this.owner = findOwnerReference(ioLoop);
+    setDaemon(true);
   }
 
-  /** Returns the loop that the calling thread is running. */
+  /** Returns the calling thread, which must be a loop. */
   public static ServerLoop getCurrent() {
-    return ((LoopRunner) Thread.currentThread()).getCurrentLoop();
-  }
-
-  /** Returns the loop whose peer connections all loops of the calling thread share. */
-  public static ServerLoop getSendingLoop() {
-    return ((LoopRunner) Thread.currentThread()).getFirstLoop();
+    return (ServerLoop) Thread.currentThread();
   }
 
   /** Offers {@code output} in each cycle until it is written. Thread-safe. */
@@ -166,48 +171,52 @@ public final class ServerLoop {
         });
   }
 
-  boolean tryAcquire() {
-    return owner.compareAndSet(null, Thread.currentThread());
+  @Override
+  public void run() {
+    ThreadScheduling.bindToOneOf(index, loopCount);
+    ThreadScheduling.setTimeSlice(TIME_SLICE_US);
+    long delayNs = 0;
+    while (!ioLoop.isTerminated()) {
+      long startNs = System.nanoTime();
+      isBusy = pacer.isBusy(startNs);
+      ioLoop.run(delayNs <= 1 || isBusy ? NON_BLOCKING : delayNs);
+      delayNs = runCycle(startNs);
+      if (isBusy) {
+        int intervalCount = delayNs == 0 ? 0 : 1;
+        spareNs.setRelease(
+            spareNs.getPlain() + pacer.getSpareNs(startNs, System.nanoTime(), intervalCount));
+        pacer.sleep(startNs, intervalCount);
+      }
+    }
   }
 
-  void release() {
-    owner.set(null);
-  }
-
-  void addSpareNs(long durationNs) {
-    spareNs.setRelease(spareNs.getPlain() + durationNs);
-  }
-
-  void pollSockets(boolean isPaced, long maxBlockingNs) {
-    isBusy = isPaced;
-    ioLoop.run(maxBlockingNs <= 1 || isPaced ? NON_BLOCKING : maxBlockingNs);
+  /** Returns the time until the next cycle is due, like {@link EngineLoop#runCycle}. */
+  private long runCycle(long startNs) {
+    handleMessages();
+    if (!hasSpareTime) {
+      writeOutput();
+    }
+    long delayNs = engineLoop == null ? UNATTACHED_POLL_NS : engineLoop.endCycle();
+    if (hasSpareTime) {
+      handleMessages();
+      writeOutput();
+      delayNs = Math.min(delayNs, 1);
+    }
+    hasSpareTime = isBusy && delayNs > 0;
+    return endCycle(startNs, delayNs);
   }
 
   /** Handles writes, replication and the other loops' messages. */
-  void beginCycle() {
+  private void handleMessages() {
     if (wakeRequested) {
       wakeRequested = false;
     }
     if (engineLoop != null) {
       engineLoop.beginCycle();
     }
-    delayNs = Long.MAX_VALUE;
   }
 
-  /** Repeats {@link #beginCycle} if there is new input or output. */
-  void repeatBeginIfNeeded() {
-    long readDelayNs = delayNs;
-    if (ioLoop.runNonBlockingTasks(0) > 0
-        || wakeRequested
-        || readDelayNs <= 1
-        || !afterCycleTasks.isEmpty()) {
-      beginCycle();
-      flushClients();
-      delayNs = readDelayNs;
-    }
-  }
-
-  void writeToPeers() {
+  private void writeOutput() {
     while (!addedOutputs.isEmpty()) {
       outputs.add(addedOutputs.remove());
     }
@@ -218,17 +227,11 @@ public final class ServerLoop {
         outputs.add(output);
       }
     }
+    flushClients();
   }
 
-  void runReads() {
-    delayNs = engineLoop == null ? UNATTACHED_POLL_NS : engineLoop.endCycle();
-  }
-
-  /**
-   * Uses the spare time of the round that began at {@code startNs}, and returns the time until the
-   * next is due.
-   */
-  long endCycle(long startNs) {
+  /** Uses the spare time of the cycle, and returns what remains of {@code delayNs}. */
+  private long endCycle(long startNs, long delayNs) {
     EngineLoop engine = engineLoop;
     while (engine != null
         && delayNs > 0
@@ -249,19 +252,7 @@ public final class ServerLoop {
         : Math.min(delayNs, 1);
   }
 
-  /** Netty sets the owner only once, although nothing else ties its loop to a thread. */
-  @SuppressWarnings("unchecked")
-  private static AtomicReference<@Nullable Thread> findOwnerReference(ManualIoEventLoop loop) {
-    try {
-      Field field = ManualIoEventLoop.class.getDeclaredField("owningThread");
-      field.setAccessible(true);
-      return (AtomicReference<@Nullable Thread>) requireNonNull(field.get(loop));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of Netty has no field owningThread", e);
-    }
-  }
-
-  void flushClients() {
+  private void flushClients() {
     while (!afterCycleTasks.isEmpty()) {
       afterCycleTasks.remove().run();
     }

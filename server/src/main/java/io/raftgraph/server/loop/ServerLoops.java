@@ -8,26 +8,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** The event loops of a node, and the threads that run them. */
+/** The event loops of a node. */
 public final class ServerLoops implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final List<ServerLoop> loops;
-  private final List<LoopRunner> threads;
-  private volatile boolean isClosed;
+
   private final Thread policyMonitor;
   private final LoadMonitor load;
 
   /** Starts {@code count} threads. */
   public ServerLoops(int count, Pacer pacer) {
-    loops = IntStream.range(0, count).mapToObj(index -> new ServerLoop(index, pacer)).toList();
-    threads =
-        IntStream.range(0, count).mapToObj(index -> new LoopRunner(index, this, pacer)).toList();
-    load = new LoadMonitor(threads, pacer, this::wakeThreads);
-    threads.forEach(Thread::start);
+    loops =
+        IntStream.range(0, count).mapToObj(index -> new ServerLoop(index, count, pacer)).toList();
+    load = new LoadMonitor(loops);
+    loops.forEach(Thread::start);
     policyMonitor = IdlePolicyMonitor.start(pacer);
   }
 
@@ -46,7 +43,7 @@ public final class ServerLoops implements AutoCloseable {
   /** Returns a Netty group that assigns connections to these loops in its own round robin. */
   public EventLoopGroup createGroup() {
     Iterator<ServerLoop> remaining = loops.iterator();
-    return new MultiThreadIoEventLoopGroup(threads.size(), Sockets.createIoHandlerFactory()) {
+    return new MultiThreadIoEventLoopGroup(loops.size(), Sockets.createIoHandlerFactory()) {
       @Override
       protected IoEventLoop newChild(
           Executor executor, IoHandlerFactory factory, Object... arguments) {
@@ -67,16 +64,5 @@ public final class ServerLoops implements AutoCloseable {
           .terminationFuture()
           .awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
-    isClosed = true;
-    wakeThreads();
-  }
-
-  boolean isClosed() {
-    return isClosed;
-  }
-
-  void wakeThreads() {
-    loops.forEach(ServerLoop::wake);
-    threads.forEach(LockSupport::unpark);
   }
 }

@@ -17,7 +17,6 @@ final class Peer {
   private final PeerLink[] links;
   private volatile HostPort address;
   private volatile boolean isClosed;
-  private volatile long receiveTimeNs = System.nanoTime();
 
   private int connectedLinkCount;
 
@@ -41,21 +40,13 @@ final class Peer {
               sockets,
               loops.get(loopIndex),
               sockets.createHello(purpose, clusterId, nodeId, loopIndex),
-              (batch, length) -> {
-                receiveTimeNs = System.nanoTime();
-                listener.onBatch(loopIndex, nodeId, batch, length);
-              });
+              (batch, length) -> listener.onBatch(loopIndex, nodeId, batch, length));
     }
     listener.onDisconnected(nodeId);
   }
 
   PeerLink getLink(int loopIndex, boolean isBulk) {
     return links[2 * loopIndex + (isBulk ? 1 : 0)];
-  }
-
-  /** Returns when a frame last arrived on any link. */
-  long getReceiveTimeNs() {
-    return receiveTimeNs;
   }
 
   HostPort getAddress() {

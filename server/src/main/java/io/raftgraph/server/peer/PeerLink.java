@@ -48,9 +48,10 @@ final class PeerLink {
         new PeerSender(
             this::writeFrame,
             owner::addOutput,
-            peer::getReceiveTimeNs,
-            sockets::getPeerCount,
-            sockets.getSendBufferBytes());
+            owner.getPacer()::getPacketGapNs,
+            sockets.getSendBufferBytes(),
+            hello.senderNode() < hello.receiverNode(),
+            System.nanoTime());
   }
 
   /**
@@ -62,6 +63,13 @@ final class PeerLink {
       writeFrame(batch, length);
     } else if (!sender.addBatch(batch, length)) {
       sockets.getDroppedFrames().increment();
+    }
+  }
+
+  private void onLiveFrame(byte[] frame, int length) {
+    int batchLength = sender.readTrailer(frame, length, System.nanoTime());
+    if (batchLength > 0) {
+      receiver.onFrame(frame, batchLength);
     }
   }
 
@@ -130,7 +138,8 @@ final class PeerLink {
     if (!channel.isActive()) {
       return;
     }
-    FrameCodec.finishHandshake(channel, receiver);
+    FrameCodec.finishHandshake(
+        channel, hello.purpose() == PeerHello.Purpose.BULK ? receiver : this::onLiveFrame);
     if (isPreferred) {
       channels.addFirst(channel);
     } else {

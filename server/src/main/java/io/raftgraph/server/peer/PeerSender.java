@@ -4,51 +4,60 @@ import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.loop.ServerLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Joins live batches for one peer into frames. A busy node sends its next frame when the peer has
- * sent one since the last, so frames grow with the round trip, whether the network or the peer is
- * slow. Any thread adds batches, and the connection's loop writes. See journal/loop-threads.md.
+ * Joins live batches for one peer into frames. Any thread adds batches, and the connection's loop
+ * does the rest. See journal/loop-threads.md.
+ *
+ * <p>A busy node with many peers numbers each frame, and sends the next when the peer has
+ * acknowledged it. So the two ends alternate: a reply leaves without waiting, and frames grow with
+ * the round trip, whether the network or the peer is slow.
  */
 final class PeerSender implements ServerLoop.Output {
-  /** Some frames need no answer. */
-  static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  /** A frame ends with the number of the last numbered frame that was sent, and received. */
+  static final int TRAILER_BYTES = 2;
+
+  /** Bounds the delay after a lost frame, and on a long round trip. */
+  static final long ACKNOWLEDGEMENT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A frame of this size gains nothing by waiting. */
   static final int FULL_FRAME_BYTES = 64 << 10;
-
-  /** Limits a thread to 20,000 frames per second, however many peers it has. */
-  private static final long MIN_GAP_PER_PEER_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private static final int MAX_RETAINED_BYTES = 1 << 20;
 
   private final FrameCodec.Receiver connection;
   private final Consumer<PeerSender> onFrameStarted;
-  private final LongSupplier receiveTimeNs;
-  private final IntSupplier peerCount;
+  private final LongSupplier packetGapNs;
   private final int maxBytes;
 
-  /** Guarded by this. */
-  private WireWriter openFrame = new WireWriter();
+  /** When two frames cross, neither acknowledges the other, and one end must continue. */
+  private final boolean winsTies;
 
-  // Confined to the connection's loop.
+  // Guarded by this.
+  private WireWriter openFrame = new WireWriter();
+  private boolean isFrameStarted;
+
   private WireWriter spareFrame = new WireWriter();
+  private byte sentNumber;
+  private byte receivedNumber;
+  private boolean isAcknowledged = true;
   private long sendTimeNs;
+  private long receiveTimeNs;
 
   PeerSender(
       FrameCodec.Receiver connection,
       Consumer<PeerSender> onFrameStarted,
-      LongSupplier receiveTimeNs,
-      IntSupplier peerCount,
-      int maxBytes) {
-    this.peerCount = peerCount;
+      LongSupplier packetGapNs,
+      int maxBytes,
+      boolean winsTies,
+      long nowNs) {
     this.connection = connection;
     this.onFrameStarted = onFrameStarted;
-    this.receiveTimeNs = receiveTimeNs;
+    this.packetGapNs = packetGapNs;
     this.maxBytes = maxBytes;
-    this.sendTimeNs = receiveTimeNs.getAsLong();
+    this.winsTies = winsTies;
+    this.sendTimeNs = nowNs;
   }
 
   /**
@@ -59,30 +68,60 @@ final class PeerSender implements ServerLoop.Output {
     if (openFrame.size() >= maxBytes) {
       return false;
     }
-    if (openFrame.size() == 0) {
-      onFrameStarted.accept(this);
-    }
+    startFrame();
     openFrame.writeRaw(batch, 0, length);
     return true;
   }
 
+  /** Reads the trailer of the peer's {@code frame}, and returns the length of its batches. */
+  int readTrailer(byte[] frame, int length, long nowNs) {
+    int batchLength = length - TRAILER_BYTES;
+    int unacknowledgedCount = (byte) (sentNumber - frame[batchLength + 1]);
+    isAcknowledged |= unacknowledgedCount == 0 || (winsTies && unacknowledgedCount == 1);
+    if (receivedNumber != frame[batchLength]) {
+      receivedNumber = frame[batchLength];
+      receiveTimeNs = nowNs;
+      startFrame();
+    }
+    return batchLength;
+  }
+
   @Override
   public boolean tryWrite(long nowNs, boolean isBusy) {
-    boolean isAwaitingAnswer =
-        nowNs - sendTimeNs < Math.min(peerCount.getAsInt() * MIN_GAP_PER_PEER_NS, ANSWER_TIMEOUT_NS)
-            || (receiveTimeNs.getAsLong() - sendTimeNs < 0
-                && nowNs - sendTimeNs < ANSWER_TIMEOUT_NS);
+    long gapNs = isBusy ? packetGapNs.getAsLong() : 0;
     WireWriter frame;
     synchronized (this) {
-      if (isBusy && isAwaitingAnswer && openFrame.size() < FULL_FRAME_BYTES) {
+      if (gapNs > 0 && !isFrameDue(nowNs, gapNs)) {
         return false;
       }
       frame = openFrame;
       openFrame = spareFrame;
+      isFrameStarted = false;
     }
-    sendTimeNs = nowNs;
+    if (gapNs > 0 && frame.size() > 0) {
+      sentNumber++;
+      isAcknowledged = false;
+      sendTimeNs = nowNs;
+    }
+    frame.writeByte(sentNumber).writeByte(receivedNumber);
     connection.onFrame(frame.array(), frame.size());
     spareFrame = frame.array().length > MAX_RETAINED_BYTES ? new WireWriter() : frame.clear();
     return true;
+  }
+
+  private boolean isFrameDue(long nowNs, long gapNs) {
+    if (openFrame.size() == 0) {
+      // An acknowledgement waits for a message to travel with.
+      return nowNs - receiveTimeNs >= gapNs / 2;
+    }
+    return openFrame.size() >= FULL_FRAME_BYTES
+        || nowNs - sendTimeNs >= (isAcknowledged ? gapNs : ACKNOWLEDGEMENT_TIMEOUT_NS);
+  }
+
+  private synchronized void startFrame() {
+    if (!isFrameStarted) {
+      isFrameStarted = true;
+      onFrameStarted.accept(this);
+    }
   }
 }

@@ -35,7 +35,7 @@ public final class PeerSockets {
   private static final int MAX_READ_BYTES = 512 << 10;
 
   private final ServerConfig config;
-  private volatile int peerCount;
+
   private final LongAdder sentFrames = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
@@ -71,14 +71,6 @@ public final class PeerSockets {
 
   public LongAdder getDroppedFrames() {
     return droppedFrames;
-  }
-
-  int getPeerCount() {
-    return peerCount;
-  }
-
-  void setPeerCount(int count) {
-    peerCount = count;
   }
 
   int getSendBufferBytes() {

@@ -5,7 +5,6 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
-import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.loop.ServerLoops;
 import java.util.HashSet;
 import java.util.Set;
@@ -86,16 +85,17 @@ public final class PeerTransport {
   public void send(int loopIndex, int targetNode, boolean isBulk, byte[] batch, int length) {
     Peer peer = peers.get(targetNode);
     if (peer != null) {
-      peer.getLink(isBulk ? loopIndex : selectLiveLoop(targetNode), isBulk).send(batch, length);
+      peer.getLink(isBulk ? loopIndex : selectLiveLoop(loopIndex, targetNode), isBulk)
+          .send(batch, length);
     }
   }
 
-  /** With few peers each thread has its own connections, which saves two hand-offs per message. */
-  private int selectLiveLoop(int targetNode) {
+  /** The loops share one connection per peer, unless that would leave some of them without any. */
+  private int selectLiveLoop(int loopIndex, int targetNode) {
     // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
-    return peers.size() > MAX_PEERS_WITH_OWN_LINKS
+    return peers.size() > Math.min(loops.size() - 1, MAX_PEERS_WITH_OWN_LINKS)
         ? (nodeId + targetNode) % loops.size()
-        : ServerLoop.getSendingLoop().getIndex();
+        : loopIndex;
   }
 
   private void connectMember(NodeInfo node) {
@@ -116,7 +116,7 @@ public final class PeerTransport {
       Int2ObjectHashMap<Peer> copy = new Int2ObjectHashMap<>(peers);
       copy.put(peerId, peer);
       peers = copy;
-      sockets.setPeerCount(copy.size());
+      loops.get(0).getPacer().setPeerCount(copy.size());
     }
     peer.connect(address);
     return peer;

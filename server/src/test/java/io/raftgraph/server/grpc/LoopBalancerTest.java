@@ -11,7 +11,7 @@ class LoopBalancerTest {
 
   @Test
   void keepsReadsOnTheConnectionsLoopWhileSpareTimesAreSimilar() {
-    runIntervals(100, 52, 50, 52);
+    runIntervals(100, 22, 20, 22);
 
     assertThat(countSelections()).containsExactly(0, 32, 0);
   }
@@ -27,7 +27,15 @@ class LoopBalancerTest {
   @Test
   void returnsReadsWhenTheImbalanceEnds() {
     runIntervals(10, 30, 0, 60);
-    runIntervals(10, 50, 50, 50);
+    runIntervals(10, 20, 20, 20);
+
+    assertThat(countSelections()).containsExactly(0, 32, 0);
+  }
+
+  @Test
+  void keepsReadsOnALoopWithEnoughSpareTime() {
+    runIntervals(10, 30, 0, 60);
+    runIntervals(10, 90, 40, 90);
 
     assertThat(countSelections()).containsExactly(0, 32, 0);
   }

@@ -152,14 +152,13 @@ class PeerTransportTest {
   }
 
   @Test
-  void everyBatchArrivesOnceWhileLoopsMoveBetweenThreads() {
+  void everyBatchArrivesOnceFromConcurrentLoops() {
     int batchCount = 30_000;
     for (int value = 0; value < batchCount; value++) {
       int loopIndex = value % 3;
       byte[] batch = ByteBuffer.allocate(Integer.BYTES).putInt(value).array();
       if (value % 100 == 0) {
-        second.loops.getLoad().setThreadCount(value % 200 == 0 ? 1 : 3);
-        first.loops.getLoad().setThreadCount(value % 300 == 0 ? 1 : 2);
+
         assertThat(second.send(loopIndex, 1, false, batch)).isTrue();
       } else {
         second
