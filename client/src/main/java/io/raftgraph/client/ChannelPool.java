@@ -6,6 +6,7 @@ import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
+import io.raftgraph.protocol.RackLocalHeader;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,13 @@ final class ChannelPool {
   private final Metadata headers = new Metadata();
   private boolean closed;
 
-  ChannelPool(EventLoop loop, ChannelCredentials credentials, @Nullable String token) {
+  ChannelPool(
+      EventLoop loop, ChannelCredentials credentials, @Nullable String token, boolean isRackLocal) {
     this.loop = loop;
     this.credentials = credentials;
+    if (isRackLocal) {
+      headers.put(RackLocalHeader.KEY, "true");
+    }
     if (token != null) {
       headers.put(
           Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);

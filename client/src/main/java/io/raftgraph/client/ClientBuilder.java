@@ -99,7 +99,7 @@ public final class ClientBuilder {
    */
   public <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request) {
     try (ClientThreads callThreads = new ClientThreads(1)) {
-      ChannelPool channels = new ChannelPool(callThreads.getNextLoop(), credentials, token);
+      ChannelPool channels = new ChannelPool(callThreads.getNextLoop(), credentials, token, false);
       try {
         return UnaryCalls.sendCall(
                 channels.getChannel(address), method, request, timeout.toMillis())

@@ -128,16 +128,15 @@ final class QueryExecution {
 
   /**
    * Returns the node that should answer for {@code shard}, or {@link Topology#NO_NODE}. Healthy
-   * leaders save a round trip. But a request that was sent to a follower of its first shard, as a
-   * hedge or by a client in this rack, stays in this rack.
+   * leaders save a round trip. But a request that was sent to a follower of its first shard is
+   * probably avoiding that leader.
    */
   int selectNode(int shard, int excludedNode) {
     ReplicaSelector selector = resources.replicaSelector;
-    if (!hasSelectedNode) {
-      hasSelectedNode = true;
-      acceptsClaims &= !selector.isFollower(shard);
-    }
-    int leaderId = acceptsClaims ? selector.findHealthyLeader(shard) : Topology.NO_NODE;
+    boolean prefersLeader =
+        acceptsClaims && !context.isRackLocal() && (hasSelectedNode || !selector.isFollower(shard));
+    hasSelectedNode = true;
+    int leaderId = prefersLeader ? selector.findHealthyLeader(shard) : Topology.NO_NODE;
     if (leaderId == Topology.NO_NODE || leaderId == excludedNode) {
       return selector.selectNode(shard, excludedNode);
     }

@@ -127,18 +127,26 @@ final class ReadBarrier {
       return;
     }
     activeShardsRound = probes.getNextRound();
-    for (ShardBarrier barrier : barriersByShard) {
-      if (barrier != null && loop.getNowNs() - barrier.readTimeNs < ACTIVE_SHARD_NS) {
+    // With a round already under way, a follower answers a hedge in one round trip instead of two.
+    boolean expectsHedges = loop.getNode().getPlatform().isBusy();
+    for (int shard = 0; shard < barriersByShard.length; shard++) {
+      ShardBarrier barrier = findBarrier(shard);
+      if (barrier != null
+          && (loop.getNowNs() - barrier.readTimeNs < ACTIVE_SHARD_NS
+              || (expectsHedges && loop.getTopology().getLeader(shard) != loop.getNodeId()))) {
         barrier.requestReports(activeShardsRound);
       }
     }
   }
 
   private @Nullable ShardBarrier findBarrier(PendingRead read, int item) {
-    int shard =
+    return findBarrier(
         read.wholeShard == PendingRead.NO_SHARD
             ? ShardRouting.getShard(read.vertexHashes[item], barriersByShard.length)
-            : read.wholeShard;
+            : read.wholeShard);
+  }
+
+  private @Nullable ShardBarrier findBarrier(int shard) {
     ReplicaView view = views.get(shard);
     ShardBarrier barrier = barriersByShard[shard];
     if (barrier == null || barrier.getView() != view) {

@@ -13,6 +13,11 @@ public interface RequestContext {
   /** Returns whether the client no longer waits. The request must still be completed. */
   boolean isCancelled();
 
+  /** Returns whether reads prefer the replicas of this node's rack to the leaders. */
+  default boolean isRackLocal() {
+    return false;
+  }
+
   /** Completes the request with an encoded response, which is copied. */
   void respond(byte[] encodedResponse, int offset, int length);
 

@@ -41,6 +41,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private final ServerLoop loop = ServerLoop.getCurrent();
   private final SendBudget budget;
   private final int maxMessageBytes;
+  private final boolean isRackLocal;
   private final BatchWorker[] workers;
   private final LoopBalancer balancer;
   private final IntArrayList[] writeOffsetsByLoop;
@@ -58,9 +59,11 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private boolean isHalfClosed;
   private boolean isEnded;
 
-  BatchListener(ApiContext api, ServerCall<byte[], Slice> stream, int maxMessageBytes) {
+  BatchListener(
+      ApiContext api, ServerCall<byte[], Slice> stream, int maxMessageBytes, boolean isRackLocal) {
     this.api = api;
     this.maxMessageBytes = maxMessageBytes;
+    this.isRackLocal = isRackLocal;
     this.stream = stream;
     this.budget = api.sendBudget().createConnectionBudget();
     this.workers = new BatchWorker[api.loops().size()];
@@ -142,6 +145,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
         stream,
         budget,
         maxMessageBytes,
+        isRackLocal,
         sink);
   }
 

@@ -50,6 +50,7 @@ final class BatchWorker {
   private final Principal principal;
   private final SendBudget budget;
   private final int maxMessageBytes;
+  private final boolean isRackLocal;
   private final ResultSink sink;
 
   private final Runnable flushTask = this::flushResults;
@@ -62,6 +63,7 @@ final class BatchWorker {
       ServerCall<?, ?> stream,
       SendBudget budget,
       int maxMessageBytes,
+      boolean isRackLocal,
       ResultSink sink) {
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -69,6 +71,7 @@ final class BatchWorker {
     this.principal = GuardedCall.getPrincipal(stream);
     this.budget = budget;
     this.maxMessageBytes = maxMessageBytes;
+    this.isRackLocal = isRackLocal;
     this.sink = sink;
   }
 
@@ -156,6 +159,11 @@ final class BatchWorker {
     @Override
     public boolean isCancelled() {
       return stream.isCancelled();
+    }
+
+    @Override
+    public boolean isRackLocal() {
+      return isRackLocal;
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
+import io.raftgraph.protocol.RackLocalHeader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResponseSizeHeader;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -120,7 +121,9 @@ public final class GrpcServer {
             ErrorCode.UNAVAILABLE,
             "this node is starting or is not yet in a cluster; retry, or use another node");
       }
-      return new BatchListener(api, call, ResponseSizeHeader.parseLimit(headers)).open();
+      return new BatchListener(
+              api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
+          .open();
     } catch (RaftGraphException e) {
       GuardedCall.closeWithError(call, e.getDetail());
       return new ServerCall.Listener<>() {};

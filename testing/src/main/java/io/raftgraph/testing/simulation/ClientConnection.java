@@ -33,6 +33,7 @@ final class ClientConnection implements RequestContext {
   private final Message request;
   private final Consumer<Message> onResult;
   private final Runnable abandonment = this::abandonRequest;
+  private final boolean isRackLocal;
   private boolean completed;
   private boolean delivered;
 
@@ -42,6 +43,7 @@ final class ClientConnection implements RequestContext {
       Message request,
       Consumer<Message> onResult) {
     this.cluster = cluster;
+    this.isRackLocal = cluster.scheduler.drawChance(0.5);
     this.process = process;
     this.request = request;
     this.onResult = onResult;
@@ -81,6 +83,11 @@ final class ClientConnection implements RequestContext {
   @Override
   public String getPrincipal() {
     return "";
+  }
+
+  @Override
+  public boolean isRackLocal() {
+    return isRackLocal;
   }
 
   @Override

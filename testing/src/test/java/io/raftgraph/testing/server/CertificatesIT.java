@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.security.TlsContexts;
@@ -66,7 +67,10 @@ class CertificatesIT {
     Path secrets = installCertificates("10d").getParent();
     var tls =
         (JdkSslContext)
-            SslContextBuilder.forClient().trustManager(secrets.resolve("ca.pem").toFile()).build();
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secrets.resolve("ca.pem").toFile())
+                .build();
     try (TestCluster cluster =
             TestCluster.start(
                 directory.resolve("cluster"),

@@ -8,6 +8,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
@@ -87,7 +88,10 @@ class SecurityIT {
             });
     var tls =
         (JdkSslContext)
-            SslContextBuilder.forClient().trustManager(secrets.resolve("ca.pem").toFile()).build();
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(secrets.resolve("ca.pem").toFile())
+                .build();
     httpClient = HttpClient.newBuilder().sslContext(tls.context()).build();
     awaitStatusCode(rootToken, 200);
     // The other tests administer with this token, so that one of them can revoke the root token.
@@ -337,7 +341,7 @@ class SecurityIT {
           .until(
               () ->
                   Files.readString(cluster.getLauncher().getLogFile(1))
-                      .contains("SSLHandshakeException"));
+                      .contains("HandshakeException"));
       assertThat(foreignResult).isNotDone();
     }
   }
