@@ -31,8 +31,12 @@ final class Network {
     @Nullable SimulatedProcess informedProcess;
   }
 
-  /** The messages that each node has sent, by node id. */
-  final long[] sentMessageCounts;
+  /** Sees each message that a node sends, whether or not it arrives. */
+  interface Observer {
+    void onMessageSent(int senderId, int typeId, WireReader body);
+  }
+
+  @Nullable Observer observer;
 
   double lossProbability;
   double delayProbability;
@@ -47,7 +51,6 @@ final class Network {
     this.scheduler = scheduler;
     int nodeIdLimit = cluster.profile.nodeCount() + FaultInjector.MAX_ADDED_NODES + 1;
     links = new Link[nodeIdLimit][nodeIdLimit];
-    sentMessageCounts = new long[nodeIdLimit];
     for (Link[] outgoing : links) {
       Arrays.setAll(outgoing, _ -> new Link());
     }
@@ -94,8 +97,12 @@ final class Network {
   }
 
   void sendBatch(int senderId, int receiverId, byte[] batch, long sendDelayNs) {
-    for (WireReader reader = new WireReader(batch); reader.hasRemaining(); skipMessage(reader)) {
-      sentMessageCounts[senderId]++;
+    WireReader reader = new WireReader(batch);
+    while (observer != null && reader.hasRemaining()) {
+      int bodyOffset = reader.position() + 2 * Integer.BYTES;
+      int typeId = skipMessage(reader);
+      observer.onMessageSent(
+          senderId, typeId, new WireReader(batch, bodyOffset, reader.position() - bodyOffset));
     }
     Link link = links[senderId][receiverId];
     if (link.cutCount > 0 || scheduler.drawChance(lossProbability)) {

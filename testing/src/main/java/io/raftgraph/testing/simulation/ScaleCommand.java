@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multiset;
 import io.raftgraph.client.Elements;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
@@ -14,11 +15,12 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class ScaleCommand implements Runnable {
   int consumerCount = 3000;
 
   private final Scheduler scheduler = new Scheduler(new SplittableRandom(1), Long.MAX_VALUE);
+  private final Map<String, MessageCounts> countsByPhase = new LinkedHashMap<>();
   private int savedWriteCount;
   private long deliveredChangeCount;
 
@@ -79,6 +82,7 @@ final class ScaleCommand implements Runnable {
           measurePhase(cluster, "idle with consumers", () -> scheduler.runFor(2 * SECOND_NS));
       long loadedCount = measurePhase(cluster, "edge writes", () -> runWrites(cluster));
       measurePhase(cluster, "rack failure", () -> failRack(cluster));
+      printCountsByType();
       System.out.printf(
           "Per edge write: %.1f messages, %.1f changes delivered%n",
           (double) (loadedCount - idleCount) / savedWriteCount,
@@ -87,19 +91,35 @@ final class ScaleCommand implements Runnable {
   }
 
   private long measurePhase(SimulatedCluster cluster, String name, Runnable phase) {
-    Arrays.fill(cluster.network.sentMessageCounts, 0);
+    MessageCounts counts = new MessageCounts();
+    countsByPhase.put(name, counts);
+    cluster.network.observer = counts;
     long startNs = scheduler.getNowNs();
     phase.run();
-    LongSummaryStatistics counts =
-        Arrays.stream(cluster.network.sentMessageCounts).summaryStatistics();
+    cluster.network.observer = null;
+    int messageCount = counts.byType.size();
     System.out.printf(
         "%-22s %,8d %,12d %,10d %,13d%n",
         name,
         (scheduler.getNowNs() - startNs) / Scheduler.MILLISECOND_NS,
-        counts.getSum(),
-        counts.getSum() / nodeCount,
-        counts.getMax());
-    return counts.getSum();
+        messageCount,
+        messageCount / nodeCount,
+        counts.bySender.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0));
+    return messageCount;
+  }
+
+  private void printCountsByType() {
+    System.out.printf("%n%-22s", "messages per node");
+    countsByPhase.keySet().forEach(phase -> System.out.printf(" %19s", phase));
+    Set<String> types = new TreeSet<>();
+    countsByPhase.values().forEach(counts -> types.addAll(counts.byType.elementSet()));
+    for (String type : types) {
+      System.out.printf("%n%-22s", type);
+      for (MessageCounts counts : countsByPhase.values()) {
+        System.out.printf(" %,19.1f", (double) counts.byType.count(type) / nodeCount);
+      }
+    }
+    System.out.printf("%n%n");
   }
 
   /** Like the Java client, sends each write to its shard's leader. */
