@@ -145,6 +145,10 @@ final class LinearizabilityChecker {
             ? ElementId.ofVertex(request.getVertex())
             : ElementId.ofOutHalf(
                 edge.getSource(), edge.getLabel(), edge.getTarget(), edge.getKey());
+    if (response.getShardsList().stream()
+        .noneMatch(read -> read.getShard() == log.getShard(element))) {
+      throw new PromiseViolation("P3", "shards omits the shard that was read in", operation);
+    }
     long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : Long.MAX_VALUE;
     placeRead(
         createRequirement(
@@ -271,8 +275,12 @@ final class LinearizabilityChecker {
       long lagNs = TimeUnit.MILLISECONDS.toNanos(Math.min(read.getLagMs(), Integer.MAX_VALUE));
       sinceNsByShard.put(read.getShard(), operation.startNs() - lagNs);
     }
+    // A response that omits a shard has admitted no lag for it.
     return new Requirement(
-        operation, "P3", shard -> sinceNsByShard.getOrDefault(shard, Long.MIN_VALUE + 1), bookmark);
+        operation,
+        "P3",
+        shard -> sinceNsByShard.getOrDefault(shard, operation.startNs()),
+        bookmark);
   }
 
   private long getLowestSequence(Requirement requirement, int shard) {

@@ -101,6 +101,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsFollowerReadThatOmitsItsShard() {
+    recordOperation(
+        GetRequest.newBuilder().setVertex(VERTEX).setConsistency(Consistency.FOLLOWER).build(),
+        GetResponse.getDefaultInstance());
+    assertViolates("P3");
+  }
+
+  @Test
   void reportsHeartbeatAheadOfUndeliveredChange() {
     StreamRecord stream = history.beginStream(SubscribeRequest.getDefaultInstance());
     StreamBatch.Builder heartbeat = StreamBatch.newBuilder().setType(StreamBatch.Type.HEARTBEAT);
