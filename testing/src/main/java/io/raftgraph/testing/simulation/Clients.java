@@ -50,7 +50,10 @@ final class Clients {
     }
   }
 
-  /** From now on, changes the think time and each machine's CPU time about once per second. */
+  /**
+   * From now on, changes the think time and each node's CPU time and load signal about once per
+   * second.
+   */
   void varyLoad() {
     if (running) {
       thinkTimeNs = DEFAULT_THINK_TIME_NS * scheduler.drawElement(List.of(1, 8, 8, 8, 32, 256)) / 8;
@@ -60,6 +63,10 @@ final class Clients {
     for (Machine machine : cluster.getMachines()) {
       machine.cpuStepNs =
           running ? scheduler.drawElement(List.of(0, 0, 1, 20)) * Scheduler.MICROSECOND_NS : 0;
+      if (machine.process != null) {
+        machine.process.utilization = running ? scheduler.getRandom().nextDouble() : 0;
+        machine.process.isBusy = scheduler.drawChance(machine.process.utilization);
+      }
     }
   }
 

@@ -51,6 +51,7 @@ final class SimulatedProcess implements Platform {
   private final long[] wakeTimesNs;
   private final long[] timerTimesNs;
   boolean isBusy;
+  double utilization;
   private long monotonicOffsetNs;
   private @Nullable Engine engine;
   private @Nullable Throwable haltCause;
@@ -207,6 +208,11 @@ final class SimulatedProcess implements Platform {
       actionCpuNs += machine.cpuStepNs + machine.extraCpuStepNs;
     }
     return scheduler.getNowNs() + monotonicOffsetNs + actionCpuNs;
+  }
+
+  @Override
+  public double getUtilization() {
+    return utilization;
   }
 
   @Override
