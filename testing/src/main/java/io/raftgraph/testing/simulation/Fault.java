@@ -27,6 +27,10 @@ enum Fault {
   /** Random pairs of nodes lose their link. */
   PARTIAL_PARTITION,
   ONE_WAY_PARTITION,
+  /** See {@link ShardPartitions#partitionLeader}. */
+  LEADER_PARTITION,
+  /** See {@link ShardPartitions#partitionDuringMove}. */
+  PARTITION_DURING_MOVE,
   CONNECTION_RESET,
   MESSAGE_LOSS,
   MESSAGE_DELAY,

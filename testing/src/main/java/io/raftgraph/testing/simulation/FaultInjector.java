@@ -48,6 +48,7 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Network network;
+  private final ShardPartitions partitions;
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private boolean healed;
   private long lastPauseEndNs;
@@ -57,6 +58,7 @@ final class FaultInjector {
     scheduler = cluster.scheduler;
     network = cluster.network;
     damage = new DiskDamage(cluster);
+    partitions = new ShardPartitions(cluster, this::undoAfter);
   }
 
   void startRandomFaults() {
@@ -206,6 +208,8 @@ final class FaultInjector {
         process.pause(durationNs);
         lastPauseEndNs = Math.max(lastPauseEndNs, scheduler.getNowNs() + durationNs);
       }
+      case LEADER_PARTITION -> partitions.partitionLeader(process, 2 * durationNs);
+      case PARTITION_DURING_MOVE -> partitions.partitionDuringMove(process, 2 * durationNs);
       case MEMBERSHIP_CHANGE -> changeMembership(process);
       case GRACEFUL_RESTART -> {
         Runnable stopNode =
@@ -282,7 +286,7 @@ final class FaultInjector {
   private void undoAfter(long durationNs, Runnable undo) {
     pendingUndos.add(undo);
     scheduler.schedule(
-        durationNs,
+        healed ? 0 : durationNs,
         () -> {
           if (pendingUndos.remove(undo)) {
             undo.run();

@@ -4,7 +4,9 @@ import java.util.List;
 
 /** Selects the runs of each seed. */
 enum Focus {
-  /** An ordinary run, and for every tenth seed an override run, an idle run and a minority run. */
+  /**
+   * An ordinary run, and for every tenth seed an override, an idle, a minority and a barrier run.
+   */
   MIXED,
   OVERRIDES,
   /** An ordinary run with new labels, long edge lists, TTLs and traversals of several hops. */
@@ -15,6 +17,8 @@ enum Focus {
   IDLE,
   /** An ordinary run in which about half of the faults damage a disk. */
   DISK_DAMAGE,
+  /** A run with many clients, in which most faults are {@link ShardPartitions}. */
+  BARRIERS,
   /** An ordinary run in which about half of the faults change the membership. */
   MEMBERSHIP;
 
@@ -28,10 +32,12 @@ enum Focus {
           OverrideSimulation.runSeed(seed, coverage);
           Simulation.runIdleSeed(seed, coverage);
           Simulation.runMinoritySeed(seed, coverage);
+          Simulation.runBarrierSeed(seed, coverage);
         }
       }
       case TRAVERSALS -> Simulation.runSeed(seed, coverage, List.of(), 1);
       case MINORITY -> Simulation.runMinoritySeed(seed, coverage);
+      case BARRIERS -> Simulation.runBarrierSeed(seed, coverage);
       case IDLE -> Simulation.runIdleSeed(seed, coverage);
       case OVERRIDES -> OverrideSimulation.runSeed(seed, coverage);
       case DISK_DAMAGE ->

@@ -28,7 +28,7 @@ final class MessageCounts implements Network.Observer {
       case 2 -> "reply";
       case 3, 4, 5, 8, 9 -> "peer health";
       case 6, 7 -> "relayed batch";
-      case 10 -> describeRaftMessage(RaftMessageCodec.decode(body).message());
+      case Network.RAFT_TYPE_ID -> describeRaftMessage(RaftMessageCodec.decode(body).message());
       case 11 -> "leader notice";
       case 31, 34 -> "metadata version";
       case 78, 79 -> "clock sample";

@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The links between nodes. Without a fault, a link delivers in order and loses nothing. */
@@ -18,6 +21,11 @@ final class Network {
 
   private static final long RECONNECT_DELAY_NS = 30 * Scheduler.MILLISECOND_NS;
   private static final long LONG_DELAY_NS = 400 * Scheduler.MILLISECOND_NS;
+
+  static final int RAFT_TYPE_ID = 10;
+
+  /** Raft messages, leader notices, and the announcements of a new cluster map. */
+  private static final Set<Integer> REPLICATION_TYPE_IDS = Set.of(RAFT_TYPE_ID, 11, 31, 34);
 
   /** One direction between two nodes. */
   private static final class Link {
@@ -45,6 +53,7 @@ final class Network {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Link[][] links;
+  private final List<BiPredicate<Integer, Integer>> replicationFilters = new ArrayList<>();
 
   Network(SimulatedCluster cluster, Scheduler scheduler) {
     this.cluster = cluster;
@@ -66,6 +75,16 @@ final class Network {
       links[senderId][receiverId].cutCount--;
       scheduler.scheduleRandomly(RECONNECT_DELAY_NS, () -> updateConnection(senderId, receiverId));
     };
+  }
+
+  /**
+   * Until the returned action runs, drops each message of {@link #REPLICATION_TYPE_IDS} whose
+   * sender and receiver match {@code filter}. Other messages still arrive, as when only the loop of
+   * a shard is stalled.
+   */
+  Runnable cutReplication(BiPredicate<Integer, Integer> filter) {
+    replicationFilters.add(filter);
+    return () -> replicationFilters.remove(filter);
   }
 
   /** Cuts all links of {@code machine} in both directions, until the returned action runs. */
@@ -121,8 +140,10 @@ final class Network {
     }
     scheduler.schedule(delayNs, () -> deliverBatch(senderId, receiverId, batch));
     if (scheduler.drawChance(duplicationProbability)) {
+      // The transport delivers a call at most once; other messages must tolerate a duplicate.
       scheduler.scheduleRandomly(
-          LONG_DELAY_NS, () -> deliverBatch(senderId, receiverId, copyWithoutCalls(batch)));
+          LONG_DELAY_NS,
+          () -> deliverBatch(senderId, receiverId, removeMessages(batch, Routes::mayHoldCall)));
     }
   }
 
@@ -130,17 +151,21 @@ final class Network {
     SimulatedProcess receiver = cluster.getMachine(receiverId).process;
     if (receiver != null) {
       EngineLoop loop = receiver.getLoops().get(senderId % receiver.getLoops().size());
-      receiver.runOnLoop(loop, () -> loop.receive(senderId, batch, 0, batch.length));
+      byte[] delivered =
+          replicationFilters.stream().anyMatch(filter -> filter.test(senderId, receiverId))
+              ? removeMessages(batch, REPLICATION_TYPE_IDS::contains)
+              : batch;
+      receiver.runOnLoop(loop, () -> loop.receive(senderId, delivered, 0, delivered.length));
     }
   }
 
-  /** The transport delivers a call at most once; every other message must tolerate a duplicate. */
-  private static byte[] copyWithoutCalls(byte[] batch) {
+  /** Returns a copy of {@code batch} without the messages whose type id matches {@code filter}. */
+  private static byte[] removeMessages(byte[] batch, IntPredicate filter) {
     WireWriter copy = new WireWriter();
     WireReader reader = new WireReader(batch);
     while (reader.hasRemaining()) {
       int start = reader.position();
-      if (!Routes.mayHoldCall(skipMessage(reader))) {
+      if (!filter.test(skipMessage(reader))) {
         copy.writeRaw(batch, start, reader.position() - start);
       }
     }

@@ -75,6 +75,32 @@ record Profile(
         settings);
   }
 
+  /**
+   * Returns a profile with few shards, a spare node in each rack, and mostly {@link
+   * ShardPartitions}.
+   */
+  static Profile drawForBarriers(Scheduler scheduler) {
+    Profile drawn = draw(scheduler);
+    Map<String, String> settings = new TreeMap<>(drawn.settings);
+    // A replica that misses a configuration then gets it from a repair.
+    settings.putAll(
+        Map.of("raft.tail.size", "1KiB", "raft.replay.entries", "2", "repair.rate", "512MiB"));
+    return new Profile(
+        6,
+        Math.min(2, drawn.shardCount),
+        3,
+        drawn.vertexCount,
+        3 * drawn.clientCount,
+        drawn.networkDelayNs,
+        drawn.diskDelayNs,
+        Scheduler.SECOND_NS,
+        List.of(
+            Fault.LEADER_PARTITION,
+            Fault.PARTITION_DURING_MOVE,
+            scheduler.drawElement(drawn.faults)),
+        settings);
+  }
+
   /** Doubles the rate of faults; all the added ones are {@code frequentFault}. */
   Profile withFrequentFault(Fault frequentFault) {
     return withFaults(

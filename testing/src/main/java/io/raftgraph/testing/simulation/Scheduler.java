@@ -1,5 +1,6 @@
 package io.raftgraph.testing.simulation;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -26,6 +27,9 @@ final class Scheduler {
     }
   }
 
+  private record Trigger(BooleanSupplier condition, long deadlineNs, Runnable action) {}
+
+  private final ArrayDeque<Trigger> triggers = new ArrayDeque<>();
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final long maxEventCount;
@@ -89,6 +93,28 @@ final class Scheduler {
     schedule(drawDelayNs(meanDelayNs), action);
   }
 
+  /**
+   * Schedules {@code action} after the first event within {@code timeoutNs} that makes {@code
+   * condition} true.
+   */
+  void scheduleWhen(BooleanSupplier condition, long timeoutNs, Runnable action) {
+    triggers.add(new Trigger(condition, nowNs + timeoutNs, action));
+  }
+
+  private void checkTriggers() {
+    for (int count = triggers.size(); count > 0; count--) {
+      Trigger trigger = triggers.remove();
+      if (nowNs > trigger.deadlineNs()) {
+        continue;
+      }
+      if (trigger.condition().getAsBoolean()) {
+        schedule(0, trigger.action());
+      } else {
+        triggers.add(trigger);
+      }
+    }
+  }
+
   void runFor(long durationNs) {
     long endNs = nowNs + durationNs;
     while (!events.isEmpty() && events.element().timeNs() <= endNs) {
@@ -96,6 +122,7 @@ final class Scheduler {
       nowNs = event.timeNs();
       traceHash = 31 * traceHash + nowNs;
       event.action().run();
+      checkTriggers();
     }
     nowNs = endNs;
   }

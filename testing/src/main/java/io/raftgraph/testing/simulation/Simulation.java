@@ -107,6 +107,16 @@ final class Simulation implements AutoCloseable {
     }
   }
 
+  static void runBarrierSeed(long seed, Coverage coverage) {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
+    try (Simulation simulation =
+        new Simulation(scheduler, Profile.drawForBarriers(scheduler), coverage)) {
+      simulation.faults.startRandomFaults();
+      scheduler.runFor(FAULT_PHASE_NS);
+      simulation.healAndCheck();
+    }
+  }
+
   private void diversifyLoad(double evolvingProbability) {
     Scheduler scheduler = cluster.scheduler;
     if (scheduler.drawChance(evolvingProbability)) {

@@ -22,6 +22,7 @@ class SimulationTest {
     }
     assertThat(coverage)
         .containsKeys(
+            "fault.after_promotion",
             "fault.in_idle_cluster",
             "override.accepted",
             "FindPathsRequest.ok",
