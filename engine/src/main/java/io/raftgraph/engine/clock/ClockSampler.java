@@ -19,13 +19,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ClockSampler {
   /** Holds the sender's monotonic time. */
-  private static final MessageType TIME_REQUEST = new MessageType(78);
+  private static final MessageType TIME_REQUEST = MessageType.createUnprobed(78);
 
   /**
    * Holds the request's time, wall time, whether cluster time is established, cluster time and
    * expiry time.
    */
-  private static final MessageType TIME_REPLY = new MessageType(79);
+  private static final MessageType TIME_REPLY = MessageType.createUnprobed(79);
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampler.class);
   private static final int PEER_COUNT = 4;

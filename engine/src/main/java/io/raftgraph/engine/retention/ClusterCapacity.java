@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * reporting is ignored.
  */
 public final class ClusterCapacity implements ElectionSpaceCheck {
-  private static final MessageType DISK_REPORT = new MessageType(124);
+  private static final MessageType DISK_REPORT = MessageType.createUnprobed(124);
   private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_LIFETIME_NS = 3 * REPORT_INTERVAL_NS;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -94,7 +94,7 @@ public final class Messenger {
           .beginMessage(header);
     }
     uncountedMessages++;
-    if (!type.isHealthCheck()) {
+    if (type.triggersProbe()) {
       node.getPeerHealth().recordTraffic(targetNode);
     }
     MessageBatch batch = getBatch(targetNode, -1, type.isBulk());

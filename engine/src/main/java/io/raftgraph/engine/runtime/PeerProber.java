@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Measures the round trips to the peers, and derives {@link PeerHealth}. Runs on loop 0.
  *
  * <p>A peer is compared with the median peer, so a slow observer or an evenly overloaded cluster
- * makes no node slow. Each probe and reply tells the receiver its ratio. A node is slow if most of
- * its peers say so, and announces that, so that all nodes agree.
+ * makes no node slow. Each probe tells the receiver its ratio. A node is slow if most of its peers
+ * say so, and announces that, so that all nodes agree.
  */
 final class PeerProber implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProber.class);
@@ -33,6 +33,15 @@ final class PeerProber implements Topology.Listener {
 
   /** From this ratio a peer is slow without its announcement, which may be stuck in a queue. */
   private static final double UNANNOUNCED_SLOW_RATIO = 2.5;
+
+  /**
+   * Bounds the mean rate of the probes to healthy peers that share no shard, in a cluster of any
+   * size.
+   */
+  private static final int MAX_SPARSE_PROBES_PER_TICK = 8;
+
+  /** The receiver's ratio as the sender of a probe measures it, and the sender's own state. */
+  private record Report(double ratio, boolean isSlow, boolean isSaturated) {}
 
   private final EngineLoop loop;
   private final Topology topology;
@@ -62,16 +71,13 @@ final class PeerProber implements Topology.Listener {
     for (EngineLoop target : loop.getNode().getLoops()) {
       target
           .getMessenger()
-          .register(
-              MessageType.PROBE,
-              (peerId, _, _, body) ->
-                  target
-                      .getMessenger()
-                      .sendToLoop(peerId, 0, MessageType.PROBE_REPLY)
-                      .writeVarint(body.readVarint()));
+          .register(MessageType.PROBE, (peerId, _, _, body) -> onProbe(target, peerId, body));
     }
-    registerHandler(MessageType.PROBE_REPLY, (peer, body) -> onReply(peer, body.readVarint()));
-    registerHandler(MessageType.HEALTH_REPORT, this::onReport);
+    loop.getMessenger()
+        .register(
+            MessageType.PROBE_REPLY,
+            (peerId, _, _, body) ->
+                recordContact(peerId, peer -> onReply(peer, body.readVarint())));
     scheduleTick();
   }
 
@@ -110,18 +116,28 @@ final class PeerProber implements Topology.Listener {
     }
   }
 
-  private void registerHandler(MessageType type, BiConsumer<PeerRecord, WireReader> handler) {
-    loop.getMessenger()
-        .register(
-            type,
-            (peerId, _, _, body) -> {
-              PeerRecord peer = health.findRecord(peerId);
-              if (peer != null) {
-                peer.contactTimeNs = loop.getNowNs();
-                handler.accept(peer, body);
-                updateState(peer);
-              }
-            });
+  /** Runs on {@code target}, which may be any loop. */
+  private void onProbe(EngineLoop target, int peerId, WireReader body) {
+    target
+        .getMessenger()
+        .sendToLoop(peerId, 0, MessageType.PROBE_REPLY)
+        .writeVarint(body.readVarint());
+    Report report = new Report(body.readVarint32() / 100.0, body.readBoolean(), body.readBoolean());
+    Runnable recordReport = () -> recordContact(peerId, peer -> onReport(peer, report));
+    if (target.equals(loop)) {
+      recordReport.run();
+    } else {
+      loop.execute(recordReport);
+    }
+  }
+
+  private void recordContact(int peerId, Consumer<PeerRecord> update) {
+    PeerRecord peer = health.findRecord(peerId);
+    if (peer != null) {
+      peer.contactTimeNs = loop.getNowNs();
+      update.accept(peer);
+      updateState(peer);
+    }
   }
 
   /** An idle node would defer a repeating timer. */
@@ -208,12 +224,13 @@ final class PeerProber implements Topology.Listener {
     if (peer.sharesShard && peer.hasTraffic && peer.state != State.DOWN) {
       return true;
     }
-    return (peer.sharesShard
-            || peer.hasTraffic
-            || peer.state != State.HEALTHY
-            || peer.getUnansweredNs() > 0)
-        && loop.getNowNs() - peer.probeTimeNs
-            > Math.min(SPARSE_PROBE_INTERVAL_NS, idleIntervalNs) - TICK_NS / 2;
+    long elapsedNs = loop.getNowNs() - peer.probeTimeNs + TICK_NS / 2;
+    long intervalNs = Math.min(SPARSE_PROBE_INTERVAL_NS, idleIntervalNs);
+    if (peer.sharesShard || peer.state != State.HEALTHY || peer.getUnansweredNs() > 0) {
+      return elapsedNs > intervalNs;
+    }
+    return peer.hasTraffic
+        && elapsedNs > Math.max(intervalNs, TICK_NS * peers.size() / MAX_SPARSE_PROBES_PER_TICK);
   }
 
   /** Probes the peer's loops in turn, because one of them may be slow by itself. */
@@ -224,19 +241,17 @@ final class PeerProber implements Topology.Listener {
             peer.nodeId,
             Math.floorMod(peer.probeCount, loop.getNode().getLoops().size()),
             MessageType.PROBE)
-        .writeVarint(loop.getNowNs());
-    loop.getMessenger()
-        .sendToLoop(peer.nodeId, 0, MessageType.HEALTH_REPORT)
+        .writeVarint(loop.getNowNs())
         .writeVarint(Math.round(100 * peer.computeRatio(referenceNs)))
         .writeBoolean(health.getState(loop.getNodeId()) == State.SLOW)
         .writeBoolean(health.isSaturated(loop.getNodeId()));
     relays.probeOtherPath(peer, isUnresponsive(peer));
   }
 
-  private void onReport(PeerRecord peer, WireReader body) {
-    peer.reportedRatio = body.readVarint32() / 100.0;
-    peer.announcesSlow = body.readBoolean();
-    peer.isSaturated = body.readBoolean();
+  private void onReport(PeerRecord peer, Report report) {
+    peer.reportedRatio = report.ratio();
+    peer.announcesSlow = report.isSlow();
+    peer.isSaturated = report.isSaturated();
     peer.reportTimeNs = loop.getNowNs();
   }
 

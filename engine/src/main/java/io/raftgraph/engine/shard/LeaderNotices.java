@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderNotices implements ReplicaListener, Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderNotices.class);
-  private static final MessageType LEADER_NOTICE = new MessageType(11);
+  private static final MessageType LEADER_NOTICE = MessageType.createUnprobed(11);
 
   private final EngineLoop loop;
   private final Replicas replicas;
