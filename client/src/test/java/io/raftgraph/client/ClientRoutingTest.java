@@ -71,12 +71,19 @@ class ClientRoutingTest {
           .isEqualTo("k" + index);
     }
     nodes.forEachNode(node -> await().until(() -> !node.batches.isEmpty()));
-    // Only hedges follow the first message to each node.
     assertThat(
             IntStream.rangeClosed(1, 3)
-                .map(id -> nodes.getNode(id).batches.get(0).getCallsCount())
-                .sum())
-        .isGreaterThanOrEqualTo(500);
+                .boxed()
+                .flatMap(id -> nodes.getNode(id).batches.get(0).getCallsList().stream())
+                .map(call -> call.getGet().getVertex())
+                .distinct())
+        .hasSize(500);
+    // Only hedges follow the first batch to each node: 16 from the initial budget, and 5% of the
+    // reads.
+    int batchCount = IntStream.rangeClosed(1, 3).map(id -> nodes.getNode(id).batches.size()).sum();
+    int hedgeCount = nodes.getCalls().size() - 500;
+    assertThat(hedgeCount).isLessThanOrEqualTo(16 + 25);
+    assertThat(batchCount).isLessThanOrEqualTo(3 + hedgeCount);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Problem;
 import java.util.ArrayList;
@@ -97,6 +98,46 @@ class SlowNodeTest {
     scheduler.runFor(2 * SECOND_NS);
 
     assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  @Test
+  void growingPausesOfAnOverloadedNodeDoNotDisconnectIt() {
+    List<Integer> disconnectedNodes = new ArrayList<>();
+    Topology.Listener listener =
+        new Topology.Listener() {
+          @Override
+          public void onPeerDisconnected(int nodeId) {
+            disconnectedNodes.add(nodeId);
+          }
+        };
+    cluster.getProcesses().forEach(process -> process.getTopology().addListener(listener));
+    Machine overloaded = cluster.getMachine(1);
+
+    for (long pauseMs = 40; pauseMs <= 640; pauseMs *= 2) {
+      overloaded.process.pause(pauseMs * MILLISECOND_NS);
+      scheduler.runFor((pauseMs + 100) * MILLISECOND_NS);
+    }
+
+    assertThat(disconnectedNodes).isEmpty();
+    assertThat(leadsAShard(overloaded)).isFalse();
+    assertThat(scheduler.runUntil(() -> leadsAShard(overloaded), 4 * SECOND_NS)).isTrue();
+  }
+
+  @Test
+  void nothingMovesWhileTheRoundTripsOfAllNodesGrowPastTheDownTimeout() {
+    double electionCount = countElections();
+
+    // A round trip has four of these delays, so the last one takes 240 ms.
+    for (long delayMs = 1; delayMs <= 60; delayMs++) {
+      for (Machine machine : cluster.getMachines()) {
+        machine.extraNetworkDelayNs = delayMs * MILLISECOND_NS;
+      }
+      scheduler.runFor(100 * MILLISECOND_NS);
+    }
+
+    double finalElectionCount = countElections();
+    cluster.getMachines().forEach(machine -> machine.extraNetworkDelayNs = 0);
+    assertThat(finalElectionCount).isEqualTo(electionCount);
   }
 
   @ParameterizedTest
