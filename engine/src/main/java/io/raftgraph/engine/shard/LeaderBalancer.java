@@ -116,7 +116,7 @@ final class LeaderBalancer {
   }
 
   private boolean transferToHealthyNode(Replica replica) {
-    for (int nodeId : loop.getTopology().getPlacement(replica.getShard()).getNodesList()) {
+    for (int nodeId : loop.getTopology().getLeaderPreference(replica.getShard())) {
       if (health.canTakeLoad(nodeId) && transferLeadership(replica, nodeId)) {
         return true;
       }
