@@ -6,16 +6,13 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Computes the placement of a new cluster. */
@@ -96,34 +93,7 @@ public final class Placement {
     }
   }
 
-  /** Prototype for {@code replicaCount} racks of equal size: the nth nodes of all racks. */
-  private ShardPlacement placeInCopyset(int shard) {
-    List<List<NodeInfo>> racks =
-        List.copyOf(
-            nodes.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        NodeInfo::getRack, LinkedHashMap::new, Collectors.toList()))
-                .values());
-    int copysetCount = nodes.size() / replicaCount;
-    if (racks.size() != replicaCount
-        || racks.stream().anyMatch(rack -> rack.size() != copysetCount)) {
-      throw new RaftGraphException(
-          ErrorCode.INVALID_ARGUMENT, "copysets need " + replicaCount + " racks of equal size");
-    }
-    int copyset = shard % copysetCount;
-    int round = shard / copysetCount + copyset;
-    List<Integer> members = new ArrayList<>();
-    racks.forEach(rack -> members.add(rack.get(copyset).getId()));
-    Collections.rotate(members, -round);
-    Collections.rotate(members.subList(1, replicaCount), round / replicaCount);
-    return ShardPlacement.newBuilder().addAllNodes(members).build();
-  }
-
   private ShardPlacement placeShard(int shard) {
-    if (Boolean.getBoolean("raftgraph.copysets")) {
-      return placeInCopyset(shard);
-    }
     NodeInfo leader = nodes.get(shard % nodes.size());
     List<NodeInfo> members = new ArrayList<>(List.of(leader));
     while (members.size() < replicaCount) {

@@ -10,11 +10,9 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
   /** The node id that means "none". */
   public static final int NO_NODE = 0;
-
-  /** Prototype: prefers the rack of the map's first node for all leaders. Set it on every node. */
-  public static volatile boolean usesLeaderRack = Boolean.getBoolean("raftgraph.leaderRack");
 
   /** Receives changes of the topology on the loop's thread. */
   public interface Listener {
@@ -46,7 +41,6 @@ public final class Topology {
   private final int[] leaders;
   private final long[] leaderTerms;
   private final int[] preferredLeaders;
-  private List<List<Integer>> leaderRackPreferences = List.of();
   private ClusterMap clusterMap;
   private long termSum;
 
@@ -63,19 +57,6 @@ public final class Topology {
 
   private void updatePreferredLeaders() {
     Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
-    Set<Integer> leaderRack =
-        clusterMap.getNodesList().stream()
-            .filter(node -> node.getRack().equals(clusterMap.getNodes(0).getRack()))
-            .map(NodeInfo::getId)
-            .collect(Collectors.toSet());
-    leaderRackPreferences =
-        IntStream.range(0, leaders.length)
-            .mapToObj(
-                shard ->
-                    getPlacement(shard).getNodesList().stream()
-                        .sorted(Comparator.comparing(nodeId -> !leaderRack.contains(nodeId)))
-                        .toList())
-            .toList();
     returningNodes = null;
   }
 
@@ -83,7 +64,7 @@ public final class Topology {
   boolean isReturning(int nodeId) {
     if (returningNodes == null) {
       returningNodes = new BitSet();
-      IntStream.range(0, leaders.length).map(this::getPreferredLeader).forEach(returningNodes::set);
+      Arrays.stream(preferredLeaders).forEach(returningNodes::set);
       Arrays.stream(leaders).forEach(returningNodes::clear);
     }
     return returningNodes.get(nodeId);
@@ -94,17 +75,12 @@ public final class Topology {
    * replica is last.
    */
   public int comparePreference(int shard, int nodeId, int otherNodeId) {
-    List<Integer> nodes = getLeaderPreference(shard);
+    List<Integer> nodes = getPlacement(shard).getNodesList();
     return Integer.compareUnsigned(nodes.indexOf(nodeId), nodes.indexOf(otherNodeId));
   }
 
   public int getPreferredLeader(int shard) {
-    return usesLeaderRack ? getLeaderPreference(shard).getFirst() : preferredLeaders[shard];
-  }
-
-  /** Returns the voting nodes of {@code shard}, the preferred leader first. */
-  public List<Integer> getLeaderPreference(int shard) {
-    return usesLeaderRack ? leaderRackPreferences.get(shard) : getPlacement(shard).getNodesList();
+    return preferredLeaders[shard];
   }
 
   public void addListener(Listener listener) {

@@ -116,7 +116,7 @@ final class LeaderBalancer {
   }
 
   private boolean transferToHealthyNode(Replica replica) {
-    for (int nodeId : loop.getTopology().getLeaderPreference(replica.getShard())) {
+    for (int nodeId : loop.getTopology().getPlacement(replica.getShard()).getNodesList()) {
       if (health.canTakeLoad(nodeId) && transferLeadership(replica, nodeId)) {
         return true;
       }
