@@ -59,8 +59,10 @@ public final class BackgroundQueue {
   /** The end of the pause after the last disk transfer. */
   private volatile long transferEndNs;
 
-  /** Whether a call, a timer or the running serial task will start the next task. */
+  /** Whether {@link #dispatchTasks} is running or scheduled. */
   private boolean isDispatching;
+
+  private boolean isSerialTaskRunning;
 
   BackgroundQueue(
       BackgroundScheduler scheduler,
@@ -113,8 +115,9 @@ public final class BackgroundQueue {
   }
 
   /** Lets a serial queue start its next task. */
-  public void finishTask(EngineLoop loop) {
-    loop.runAtCycleEnd(() -> dispatchTasks(loop));
+  public synchronized void finishTask(EngineLoop loop) {
+    isSerialTaskRunning = false;
+    requestDispatch(loop);
   }
 
   /**
@@ -163,16 +166,17 @@ public final class BackgroundQueue {
     return Math.min(periodNs - elapsedNs, MAX_TRANSFER_PAUSE_NS);
   }
 
-  private void addTask(SequencedMap<Runnable, Task> queue, Task task) {
-    synchronized (this) {
-      refillBucket();
-      queue.put(task.action(), task);
-      if (isDispatching) {
-        return;
-      }
+  private synchronized void addTask(SequencedMap<Runnable, Task> queue, Task task) {
+    refillBucket();
+    queue.put(task.action(), task);
+    requestDispatch(task.loop());
+  }
+
+  private void requestDispatch(EngineLoop loop) {
+    if (!isDispatching) {
       isDispatching = true;
+      loop.runAtCycleEnd(() -> dispatchTasks(loop));
     }
-    task.loop().runAtCycleEnd(() -> dispatchTasks(task.loop()));
   }
 
   private void dispatchTasks(EngineLoop loop) {
@@ -187,16 +191,13 @@ public final class BackgroundQueue {
       } else {
         task.loop().execute(task.action());
       }
-      if (isSerial) {
-        return;
-      }
     } while (platform.getMonotonicTimeNs() < deadlineNs);
     loop.runNextCycle(() -> dispatchTasks(loop));
   }
 
   /** Sets a timer on {@code loop} if the next task is not due. */
   private synchronized @Nullable Task takeDueTask(EngineLoop loop) {
-    if (getWaitingCount() == 0) {
+    if (isSerialTaskRunning || getWaitingCount() == 0) {
       isDispatching = false;
       return null;
     }
@@ -208,6 +209,7 @@ public final class BackgroundQueue {
     Task task = (urgentTasks.isEmpty() ? tasks : urgentTasks).pollFirstEntry().getValue();
     availableBytes -= task.byteCount();
     taskStartNs = refillTimeNs;
+    isSerialTaskRunning = isSerial;
     return task;
   }
 

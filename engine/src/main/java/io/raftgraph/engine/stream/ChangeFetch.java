@@ -85,20 +85,22 @@ final class ChangeFetch implements HistoryReader.Read {
 
   /** Returns whether a history block with the next entry was in memory. */
   private boolean scanHistory(WireWriter output) {
-    LargeBlockCache largeBlocks = service.getLargeBlocks();
-    EntryBlock block =
-        historyBlock != null
-            ? historyBlock
-            : largeBlocks.takeBlock(replica.getShard(), scanner.getNextIndex());
-    historyBlock = null;
+    EntryBlock block = historyBlock == null ? findCachedBlock() : historyBlock;
     if (block == null) {
       return false;
     }
-    scanner.scanBlock(block, output);
-    if (block.contains(scanner.getNextIndex()) && block.getByteCount() > 2 * output.size()) {
-      largeBlocks.putBlock(replica.getShard(), block);
+    if (historyBlock != null) {
+      service.getHistoryCache().putBlock(replica.getShard(), block);
+      historyBlock = null;
+    }
+    for (; block != null && !scanner.isFull(); block = findCachedBlock()) {
+      scanner.scanBlock(block, output);
     }
     return true;
+  }
+
+  private @Nullable EntryBlock findCachedBlock() {
+    return service.getHistoryCache().findBlock(replica.getShard(), scanner.getNextIndex());
   }
 
   private void requestHistory(WireWriter output) {
@@ -111,6 +113,15 @@ final class ChangeFetch implements HistoryReader.Read {
     } else {
       redirectForHistory();
     }
+  }
+
+  @Override
+  public boolean tryContinueFromCache() {
+    boolean isCached = findCachedBlock() != null;
+    if (isCached) {
+      run();
+    }
+    return isCached;
   }
 
   @Override

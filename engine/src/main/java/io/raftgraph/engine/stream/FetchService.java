@@ -23,7 +23,7 @@ final class FetchService implements ReplicaListener {
   private final List<ShardFeed> feeds = new ArrayList<>();
   private final SharedStreamState sharedState;
   private final HistoryReader history;
-  private final LargeBlockCache largeBlocks = new LargeBlockCache();
+  private final HistoryCache historyCache = new HistoryCache();
   private final WireWriter output = new WireWriter();
   private final long cacheBytes;
   private final long maxLagMs;
@@ -60,8 +60,8 @@ final class FetchService implements ReplicaListener {
     return history;
   }
 
-  LargeBlockCache getLargeBlocks() {
-    return largeBlocks;
+  HistoryCache getHistoryCache() {
+    return historyCache;
   }
 
   /** Returns the empty buffer for the items of a reply that is sent before the caller returns. */
@@ -155,7 +155,7 @@ final class FetchService implements ReplicaListener {
     feedsByShard[feed.getReplica().getShard()] = null;
     feeds.remove(feed);
     feed.close();
-    largeBlocks.clear();
+    historyCache.clear();
   }
 
   private void runTick() {

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReader {
   /** One queued read. */
   interface Read {
+    /** Returns whether an earlier read has made this one unnecessary. Called on the loop. */
+    default boolean tryContinueFromCache() {
+      return false;
+    }
+
     /** Reads about {@code maxBytes} on a background thread, and returns the bytes read. */
     int readBytes(int maxBytes);
 
@@ -54,6 +59,10 @@ final class HistoryReader {
   }
 
   private void startRead(Read read) {
+    if (read.tryContinueFromCache()) {
+      queue.finishTask(loop);
+      return;
+    }
     long shareBytes = queue.getRate() / ROUNDS_PER_SECOND / (1 + queue.getWaitingCount());
     int maxBytes = Math.clamp(shareBytes, MIN_READ_BYTES, Integer.MAX_VALUE);
     loop.runInBackground(

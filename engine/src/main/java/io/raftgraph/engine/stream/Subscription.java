@@ -34,6 +34,9 @@ public final class Subscription {
   /** What a start counts against that rate: its calls and a small first batch. */
   private static final int START_BYTES = 2 * MIN_FETCH_BYTES;
 
+  /** What each change counts against that rate, also if the filter drops it. */
+  private static final int SCANNED_CHANGE_BYTES = 32;
+
   private static final Slice NO_ITEMS = new Slice();
 
   private final StreamService service;
@@ -300,7 +303,7 @@ public final class Subscription {
     } else if (loop.getNowNs() >= heartbeatDeadlineNs) {
       sendBatch(StreamBatch.Type.HEARTBEAT, NO_ITEMS, current);
     }
-    continueAfter(reply, isFirstReply || current.sequence() > previous.sequence());
+    continueAfter(reply, isFirstReply, current.sequence() - previous.sequence());
   }
 
   private void sendStart(ResumeToken start) {
@@ -320,7 +323,7 @@ public final class Subscription {
         start);
   }
 
-  private void continueAfter(FetchReply reply, boolean hasAdvanced) {
+  private void continueAfter(FetchReply reply, boolean isFirstReply, long scannedChangeCount) {
     ResumeToken current = reply.position();
     boolean hasEnded =
         !current.isInSnapshot() && current.sequence() >= requireNonNull(options).endSequence();
@@ -335,15 +338,14 @@ public final class Subscription {
     } else if (isCaughtUp) {
       liveDeadlineNs = loop.getNowNs() + LIVE_PERIOD_NS;
       unpacedEntryCount = 0;
-      awaitChange(hasAdvanced);
+      awaitChange(isFirstReply || scannedChangeCount > 0);
     } else if (loop.getNowNs() < liveDeadlineNs || unpacedEntryCount > 0) {
       loop.runNextCycle(this::fetchBatch);
     } else if (!isClosed) {
       queuedEndIndex = tailReader == null ? 0 : tailReader.getEndIndex();
       queuedTask = pacedFetchTask;
-      service
-          .getCatchUpQueue()
-          .submitTask(loop, Math.max(MIN_FETCH_BYTES, reply.items().length()), queuedTask);
+      long byteCount = reply.items().length() + scannedChangeCount * SCANNED_CHANGE_BYTES;
+      service.getCatchUpQueue().submitTask(loop, Math.max(MIN_FETCH_BYTES, byteCount), queuedTask);
     }
   }
 

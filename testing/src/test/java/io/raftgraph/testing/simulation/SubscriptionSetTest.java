@@ -13,6 +13,7 @@ import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeManyRequest;
 import io.raftgraph.protocol.v1.SubscribeManyResponse;
@@ -20,14 +21,15 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.protocol.v1.SubscriptionCommand;
 import io.raftgraph.protocol.v1.VertexId;
-import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +147,37 @@ class SubscriptionSetTest {
   }
 
   @Test
+  void subscriptionsThatResumeTogetherShareEachHistoryRead() {
+    writeVertices(0, 30, 10_000);
+    for (int id = 1; id <= 10; id++) {
+      executeCommands(createOpen(id, 0));
+    }
+
+    runUntil(() -> LongStream.rangeClosed(1, 10).allMatch(id -> getSequences(id).size() == 30));
+
+    assertThat(Convergence.sumCounters(cluster, "raftgraph.stream.history.bytes"))
+        .isBetween(300_000.0, 330_000.0);
+  }
+
+  @Test
+  void changesThatAFilterDropsCountAgainstTheCatchUpRate() {
+    VertexId vertex = Elements.createVertexId("account", "k");
+    Mutation[] mutations = new Mutation[500];
+    for (int count = 0; count < 24; count++) {
+      Arrays.setAll(mutations, index -> Mutations.putVertex(vertex, Map.of("number", index)));
+      writeMutations(mutations);
+    }
+    SubscriptionCommand.Builder open = createOpen(1, ShardRouting.getShard(vertex, SHARD_COUNT));
+    open.getOpenBuilder().setFollow(false).addLabels("other");
+    executeCommands(open);
+    runOnLoop(subscriptions::finishRequests);
+
+    // 12,000 changes count as 375 KiB, against a first rate of 256 KiB/s.
+    assertThat(scheduler.runUntil(() -> transport.isClosed, 3 * SECOND_NS / 4)).isFalse();
+    runUntil(() -> transport.isClosed);
+  }
+
+  @Test
   void backlogShrinksWhileNewChangesExceedTheCatchUpRate() {
     writeVertices(0, 20, 10_000);
     executeCommands(createOpen(1, 0));
@@ -244,18 +277,20 @@ class SubscriptionSetTest {
     for (int count = 0; count < vertexCount; ) {
       VertexId vertex = Elements.createVertexId("account", "k" + nextKey++);
       if (ShardRouting.getShard(vertex, SHARD_COUNT) == shard) {
-        List<Message> results = new ArrayList<>();
-        WriteRequest request =
-            Mutations.createRequest(
-                Mutations.putVertex(vertex, Map.of("text", "x".repeat(textLength))));
-        ClientConnection.sendRequest(cluster, process, request, results::add);
-        while (results.isEmpty()) {
-          scheduler.runFor(DELAY_NS);
-        }
-        assertThat(results.getFirst()).isInstanceOf(WriteResponse.class);
+        writeMutations(Mutations.putVertex(vertex, Map.of("text", "x".repeat(textLength))));
         count++;
       }
     }
+  }
+
+  private void writeMutations(Mutation... mutations) {
+    List<Message> results = new ArrayList<>();
+    ClientConnection.sendRequest(
+        cluster, process, Mutations.createRequest(mutations), results::add);
+    while (results.isEmpty()) {
+      scheduler.runFor(DELAY_NS);
+    }
+    assertThat(results.getFirst()).isInstanceOf(WriteResponse.class);
   }
 
   private List<StreamBatch> getBatches(long id) {

@@ -1,17 +1,16 @@
 package io.raftgraph.engine.stream;
 
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the history blocks that a fetch could not finish. Without it, an entry of many batches
- * would be read from its segment once per batch.
+ * The blocks that one loop has last read from segments. Consumers that resume together then share
+ * each read, and an entry of many batches is read once.
  */
-final class LargeBlockCache {
+final class HistoryCache {
   private record CachedBlock(int shard, EntryBlock block) {}
 
-  private static final int MAX_BLOCK_COUNT = 64;
+  private static final int MAX_BLOCK_COUNT = 256;
   private static final long MAX_BYTES = 16 << 20;
 
   private final ArrayDeque<CachedBlock> oldestFirst = new ArrayDeque<>();
@@ -26,13 +25,10 @@ final class LargeBlockCache {
     oldestFirst.add(new CachedBlock(shard, block));
   }
 
-  /** Removes and returns a block that holds the entry at {@code index} of {@code shard}. */
-  @Nullable EntryBlock takeBlock(int shard, long index) {
-    for (Iterator<CachedBlock> blocks = oldestFirst.iterator(); blocks.hasNext(); ) {
-      CachedBlock cached = blocks.next();
+  /** Returns a block that holds the entry at {@code index} of {@code shard}. */
+  @Nullable EntryBlock findBlock(int shard, long index) {
+    for (CachedBlock cached : oldestFirst.reversed()) {
       if (cached.shard() == shard && cached.block().contains(index)) {
-        blocks.remove();
-        byteCount -= cached.block().getByteCount();
         return cached.block();
       }
     }
