@@ -107,18 +107,17 @@ public final class AppliedState implements AutoCloseable {
     return mapSnapshot(platform, log, id, false);
   }
 
-  /**
-   * Reads the whole file, so that no loop waits for the disk, unless {@code skipsCachedFile} and
-   * the page cache holds it.
-   */
+  /** Reads the file into the page cache, so that no loop waits for the disk. */
   @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   private static Snapshot mapSnapshot(
-      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedFile) {
+      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedChunks) {
     Arena arena = Arena.ofShared();
     ChecksummedFile file;
     try {
       file = ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena);
-      if (!(skipsCachedFile && file.content().isMapped() && file.content().isLoaded())) {
+      if (skipsCachedChunks) {
+        file.verifyUncachedChunks();
+      } else {
         file.verify();
       }
     } catch (RuntimeException e) {

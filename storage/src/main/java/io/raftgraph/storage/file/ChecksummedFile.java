@@ -21,6 +21,11 @@ public record ChecksummedFile(String path, ChunkTable table, MemorySegment conte
    * @throws CorruptFileException if a checksum does not match
    */
   public void verify() {
-    table.verifyContent(path, content);
+    table.verifyContent(path, content, false);
+  }
+
+  /** Like {@link #verify}, for the chunks that the page cache does not hold. */
+  public void verifyUncachedChunks() {
+    table.verifyContent(path, content, true);
   }
 }

@@ -117,16 +117,19 @@ public final class ChunkTable {
   }
 
   /**
-   * Verifies every chunk of {@code content}, which also faults in the pages of a mapping. It reads
-   * a copy, because a fault inside the CRC32C intrinsic would crash the JVM.
+   * Verifies the chunks of {@code content}, which also faults in the pages of a mapping. It reads a
+   * copy, because a fault inside the CRC32C intrinsic would crash the JVM.
    */
-  public void verifyContent(String path, MemorySegment content) {
+  public void verifyContent(String path, MemorySegment content, boolean skipsCachedChunks) {
     byte[] chunk = new byte[getChunkLength(0)];
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
       int length = getChunkLength(chunkIndex);
+      MemorySegment slice = content.asSlice(getChunkOffset(chunkIndex), length);
+      if (skipsCachedChunks && slice.isMapped() && slice.isLoaded()) {
+        continue;
+      }
       try {
-        MemorySegment.copy(
-            content, ValueLayout.JAVA_BYTE, getChunkOffset(chunkIndex), chunk, 0, length);
+        MemorySegment.copy(slice, ValueLayout.JAVA_BYTE, 0, chunk, 0, length);
         MappingFaults.throwPendingFault();
       } catch (InternalError e) {
         throw MappingFaults.toCorruption(path, e);
