@@ -1,26 +1,27 @@
 package io.raftgraph.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.raftgraph.server.loop.ThreadScheduling;
+import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
- * Extends {@code -XX:+AlwaysPreTouch} to most of the heap once the node has caught up. Touching it
- * at launch would delay a restart by seconds, and leaving it to the event loops would stall them.
- * See journal/restart.md.
+ * Extends {@code -XX:+AlwaysPreTouch} to most of the heap, in the background. Touching it at launch
+ * would delay a restart by seconds, and leaving it to the event loops would stall them.
+ *
+ * <p>On Linux, ZGC's heap is a file in memory. Reading a second mapping of that file allocates its
+ * pages without involving the collector. See journal/warm-start.md.
  */
 final class HeapWarmUp {
-  private static final long CATCH_UP_HEAP_BYTES = 1 << 30;
-  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_POLL_COUNT = 30;
-
-  /** The rest stays free for the node while the filler arrays are alive. */
+  private static final String HEAP_FILE_NAME = "/memfd:java_heap (deleted)";
+  private static final long MIN_SOFT_LIMIT_BYTES = 1 << 30;
   private static final double TOUCHED_FRACTION = 0.85;
 
   /**
@@ -29,18 +30,21 @@ final class HeapWarmUp {
    */
   private static final double SOFT_LIMIT_FRACTION = 0.75;
 
-  /** Below ZGC's limit for small objects, so the heap grows by only 2 MiB at a time. */
-  private static final int FILLER_BYTES = 250 << 10;
+  private static final long STEP_BYTES = 512 << 10;
+
+  /**
+   * The thread pauses for this multiple of each step's time. It has no low priority, because it
+   * could then keep a safepoint or a lock of the kernel waiting.
+   */
+  private static final int PAUSE_FACTOR = 4;
 
   private HeapWarmUp() {}
 
-  static Thread start(BooleanSupplier isCatchingUp) {
-    return ThreadScheduling.createLowPriorityBuilder()
-        .name("heap-warm-up")
-        .start(() -> growHeap(isCatchingUp));
+  static void start() {
+    Thread.ofPlatform().name("heap-warm-up").daemon().start(HeapWarmUp::growHeap);
   }
 
-  private static void growHeap(BooleanSupplier isCatchingUp) {
+  static void growHeap() {
     HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     long targetBytes =
         Math.min(
@@ -51,19 +55,48 @@ final class HeapWarmUp {
             .anyMatch(name -> vm.getVMOption(name).getValue().equals("false"))) {
       return;
     }
-    vm.setVMOption("SoftMaxHeapSize", Long.toString(Math.min(CATCH_UP_HEAP_BYTES, targetBytes)));
-    int pollCount = 0;
-    do {
-      LockSupport.parkNanos(POLL_INTERVAL_NS);
-    } while (isCatchingUp.getAsBoolean() && ++pollCount < MAX_POLL_COUNT);
-    vm.setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
-    List<byte[]> fillers = new ArrayList<>();
-    while (Runtime.getRuntime().totalMemory() < targetBytes
-        && fillers.size() < targetBytes / FILLER_BYTES) {
-      fillers.add(new byte[FILLER_BYTES]);
+    long minLimitBytes = Math.min(MIN_SOFT_LIMIT_BYTES, (long) (SOFT_LIMIT_FRACTION * targetBytes));
+    try {
+      touchPages(
+          targetBytes,
+          touchedBytes -> {
+            long limitBytes = Math.max(minLimitBytes, (long) (SOFT_LIMIT_FRACTION * touchedBytes));
+            vm.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+          });
+    } catch (IOException e) {
+      LoggerFactory.getLogger(HeapWarmUp.class)
+          .info("cannot touch the heap in advance: {}", e.toString());
     }
-    fillers.clear();
-    vm.setVMOption("SoftMaxHeapSize", Long.toString((long) (SOFT_LIMIT_FRACTION * targetBytes)));
-    System.gc();
+  }
+
+  static Path findHeapFile() throws IOException {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors
+          .filter(HeapWarmUp::isHeapFile)
+          .findFirst()
+          .orElseThrow(() -> new IOException("no open file is named " + HEAP_FILE_NAME));
+    }
+  }
+
+  private static void touchPages(long targetBytes, LongConsumer onProgress) throws IOException {
+    try (FileChannel heap = FileChannel.open(findHeapFile())) {
+      for (long offset = 0; offset + STEP_BYTES <= targetBytes; offset += STEP_BYTES) {
+        long startNs = System.nanoTime();
+        try (Arena arena = Arena.ofConfined()) {
+          heap.map(FileChannel.MapMode.READ_ONLY, offset, STEP_BYTES, arena).load();
+        }
+        onProgress.accept(offset + STEP_BYTES);
+        LockSupport.parkNanos(PAUSE_FACTOR * (System.nanoTime() - startNs));
+      }
+    }
+  }
+
+  private static boolean isHeapFile(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).toString().equals(HEAP_FILE_NAME);
+    } catch (IOException _) {
+      // The descriptor was closed after the listing.
+      return false;
+    }
   }
 }

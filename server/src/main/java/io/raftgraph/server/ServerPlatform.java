@@ -18,6 +18,8 @@ import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
@@ -31,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +58,9 @@ final class ServerPlatform implements Platform {
 
   private final Map<Pool, Executor> pools = new EnumMap<>(Pool.class);
   private final WalThread walThread;
+  private final CompilerActivity compilerActivity = new CompilerActivity();
   private volatile @Nullable PeerTransport transport;
+  private volatile BooleanSupplier isCatchingUp = () -> true;
 
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it; see conf/jvm.options.
   ServerPlatform(ServerLoops loops, NodeDirectories directories, MeterRegistry registry) {
@@ -120,7 +125,8 @@ final class ServerPlatform implements Platform {
     }
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(engine));
     peers.start();
-    HeapWarmUp.start(engine.getReplicas(engine.getNode().getControlLoop())::isCatchingUp);
+    isCatchingUp = engine.getReplicas(engine.getNode().getControlLoop())::isCatchingUp;
+    HeapWarmUp.start();
   }
 
   @Override
@@ -136,6 +142,18 @@ final class ServerPlatform implements Platform {
   @Override
   public boolean isBusy() {
     return loops.get(0).getPacer().isBusy(System.nanoTime());
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    if (isCatchingUp.getAsBoolean()) {
+      // The code that serves requests runs only afterwards.
+      compilerActivity.assumeBacklog();
+    }
+    // Null with -Xint.
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    return compiler != null
+        && compilerActivity.isCompiling(getMonotonicTimeNs(), compiler.getTotalCompilationTime());
   }
 
   @Override

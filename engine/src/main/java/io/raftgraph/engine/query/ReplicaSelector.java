@@ -172,6 +172,6 @@ final class ReplicaSelector implements Topology.Listener {
     if (loop.getNowNs() < Math.max(candidate.behindUntilNs, candidate.node.stalledUntilNs)) {
       return Penalty.UNRESPONSIVE;
     }
-    return state == PeerHealth.State.SLOW ? Penalty.SLOW : Penalty.NONE;
+    return state == PeerHealth.State.SLOW || health.isTooCold(nodeId) ? Penalty.SLOW : Penalty.NONE;
   }
 }

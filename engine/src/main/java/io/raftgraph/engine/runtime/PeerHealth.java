@@ -26,6 +26,8 @@ public final class PeerHealth {
   /** Shorter slow periods are common on shared machines, and need no operator. */
   private static final long REPORT_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long LOAD_MEMORY_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final int ownNodeId;
   private final Platform platform;
 
@@ -36,6 +38,12 @@ public final class PeerHealth {
   private volatile long slowSinceNs = PeerRecord.NEVER;
 
   private volatile double peakRatio;
+  private volatile boolean isOwnNodeCold;
+
+  private volatile boolean avoidsColdPeers;
+
+  /** When this node was last warm and busy. Only the prober uses it. */
+  private long warmLoadTimeNs = PeerRecord.NEVER;
 
   PeerHealth(int ownNodeId, Platform platform) {
     this.ownNodeId = ownNodeId;
@@ -59,7 +67,18 @@ public final class PeerHealth {
 
   /** Returns whether {@code nodeId} is healthy and has spare capacity. */
   public boolean canTakeLoad(int nodeId) {
-    return getState(nodeId) == State.HEALTHY && !isSaturated(nodeId);
+    return getState(nodeId) == State.HEALTHY && !isSaturated(nodeId) && !isTooCold(nodeId);
+  }
+
+  /** Returns whether {@code nodeId} is cold, while this node is warm and under load. */
+  public boolean isTooCold(int nodeId) {
+    return avoidsColdPeers && isCold(nodeId);
+  }
+
+  /** Returns whether {@code nodeId} is warming up, and has never been warm under load. */
+  public boolean isCold(int nodeId) {
+    PeerRecord record = findRecord(nodeId);
+    return nodeId == ownNodeId ? isOwnNodeCold : record != null && record.isCold;
   }
 
   /**
@@ -81,6 +100,14 @@ public final class PeerHealth {
     }
     PeerRecord record = findRecord(nodeId);
     return record != null && record.isSaturated;
+  }
+
+  void sampleWarmUp(long nowNs) {
+    isOwnNodeCold = warmLoadTimeNs == PeerRecord.NEVER && platform.isWarmingUp();
+    if (!isOwnNodeCold && platform.isBusy()) {
+      warmLoadTimeNs = nowNs;
+    }
+    avoidsColdPeers = nowNs - warmLoadTimeNs < LOAD_MEMORY_NS;
   }
 
   /** Notes that a message other than a probe or its reply was sent to {@code nodeId}. */

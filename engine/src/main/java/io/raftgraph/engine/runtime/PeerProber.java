@@ -41,7 +41,7 @@ final class PeerProber implements Topology.Listener {
   private static final int MAX_SPARSE_PROBES_PER_TICK = 8;
 
   /** The receiver's ratio as the sender of a probe measures it, and the sender's own state. */
-  private record Report(double ratio, boolean isSlow, boolean isSaturated) {}
+  private record Report(double ratio, boolean isSlow, boolean isSaturated, boolean isCold) {}
 
   private final EngineLoop loop;
   private final Topology topology;
@@ -65,6 +65,8 @@ final class PeerProber implements Topology.Listener {
   void start() {
     onMapChanged();
     topology.addListener(this);
+    Gauge.builder("raftgraph.node.cold", () -> health.isCold(loop.getNodeId()) ? 1 : 0)
+        .register(loop.getMeterRegistry());
     Gauge.builder(
             "raftgraph.node.slow", () -> health.getState(loop.getNodeId()) == State.SLOW ? 1 : 0)
         .register(loop.getMeterRegistry());
@@ -103,6 +105,8 @@ final class PeerProber implements Topology.Listener {
       peer.isMarkedDisconnected = false;
       peer.resetTimeout();
       peer.resetMeasurements(referenceNs);
+      // It may have restarted, and reads would reach it before its first report.
+      peer.setCold(true, loop.getNowNs());
       updateState(peer);
     }
   }
@@ -122,7 +126,12 @@ final class PeerProber implements Topology.Listener {
         .getMessenger()
         .sendToLoop(peerId, 0, MessageType.PROBE_REPLY)
         .writeVarint(body.readVarint());
-    Report report = new Report(body.readVarint32() / 100.0, body.readBoolean(), body.readBoolean());
+    Report report =
+        new Report(
+            body.readVarint32() / 100.0,
+            body.readBoolean(),
+            body.readBoolean(),
+            body.readBoolean());
     Runnable recordReport = () -> recordContact(peerId, peer -> onReport(peer, report));
     if (target.equals(loop)) {
       recordReport.run();
@@ -146,6 +155,11 @@ final class PeerProber implements Topology.Listener {
   }
 
   private void tick() {
+    boolean wasCold = health.isCold(loop.getNodeId());
+    health.sampleWarmUp(loop.getNowNs());
+    if (wasCold && !health.isCold(loop.getNodeId())) {
+      LOG.info("This node is warm");
+    }
     List<PeerRecord> reporters =
         peers.stream()
             .filter(
@@ -175,7 +189,8 @@ final class PeerProber implements Topology.Listener {
     double ratio =
         reporters.isEmpty()
             ? 1
-            : computeLowerMedian(reporters, peer -> peer.isSaturated ? 1 : peer.reportedRatio);
+            : computeLowerMedian(
+                reporters, peer -> peer.isSaturated || areBothCold(peer) ? 1 : peer.reportedRatio);
     boolean isSlow = detector.addReport(loop.getNowNs(), ratio);
     if (!health.updateOwnState(isSlow, ratio)) {
       return false;
@@ -195,10 +210,17 @@ final class PeerProber implements Topology.Listener {
       peer.state = State.DOWN;
     } else {
       peer.state =
-          peer.announcesSlow || peer.computeRatio(referenceNs) >= UNANNOUNCED_SLOW_RATIO
+          peer.announcesSlow
+                  || (peer.computeRatio(referenceNs) >= UNANNOUNCED_SLOW_RATIO
+                      && !areBothCold(peer))
               ? State.SLOW
               : State.HEALTHY;
     }
+  }
+
+  /** Of nodes that start together, the one with the most load is slow, wherever that load moves. */
+  private boolean areBothCold(PeerRecord peer) {
+    return peer.isCold && health.isCold(loop.getNodeId());
   }
 
   private boolean isUnresponsive(PeerRecord peer) {
@@ -226,7 +248,10 @@ final class PeerProber implements Topology.Listener {
     }
     long elapsedNs = loop.getNowNs() - peer.probeTimeNs + TICK_NS / 2;
     long intervalNs = Math.min(SPARSE_PROBE_INTERVAL_NS, idleIntervalNs);
-    if (peer.sharesShard || peer.state != State.HEALTHY || peer.getUnansweredNs() > 0) {
+    if (peer.sharesShard
+        || peer.state != State.HEALTHY
+        || peer.getUnansweredNs() > 0
+        || health.isCold(loop.getNodeId())) {
       return elapsedNs > intervalNs;
     }
     return peer.hasTraffic
@@ -244,7 +269,8 @@ final class PeerProber implements Topology.Listener {
         .writeVarint(loop.getNowNs())
         .writeVarint(Math.round(100 * peer.computeRatio(referenceNs)))
         .writeBoolean(health.getState(loop.getNodeId()) == State.SLOW)
-        .writeBoolean(health.isSaturated(loop.getNodeId()));
+        .writeBoolean(health.isSaturated(loop.getNodeId()))
+        .writeBoolean(health.isCold(loop.getNodeId()));
     relays.probeOtherPath(peer, isUnresponsive(peer));
   }
 
@@ -252,6 +278,7 @@ final class PeerProber implements Topology.Listener {
     peer.reportedRatio = report.ratio();
     peer.announcesSlow = report.isSlow();
     peer.isSaturated = report.isSaturated();
+    peer.setCold(report.isCold(), loop.getNowNs());
     peer.reportTimeNs = loop.getNowNs();
   }
 

@@ -15,6 +15,7 @@ final class PeerRecord {
   private static final int MAX_SAMPLE_RATIO = 4;
 
   private static final long SMOOTHING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
+  private static final long COLD_REPORT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
   private static final double MAX_SAMPLE_WEIGHT = 0.1;
 
   final int nodeId;
@@ -23,6 +24,7 @@ final class PeerRecord {
   volatile long latencyNs;
   volatile long contactTimeNs = NEVER;
   volatile boolean isSaturated;
+  volatile boolean isCold;
 
   /** Whether this node has sent the peer a message since the last probe. */
   volatile boolean hasTraffic;
@@ -49,6 +51,7 @@ final class PeerRecord {
   private long sampleTimeNs = NEVER;
   private boolean isAwaitingReply;
   private long unansweredNs;
+  private long coldUntilNs;
 
   PeerRecord(int nodeId) {
     this.nodeId = nodeId;
@@ -79,6 +82,12 @@ final class PeerRecord {
     }
   }
 
+  /** The state expires, because a peer that has become warm may send no further report. */
+  void setCold(boolean isPeerCold, long nowNs) {
+    isCold = isPeerCold;
+    coldUntilNs = nowNs + COLD_REPORT_LIFETIME_NS;
+  }
+
   void resetTimeout() {
     isAwaitingReply = false;
     unansweredNs = 0;
@@ -92,6 +101,7 @@ final class PeerRecord {
   }
 
   void onTick(long nowNs, long tickNs, long referenceNs) {
+    isCold = isCold && nowNs < coldUntilNs;
     unansweredNs += isAwaitingReply ? tickNs : 0;
     long maxSampleNs = computeMaxSampleNs(referenceNs);
     while (!pendingProbes.isEmpty() && nowNs - pendingProbes.element() >= maxSampleNs) {

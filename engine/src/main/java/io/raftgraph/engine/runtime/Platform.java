@@ -33,6 +33,11 @@ public interface Platform {
   /** Returns whether the node serves so many requests that throughput matters more than latency. */
   boolean isBusy();
 
+  /** Returns whether the node is catching up, or its JVM is compiling hot code. */
+  default boolean isWarmingUp() {
+    return false;
+  }
+
   /** Returns a new generator for use by one thread. */
   RandomGenerator createRandom();
 

@@ -30,8 +30,6 @@ final class LeaderBalancer {
   private static final int MIN_RETRY_CHECKS = 12;
 
   private static final int MAX_RETRY_CHECKS = 600;
-  private static final long LOADED_CHANGES_PER_INTERVAL = 50;
-  private static final double LOADED_UTILIZATION = 0.02;
   private static final long MAX_REQUESTER_LAG_MS = 500;
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -47,24 +45,24 @@ final class LeaderBalancer {
   private final PeerHealth health;
   private final Int2ObjectHashMap<Eviction> evictionsByShard = new Int2ObjectHashMap<>();
   private final LeadershipRamp ramp;
-  private long lastSequenceSum;
   private boolean isStopping;
 
-  private LeaderBalancer(EngineLoop loop, Replicas replicas) {
+  private LeaderBalancer(EngineLoop loop, Replicas replicas, LeadershipRamp ramp) {
     this.loop = loop;
     this.replicas = replicas;
-    this.ramp = new LeadershipRamp(loop.getIndex(), loop.getNode().getLoops().size());
+    this.ramp = ramp;
     this.health = loop.getNode().getPeerHealth();
   }
 
-  static LeaderBalancer install(EngineLoop loop, Replicas replicas) {
-    LeaderBalancer balancer = new LeaderBalancer(loop, replicas);
+  static LeaderBalancer install(EngineLoop loop, Replicas replicas, LeadershipRamp ramp) {
+    LeaderBalancer balancer = new LeaderBalancer(loop, replicas, ramp);
     loop.scheduleRepeating(
         CHECK_INTERVAL_NS, () -> replicas.getAll().forEach(balancer::checkLeader));
     loop.scheduleRepeating(REQUEST_INTERVAL_NS, balancer::requestLeadership);
     loop.getMessenger()
         .register(
-            LEADERSHIP_REQUEST, (requester, _, shard, _) -> balancer.onRequest(requester, shard));
+            LEADERSHIP_REQUEST,
+            (requester, _, shard, body) -> balancer.onRequest(requester, shard, body.readVarint()));
     return balancer;
   }
 
@@ -138,30 +136,30 @@ final class LeaderBalancer {
   }
 
   private void requestLeadership() {
-    long sequenceSum =
-        replicas.getAll().stream().mapToLong(replica -> replica.getState().getNextSequence()).sum();
-    boolean isLoaded =
-        sequenceSum - lastSequenceSum > LOADED_CHANGES_PER_INTERVAL
-            && loop.getNode().getPlatform().getUtilization() > LOADED_UTILIZATION;
-    lastSequenceSum = sequenceSum;
-    if (replicas.isCatchingUp()
-        || !ramp.tryAcquire(REQUEST_INTERVAL_NS, isLoaded)
-        || !health.canTakeLoad(loop.getNodeId())) {
+    ramp.addLatency(loop.getIndex(), replicas.getLeaderCommitLatency().takeMeanNs());
+    if (replicas.isCatchingUp() || !health.canTakeLoad(loop.getNodeId())) {
       return;
     }
     List<Replica> candidates = replicas.getAll().stream().filter(this::shouldLead).toList();
-    if (!candidates.isEmpty()) {
-      Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Replica replica = candidates.get(loop.getRandom().nextInt(candidates.size()));
+    int leaderId = replica.getRaft().leaderId();
+    boolean usesRamp = loop.getNode().getPlatform().isWarmingUp() && !health.isCold(leaderId);
+    if (!usesRamp || ramp.tryAcquireStep(loop.getNowNs())) {
       loop.getMessenger()
-          .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST);
+          .sendToShard(leaderId, replica.getShard(), LEADERSHIP_REQUEST)
+          .writeVarint(usesRamp ? ramp.getLatencyNs() : 0);
     }
   }
 
-  private void onRequest(int requester, int shard) {
+  private void onRequest(int requester, int shard, long requesterLatencyNs) {
     Replica replica = replicas.get(shard);
     if (replica != null
         && replica.isLeader()
         && health.canTakeLoad(requester)
+        && ramp.acceptsLatency(requesterLatencyNs)
         && isPreferred(shard, requester, loop.getNodeId())) {
       transferLeadership(replica, requester);
     }

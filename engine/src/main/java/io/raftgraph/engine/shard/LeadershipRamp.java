@@ -1,36 +1,48 @@
 package io.raftgraph.engine.shard;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces the first leadership requests of one loop of a node that has started under load. Its
- * probes are fast before its JVM has compiled the leader's code, so peer health cannot tell that it
- * is not ready. See journal/peer-health.md.
+ * Returns leadership to a node that is warming up one shard at a time, and only while it commits
+ * about as fast as the present leader. Peer health cannot decide that, because a node's probes are
+ * fast until it has the load. One per node. Thread-safe. See journal/warm-start.md.
  */
 final class LeadershipRamp {
-  private static final long FIRST_REQUEST_NS = TimeUnit.SECONDS.toNanos(20);
-  private static final long DURATION_NS = TimeUnit.SECONDS.toNanos(45);
-  private static final long REQUEST_GAP_NS = TimeUnit.SECONDS.toNanos(10);
+  /** Long enough for clients to follow a shard, and for its load to show in the latency. */
+  private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(450);
 
-  private long loadedNs;
-  private long nextRequestNs;
+  private static final double MAX_LATENCY_RATIO = 1.2;
+  private static final long LATENCY_TOLERANCE_NS = TimeUnit.MICROSECONDS.toNanos(250);
 
-  LeadershipRamp(int loopIndex, int loopCount) {
-    nextRequestNs = FIRST_REQUEST_NS + REQUEST_GAP_NS * loopIndex / loopCount;
+  private final long[] latenciesNsByLoop;
+  private long nextStepNs;
+
+  LeadershipRamp(int loopCount) {
+    latenciesNsByLoop = new long[loopCount];
   }
 
-  /**
-   * Adds {@code elapsedNs} since the last call, and returns whether the loop may ask for a shard.
-   */
-  boolean tryAcquire(long elapsedNs, boolean isLoaded) {
-    if (!isLoaded) {
-      return true;
-    }
-    loadedNs += elapsedNs;
-    if (loadedNs < Math.min(nextRequestNs, DURATION_NS)) {
+  /** A rise counts at once, and a fall gradually. {@code meanNs} is 0 without a commit. */
+  synchronized void addLatency(int loopIndex, long meanNs) {
+    latenciesNsByLoop[loopIndex] = Math.max(meanNs, (latenciesNsByLoop[loopIndex] + meanNs) / 2);
+  }
+
+  /** Returns the commit latency of this node's slowest loop. */
+  synchronized long getLatencyNs() {
+    return Arrays.stream(latenciesNsByLoop).max().orElseThrow();
+  }
+
+  /** Returns whether this node may ask for another shard while it warms up. */
+  synchronized boolean tryAcquireStep(long nowNs) {
+    if (nowNs < nextStepNs) {
       return false;
     }
-    nextRequestNs = loadedNs + REQUEST_GAP_NS;
+    nextStepNs = nowNs + STEP_INTERVAL_NS;
     return true;
+  }
+
+  /** Returns whether this node should give a shard to one with {@code requesterLatencyNs}. */
+  boolean acceptsLatency(long requesterLatencyNs) {
+    return requesterLatencyNs <= MAX_LATENCY_RATIO * getLatencyNs() + LATENCY_TOLERANCE_NS;
   }
 }

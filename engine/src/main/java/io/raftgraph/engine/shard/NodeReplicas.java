@@ -51,13 +51,14 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
                 TimeUnit.MILLISECONDS.toNanos(100),
                 node.getConfig().settings().get(ShardSettings.WAL_PURGE_INTERVAL).toNanos()),
             storage.getWal()::purgeFiles);
+    LeadershipRamp ramp = new LeadershipRamp(node.getLoops().size());
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas =
           new Replicas(
               loop, storage.getLoop(loop.getIndex()), storage.getPeerGenerations(), replicasByLoop);
       replicasByLoop.add(replicas);
       LeaderNotices.install(loop, replicas);
-      balancersByLoop.add(LeaderBalancer.install(loop, replicas));
+      balancersByLoop.add(LeaderBalancer.install(loop, replicas, ramp));
       SystemValueCalls.install(loop, replicas);
     }
     new WitnessCheck(node, storage, replicasByLoop).install();

@@ -167,6 +167,9 @@ final class ReplicaRaftHost implements RaftHost {
     if (sampledIndex != 0 && entry.index() >= sampledIndex) {
       sampledIndex = 0;
       replicas.getCommitLatency().addSample(loop.getNowNs() - sampleStartNs);
+      if (replica.isLeader()) {
+        replicas.getLeaderCommitLatency().addSample(loop.getNowNs() - sampleStartNs);
+      }
     }
     replica.applyEntry(entry);
   }

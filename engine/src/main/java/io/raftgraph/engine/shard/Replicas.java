@@ -56,6 +56,7 @@ public final class Replicas implements Topology.Listener {
   /** Null until {@link #start}, because some of them are constructed from this object. */
   private @Nullable ReplicaDependencies dependencies;
 
+  private final CommitLatency leaderCommitLatency = new CommitLatency();
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
@@ -95,6 +96,10 @@ public final class Replicas implements Topology.Listener {
 
   public CommitLatency getCommitLatency() {
     return commitLatency;
+  }
+
+  CommitLatency getLeaderCommitLatency() {
+    return leaderCommitLatency;
   }
 
   public List<Replica> getAll() {

@@ -27,6 +27,7 @@ final class Machine {
   /** Added by a fault to the delay of each batch that the node sends or receives. */
   long extraNetworkDelayNs;
 
+  boolean isWarmingUp;
   boolean stallsWalSyncs;
   boolean stallsBackgroundTasks;
 

@@ -221,6 +221,11 @@ final class SimulatedProcess implements Platform {
   }
 
   @Override
+  public boolean isWarmingUp() {
+    return machine.isWarmingUp || machine.extraCpuStepNs > 0;
+  }
+
+  @Override
   public long getWallTimeMs() {
     return scheduler.getTrueTimeMs() + machine.wallClockOffsetMs;
   }

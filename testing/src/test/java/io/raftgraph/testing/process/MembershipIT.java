@@ -123,12 +123,28 @@ class MembershipIT {
             .startsWith("Not safe");
         cluster.startNodes(nodeId);
       }
+      for (int shard = 0; shard < cluster.getClient().getTopology().getShardCount(); shard++) {
+        cluster.awaitPreferredLeader(shard);
+      }
       cluster
           .runCommand("admin", "transfer-leader", "--shard=0", "--node=3", "--wait=60s")
           .requireSuccess();
 
       assertThat(load.stopAndCheck()).isPositive();
       assertThat(load.getFailedOperations()).isEmpty();
+    }
+  }
+
+  @Test
+  void noNodeIsSafeToStopWhileAnotherIsDead() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      cluster.killNodes(3);
+
+      for (int nodeId : List.of(1, 2)) {
+        var result = cluster.runCommand("admin", "safe-to-stop", "--node=" + nodeId);
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains("would lack a majority");
+      }
     }
   }
 

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaderTransferTest {
   private static final long DELAY_NS = 500 * Scheduler.MICROSECOND_NS;
@@ -42,5 +45,39 @@ class LeaderTransferTest {
           .isTrue();
       simulation.healAndCheck();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4", "1300, 1"})
+  void nodeThatWarmsUpGetsShardsOnlyWhileItCommitsFast(long extraDelayUs, long expectedCount) {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(3, 12, 3, 64, 8, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), Map.of());
+    try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
+      Machine machine = simulation.cluster.getMachine(2);
+      scheduler.runFor(SECOND_NS);
+      machine.isWarmingUp = true;
+      machine.extraNetworkDelayNs = extraDelayUs * Scheduler.MICROSECOND_NS;
+      simulation.cluster.crashNode(machine, SECOND_NS);
+
+      assertThat(scheduler.runUntil(() -> countLeaderships(machine) > 0, 4 * SECOND_NS)).isTrue();
+      scheduler.runFor(SECOND_NS / 3);
+      assertThat(countLeaderships(machine)).isOne();
+      scheduler.runFor(2 * SECOND_NS);
+      assertThat(countLeaderships(machine)).isEqualTo(expectedCount);
+
+      machine.isWarmingUp = false;
+      assertThat(scheduler.runUntil(() -> countLeaderships(machine) == 4, 2 * SECOND_NS)).isTrue();
+      simulation.healAndCheck();
+    }
+  }
+
+  private static long countLeaderships(Machine machine) {
+    return IntStream.range(0, 12)
+        .filter(
+            shard ->
+                machine.process != null
+                    && machine.process.hasReplicaMatching(shard, Replica::isLeader))
+        .count();
   }
 }

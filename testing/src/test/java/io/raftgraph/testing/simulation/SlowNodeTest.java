@@ -92,6 +92,21 @@ class SlowNodeTest {
   }
 
   @Test
+  void coldNodeKeepsItsShardUntilItsPeersAreWarm() {
+    cluster.getMachines().forEach(machine -> machine.isWarmingUp = true);
+    scheduler.runFor(SECOND_NS / 4);
+    double electionCount = countElections();
+    Machine slowMachine = cluster.getMachine(1);
+    slowMachine.extraNetworkDelayNs = 10 * MILLISECOND_NS;
+    scheduler.runFor(2 * SECOND_NS);
+    assertThat(countElections()).isEqualTo(electionCount);
+
+    cluster.getOtherMachines(slowMachine).forEach(machine -> machine.isWarmingUp = false);
+    assertThat(scheduler.runUntil(() -> !leadsAShard(slowMachine), 2 * SECOND_NS)).isTrue();
+    slowMachine.extraNetworkDelayNs = 0;
+  }
+
+  @Test
   void oneShortPauseMovesNothing() {
     double electionCount = countElections();
     cluster.getMachine(1).process.pause(100 * MILLISECOND_NS);
