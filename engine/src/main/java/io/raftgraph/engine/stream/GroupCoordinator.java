@@ -170,6 +170,11 @@ final class GroupCoordinator {
         .toList();
   }
 
+  static boolean hasMembers(Replica leader, String group) {
+    GroupState state = findGroup(leader, group);
+    return state != null && !state.getMembers().isEmpty();
+  }
+
   private void listGroups(Replica replica, WireWriter reply) {
     ListGroupsResponse.Builder response = ListGroupsResponse.newBuilder();
     getSessions(replica)

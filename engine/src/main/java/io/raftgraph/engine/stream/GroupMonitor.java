@@ -56,22 +56,28 @@ final class GroupMonitor {
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
     monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
     monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
-    loop.getNode().addProblemSource(monitor::findProblems);
+    int metadataShard = loop.getTopology().getMetadataShard();
+    loop.getNode().addProblemSource(() -> monitor.findProblems(replicas.get(metadataShard)));
     loop.scheduleRepeating(
         Math.clamp(
             monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
             MIN_SAMPLE_INTERVAL_NS,
             MAX_SAMPLE_INTERVAL_NS),
-        () -> monitor.sampleGroups(replicas.get(loop.getTopology().getMetadataShard())));
+        () -> monitor.sampleGroups(replicas.get(metadataShard)));
   }
 
   private void addGauge(String name, ToDoubleFunction<GroupProgress> value) {
     gauges.add(new GroupGauge(MultiGauge.builder(name).register(loop.getMeterRegistry()), value));
   }
 
-  private List<Problem> findProblems() {
+  /** A sample can be seconds old, so the members come from {@code replica}. */
+  private List<Problem> findProblems(@Nullable Replica replica) {
+    if (replica == null || !replica.isLeader()) {
+      return List.of();
+    }
     return progressByGroup.entrySet().stream()
         .filter(entry -> entry.getValue().isFallingBehind())
+        .filter(entry -> GroupCoordinator.hasMembers(replica, entry.getKey()))
         .map(
             entry ->
                 Problem.newBuilder()
