@@ -21,14 +21,16 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   /** {@code range} keeps its mutations in {@code output}. */
   record Prepared(PreparedRange range, EntryPreparer.Output output) {}
 
+  private final Replica.RepairTarget target;
   private final Replica replica;
   private final EngineLoop loop;
   private final ArrayDeque<EntryPreparer.Output> freeOutputs = new ArrayDeque<>();
 
   private final RangeArrayPool arrays = new RangeArrayPool();
 
-  RecordApplier(Replica replica) {
-    this.replica = replica;
+  RecordApplier(Replica.RepairTarget target) {
+    this.target = target;
+    this.replica = target.getReplica();
     this.loop = replica.getLoop();
   }
 
@@ -49,7 +51,7 @@ final class RecordApplier implements RecordTransfer.Sink<RecordApplier.Prepared>
   public void accept(Prepared prepared, Runnable onConsumed, Runnable onFailure) {
     Runnable apply =
         () -> {
-          replica.applyCopiedRange(prepared.range());
+          target.applyCopiedRange(prepared.range());
           retireMemory(prepared);
 
           (replica.isClosed() ? onFailure : onConsumed).run();

@@ -72,16 +72,17 @@ public final class RepairService implements ReplicaListener {
   }
 
   @Override
-  public void onRepairRequired(Replica replica, int leaderId, Configuration configuration) {
+  public void onRepairRequired(
+      Replica.RepairTarget target, int leaderId, Configuration configuration) {
     List<Integer> peers =
         loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER
             ? List.of(leaderId)
-            : Receiver.of(replica)
+            : Receiver.of(target.getReplica())
                 .selectPeers(
                     Stream.concat(configuration.members().stream(), Stream.of(leaderId)).toList());
     RepairSession session =
         new RepairSession(
-            replica,
+            target,
             peers,
             budgets,
             finished -> {

@@ -20,6 +20,7 @@ final class RepairSession {
   private static final Logger LOG = LoggerFactory.getLogger(RepairSession.class);
   private static final long RETRY_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private final Replica.RepairTarget target;
   private final Replica replica;
   private final EngineLoop loop;
   private final List<Integer> peers;
@@ -34,11 +35,12 @@ final class RepairSession {
   private boolean hasInstalledSnapshot;
 
   RepairSession(
-      Replica replica,
+      Replica.RepairTarget target,
       List<Integer> peers,
       RepairBudgets budgets,
       Consumer<RepairSession> onFinished) {
-    this.replica = replica;
+    this.target = target;
+    this.replica = target.getReplica();
     this.loop = replica.getLoop();
     this.peers = peers;
     this.budgets = budgets;
@@ -65,7 +67,7 @@ final class RepairSession {
     long receivedBytes = earlierRoundBytes + sources.getReceivedBytes();
     long remainingBytes = Math.max(0, totalBytes - resumedBytes - receivedBytes);
     double elapsedMs = (loop.getNowNs() - startNs) / 1e6;
-    replica.setRepairProgress(
+    target.setProgress(
         RepairProgress.newBuilder()
             .setCopiedBytes(totalBytes - remainingBytes)
             .setTotalBytes(totalBytes)
@@ -104,13 +106,13 @@ final class RepairSession {
             Receiver.of(replica),
             sources,
             plan.snapshot(),
-            replica::cancelCheckpoint,
+            target::cancelCheckpoint,
             state -> {
               if (state.isEmpty() || replica.isClosed()) {
                 state.ifPresent(AppliedState::close);
                 syncAndFinish();
               } else {
-                replica.replaceState(state.get());
+                target.replaceState(state.get());
                 hasInstalledSnapshot = true;
                 copyLog(plan);
               }
@@ -141,7 +143,7 @@ final class RepairSession {
             .orElse(0);
     for (LogEntry entry : tail) {
       if (entry.index() == replica.getAppliedIndex() + 1 && entry.index() <= committedIndex) {
-        replica.applyCopiedEntry(entry);
+        target.applyCopiedEntry(entry);
       }
     }
     return replica.getAppliedIndex() > appliedIndex;
@@ -159,7 +161,7 @@ final class RepairSession {
             sources,
             replica.getAppliedIndex() + 1,
             plan.lastIndex(),
-            new RecordApplier(replica),
+            new RecordApplier(target),
             isComplete -> {
               if (isComplete && isLongRound) {
                 replica
@@ -199,10 +201,10 @@ final class RepairSession {
           earlierRoundBytes + sources.getReceivedBytes(),
           TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
       loop.getMeterRegistry().counter("raftgraph.repairs").increment();
-      replica.installRepairedPrefix();
+      target.installRepairedPrefix();
     }
     replica.getLog().setCopying(false);
-    replica.setRepairProgress(null);
+    target.setProgress(null);
     onFinished.accept(this);
     replica.getRaft().finishRepair();
   }

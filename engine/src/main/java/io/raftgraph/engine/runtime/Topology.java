@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's view of the cluster: the map, the last known leaders, and which peers are connected.
@@ -44,9 +43,6 @@ public final class Topology {
   private ClusterMap clusterMap;
   private long termSum;
 
-  /** Computed on demand, and discarded when the map or a leader changes. */
-  private @Nullable BitSet returningNodes;
-
   Topology(ClusterMap clusterMap) {
     this.clusterMap = clusterMap;
     this.leaders = new int[clusterMap.getShardsCount() + 1];
@@ -57,17 +53,6 @@ public final class Topology {
 
   private void updatePreferredLeaders() {
     Arrays.setAll(preferredLeaders, shard -> getPlacement(shard).getNodes(0));
-    returningNodes = null;
-  }
-
-  /** Returns whether {@code nodeId} should lead shards and leads none, as after a restart. */
-  boolean isReturning(int nodeId) {
-    if (returningNodes == null) {
-      returningNodes = new BitSet();
-      Arrays.stream(preferredLeaders).forEach(returningNodes::set);
-      Arrays.stream(leaders).forEach(returningNodes::clear);
-    }
-    return returningNodes.get(nodeId);
   }
 
   /**
@@ -194,7 +179,6 @@ public final class Topology {
       termSum += term - leaderTerms[shard];
       leaderTerms[shard] = term;
       leaders[shard] = leader;
-      returningNodes = null;
       listeners.forEach(listener -> listener.onLeaderChanged(shard));
     }
   }

@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.protocol.v1.RepairProgress;
+import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
@@ -170,10 +171,6 @@ public final class Replica {
     return repairProgress;
   }
 
-  public void setRepairProgress(@Nullable RepairProgress progress) {
-    repairProgress = progress;
-  }
-
   /**
    * Returns the evaluator, whose open entry is proposed at the end of the cycle. Requires {@link
    * #isLeader}.
@@ -257,54 +254,6 @@ public final class Replica {
   /** Makes only this replica write a snapshot, at its applied index. Not during an apply. */
   public void requestLocalCheckpoint() {
     applied.freeze();
-  }
-
-  /**
-   * Abandons a checkpoint in progress and then runs {@code onStopped}. None starts during a repair.
-   */
-  public void cancelCheckpoint(Runnable onStopped) {
-    checkpointer.cancel(onStopped);
-  }
-
-  /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
-  public void applyCopiedEntry(LogEntry entry) {
-    applyEntry(ReplicaRaftHost.toEntry(entry));
-  }
-
-  /** Like {@link #applyCopiedEntry}, for entries that a background thread has decoded. */
-  public void applyCopiedRange(PreparedRange range) {
-    if (isClosed) {
-      return;
-    }
-    getLog().appendRecords(range.records());
-    Consumer<PreparedRange.Run> onRunApplied =
-        run ->
-            replicas.notifyListeners(
-                listener -> listener.onEntriesCopied(this, () -> range.decodeEntries(run)));
-    if (runOrQuarantine(() -> applied.applyRange(range, onRunApplied))) {
-      appliedWaiters.releaseThrough(applied.getIndex());
-    }
-  }
-
-  /**
-   * Replaces the applied state during a repair. The segments must end at the index of {@code
-   * replacement}.
-   */
-  public void replaceState(AppliedState replacement) {
-
-    AppliedState previous = applied;
-    previous.stopSharing();
-    applied = replacement;
-    replicas.notifyListeners(listener -> listener.onStateReplaced(this));
-    checkpointer.cancel(() -> closeInBackground(previous));
-    appliedWaiters.releaseThrough(applied.getIndex());
-  }
-
-  /** Ends a repair: records the applied index in the WAL, and resumes the Raft log after it. */
-  public void installRepairedPrefix() {
-    log.recordRepairedPrefix(applied.getIndex(), applied.getTerm());
-    replicas.requestWalFlush();
-    raft.installCommittedPrefix(applied.getIndex(), applied.getTerm(), applied.getConfiguration());
   }
 
   /**
@@ -409,7 +358,14 @@ public final class Replica {
     updateView();
   }
 
-  void updateView() {
+  void onRepairRequired(int leaderId, Configuration configuration) {
+    updateView();
+    RepairTarget target = new RepairTarget();
+    replicas.notifyListeners(
+        listener -> listener.onRepairRequired(target, leaderId, configuration));
+  }
+
+  private void updateView() {
     views.updateReplica(this, publishedLog);
   }
 
@@ -443,5 +399,72 @@ public final class Replica {
 
   private void closeInBackground(AppliedState state) {
     loop.getNode().getPlatform().freeInBackground(state::close);
+  }
+
+  /**
+   * The operations that change the replica outside Raft. Only {@link
+   * ReplicaListener#onRepairRequired} provides them.
+   */
+  public final class RepairTarget {
+    private RepairTarget() {}
+
+    public Replica getReplica() {
+      return Replica.this;
+    }
+
+    public void setProgress(@Nullable RepairProgress progress) {
+      repairProgress = progress;
+    }
+
+    /**
+     * Abandons a checkpoint in progress and then runs {@code onStopped}. None starts during a
+     * repair.
+     */
+    public void cancelCheckpoint(Runnable onStopped) {
+      checkpointer.cancel(onStopped);
+    }
+
+    /** Applies the next committed entry, which a repair copied, and appends it to the segments. */
+    public void applyCopiedEntry(LogEntry entry) {
+      applyEntry(ReplicaRaftHost.toEntry(entry));
+    }
+
+    /** Like {@link #applyCopiedEntry}, for entries that a background thread has decoded. */
+    public void applyCopiedRange(PreparedRange range) {
+      if (isClosed) {
+        return;
+      }
+      getLog().appendRecords(range.records());
+      Consumer<PreparedRange.Run> onRunApplied =
+          run ->
+              replicas.notifyListeners(
+                  listener ->
+                      listener.onEntriesCopied(Replica.this, () -> range.decodeEntries(run)));
+      if (runOrQuarantine(() -> applied.applyRange(range, onRunApplied))) {
+        appliedWaiters.releaseThrough(applied.getIndex());
+      }
+    }
+
+    /**
+     * Replaces the applied state during a repair. The segments must end at the index of {@code
+     * replacement}.
+     */
+    public void replaceState(AppliedState replacement) {
+
+      AppliedState previous = applied;
+      previous.stopSharing();
+      applied = replacement;
+      replicas.notifyListeners(listener -> listener.onStateReplaced(Replica.this));
+      checkpointer.cancel(() -> closeInBackground(previous));
+      appliedWaiters.releaseThrough(applied.getIndex());
+    }
+
+    /** Ends a repair: records the applied index in the WAL, and resumes the Raft log after it. */
+    public void installRepairedPrefix() {
+      log.recordRepairedPrefix(applied.getIndex(), applied.getTerm());
+      replicas.requestWalFlush();
+      raft.installCommittedPrefix(
+          applied.getIndex(), applied.getTerm(), applied.getConfiguration());
+    }
   }
 }

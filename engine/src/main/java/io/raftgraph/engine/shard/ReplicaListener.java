@@ -29,10 +29,11 @@ public interface ReplicaListener {
   default void onEntriesCopied(Replica replica, Supplier<List<LogEntry>> entries) {}
 
   /**
-   * Called when the log of {@code leaderId} cannot bring {@code replica} up to date, so that it
-   * must copy from the members of {@code configuration}.
+   * Called when the log of {@code leaderId} cannot bring {@code target} up to date, so that it must
+   * copy from the members of {@code configuration}.
    */
-  default void onRepairRequired(Replica replica, int leaderId, Configuration configuration) {}
+  default void onRepairRequired(
+      Replica.RepairTarget target, int leaderId, Configuration configuration) {}
 
   /** Called when a repair has replaced {@link Replica#getState}, before the old state is freed. */
   default void onStateReplaced(Replica replica) {}

@@ -192,9 +192,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public void onRepairRequired(int leaderId, long targetIndex, Configuration configuration) {
-    replica.updateView();
-    replicas.notifyListeners(
-        listener -> listener.onRepairRequired(replica, leaderId, configuration));
+    replica.onRepairRequired(leaderId, configuration);
   }
 
   @Override
