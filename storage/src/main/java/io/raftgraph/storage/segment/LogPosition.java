@@ -38,7 +38,7 @@ public record LogPosition(long index, long term, long timeMs, long offset) {
     return new LogPosition(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
   }
 
-  LogPosition advance(SegmentRecord record) {
+  LogPosition advancePast(SegmentRecord record) {
     return new LogPosition(
         record.entry().index(),
         record.entry().term(),

@@ -48,7 +48,7 @@ final class UnwrittenRecords {
 
   void addRecord(SegmentRecord record) {
     records.add(record);
-    end = end.advance(record);
+    end = end.advancePast(record);
   }
 
   void addChunk(EncodedRecords chunk) {
@@ -96,7 +96,7 @@ final class UnwrittenRecords {
     }
     for (Iterator<SegmentRecord> iterator = iterateFrom(position.index() + 1);
         iterator.hasNext(); ) {
-      LogPosition next = position.advance(iterator.next());
+      LogPosition next = position.advancePast(iterator.next());
       if (!isAtOrBefore.test(next)) {
         break;
       }
