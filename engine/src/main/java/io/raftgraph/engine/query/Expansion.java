@@ -5,13 +5,14 @@ import io.raftgraph.graph.traversal.EdgePosition;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.ExpandParameters;
 import io.raftgraph.graph.traversal.LocalRead;
+import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The operator that applies one step to a table of vertices. Owned by one loop. */
+/** The operator that applies one step to a table of vertices. Immutable. */
 final class Expansion {
   static final long NO_LIMIT = Long.MAX_VALUE;
 
@@ -61,8 +62,11 @@ final class Expansion {
    */
   private final long fetchLimit;
 
-  /** Encoded on first use. */
-  private byte @Nullable [] parameters;
+  /** Replaces the window of {@link #step}. */
+  private final TimeWindow window;
+
+  private final byte[] parameters;
+  private final int conditionHash;
 
   /** Evaluates the step's {@code vertex_filter}. */
   private final @Nullable VertexLookup neighborLookup;
@@ -89,22 +93,26 @@ final class Expansion {
     this.input = input;
     this.fetchLimit =
         FilteredExpansion.isNeeded(step) ? FilteredExpansion.getFirstFetchLimit(limit) : limit;
-
+    this.window = TimeWindow.of(step);
+    this.parameters = encodeParameters(fetchLimit);
+    this.conditionHash =
+        FilteredExpansion.isNeeded(step) ? FilteredExpansion.hashConditions(step) : 0;
     this.neighborLookup =
         step.hasVertexFilter()
             ? new VertexLookup(step.getVertexFilter(), neighborProperties)
             : null;
   }
 
-  private Expansion(Expansion original, long fetchLimit, byte @Nullable [] parameters) {
+  private Expansion(Expansion original, long fetchLimit, TimeWindow window, byte[] parameters) {
     this.step = original.step;
     this.limit = original.limit;
     this.after = original.after;
     this.output = original.output;
     this.input = original.input;
     this.fetchLimit = fetchLimit;
+    this.window = window;
     this.parameters = parameters;
-
+    this.conditionHash = original.conditionHash;
     this.neighborLookup = original.neighborLookup;
   }
 
@@ -117,15 +125,34 @@ final class Expansion {
     return FilteredExpansion.isNeeded(step)
         ? this
         : new Expansion(
-            this, fetchLimit, ExpandParameters.restrictToNeighbor(getParameters(), neighbor));
+            this, fetchLimit, window, ExpandParameters.restrictToNeighbor(parameters, neighbor));
   }
 
   Expansion withFetchLimit(long newFetchLimit) {
-    return new Expansion(this, newFetchLimit, null);
+    return withBounds(newFetchLimit, window);
+  }
+
+  Expansion withWindow(TimeWindow newWindow) {
+    return withBounds(fetchLimit, newWindow);
+  }
+
+  private Expansion withBounds(long newFetchLimit, TimeWindow newWindow) {
+    return newFetchLimit == fetchLimit && newWindow.equals(window)
+        ? this
+        : new Expansion(
+            this,
+            newFetchLimit,
+            newWindow,
+            ExpandParameters.replaceBounds(parameters, newFetchLimit, newWindow));
   }
 
   long getFetchLimit() {
     return fetchLimit;
+  }
+
+  /** Returns a hash of the conditions that the coordinator evaluates, and of the edges' labels. */
+  int getConditionHash() {
+    return conditionHash;
   }
 
   Step getStep() {
@@ -171,18 +198,15 @@ final class Expansion {
               execution,
               vertices,
               input == Input.RANKED_VERTICES,
-              getParameters(),
+              parameters,
               new HopBuilder(vertices, onComplete))
           .start(Scatter.SHARD_OF_ITEM);
     }
   }
 
-  private byte[] getParameters() {
-    if (parameters == null) {
-      WireWriter encoded = new WireWriter();
-      ExpandParameters.write(step, fetchLimit, after, output, input == Input.START, encoded);
-      parameters = encoded.toByteArray();
-    }
-    return parameters;
+  private byte[] encodeParameters(long shardLimit) {
+    WireWriter encoded = new WireWriter();
+    ExpandParameters.write(step, shardLimit, after, output, input == Input.START, encoded);
+    return encoded.toByteArray();
   }
 }

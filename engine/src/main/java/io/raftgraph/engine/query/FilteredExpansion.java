@@ -107,7 +107,10 @@ final class FilteredExpansion {
     @Override
     public void run() {
       candidates.edgeLists().release(budget);
-      execution.getResources().passRates.addSamples(conditionHash, edgeIndex, totalMatchCount);
+      execution
+          .getResources()
+          .passRates
+          .addSamples(expansion.getConditionHash(), edgeIndex, totalMatchCount);
       if (unfinishedVertices != null) {
         expansion = expansion.withFetchLimit(CANDIDATE_GROWTH_FACTOR * expansion.getFetchLimit());
         startRound(unfinishedVertices);
@@ -123,7 +126,6 @@ final class FilteredExpansion {
   private final Records edgeLists;
   private final Consumer<Hop> onComplete;
   private final NeighborFilter neighborFilter;
-  private final int conditionHash;
   private Expansion expansion;
   private @Nullable ShareFilter shareFilter;
 
@@ -135,7 +137,6 @@ final class FilteredExpansion {
     this.execution = execution;
     this.budget = execution.getBudget();
     this.expansion = expansion;
-    this.conditionHash = hashConditions(expansion.getStep());
     this.vertices = vertices;
     this.edgeLists = new Records(vertices.size());
     this.onComplete = onComplete;
@@ -154,7 +155,7 @@ final class FilteredExpansion {
   }
 
   /** Hashes the encoded fields, because a message's hash code differs between processes. */
-  private static int hashConditions(Step step) {
+  static int hashConditions(Step step) {
     WireWriter conditions = new WireWriter().writeByte(step.getDirectionValue());
     step.getLabelsList().forEach(conditions::writeString);
     step.getNeighborEdgesList().forEach(conditions::writeMessage);
@@ -171,7 +172,7 @@ final class FilteredExpansion {
           execution
               .getResources()
               .passRates
-              .estimateCandidateCount(conditionHash, expansion.getLimit() + 1);
+              .estimateCandidateCount(expansion.getConditionHash(), expansion.getLimit() + 1);
       long maxCandidateCount =
           Math.max(
               expansion.getFetchLimit(), NodeScatter.MAX_ITEM_COUNT / Math.max(1, vertices.size()));

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.query;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.engine.runtime.Endpoints;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Setting;
@@ -58,8 +59,8 @@ public final class Queries {
       QueryResources resources = new QueryResources(loop, views, shardReadCounters);
       new ShardReadHandler(resources, replicas.get(loop)).register();
       registerEndpoint(resources, GetRequest.class, ReadOptions::from, PointRead::start);
-      registerEndpoint(resources, TraverseRequest.class, ReadOptions::from, TraversalPlan::start);
-      registerEndpoint(resources, FindPathsRequest.class, ReadOptions::from, PathPlan::start);
+      PlanCache.register(resources, TraverseRequest.class, TraversalPlan::new);
+      PlanCache.register(resources, FindPathsRequest.class, PathPlan::new);
       registerEndpoint(resources, SubgraphRequest.class, ReadOptions::from, SubgraphSearch::start);
       registerEndpoint(resources, ScanVerticesRequest.class, ReadOptions::from, VertexScan::start);
     }
@@ -70,19 +71,31 @@ public final class Queries {
       Class<T> requestType,
       Function<T, ReadOptions> getOptions,
       BiConsumer<QueryExecution, T> plan) {
-    EngineLoop loop = resources.loop;
+    registerGuardedEndpoint(
+        resources.loop,
+        requestType,
+        (bytes, offset, length, decoder, context) -> {
+          T request = requestType.cast(decoder.decodeRequest(bytes, offset, length));
+          QueryExecution.start(
+              resources,
+              getOptions.apply(request),
+              context,
+              execution -> plan.accept(execution, request));
+        });
+  }
+
+  /**
+   * Registers {@code handler}, so that an exception before its execution starts fails only that
+   * request.
+   */
+  static void registerGuardedEndpoint(
+      EngineLoop loop, Class<? extends MessageLite> requestType, Endpoints.EncodedHandler handler) {
     loop.getEndpoints()
         .registerEncoded(
             requestType,
             (bytes, offset, length, decoder, context) -> {
-              // An exception before the execution starts must fail only this request.
               try {
-                T request = requestType.cast(decoder.decodeRequest(bytes, offset, length));
-                QueryExecution.start(
-                    resources,
-                    getOptions.apply(request),
-                    context,
-                    execution -> plan.accept(execution, request));
+                handler.handleRequest(bytes, offset, length, decoder, context);
               } catch (RaftGraphException e) {
                 context.fail(e.getDetail());
               } catch (RuntimeException e) {

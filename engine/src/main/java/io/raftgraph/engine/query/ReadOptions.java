@@ -42,6 +42,12 @@ record ReadOptions(
     return decoded;
   }
 
+  ReadOptions withTimeout(int newTimeoutMs) {
+    return newTimeoutMs == timeoutMs
+        ? this
+        : new ReadOptions(consistency, maxLagMs, bookmark, newTimeoutMs, profile, maxEdgesExamined);
+  }
+
   static ReadOptions from(GetRequest request) {
     long maxLagMs = request.hasMaxLagMs() ? request.getMaxLagMs() : UNBOUNDED_LAG;
     return new ReadOptions(

@@ -48,7 +48,7 @@ final class ShardAggregation implements BooleanSupplier, Runnable {
     this.recordCount = hop.vertices().size();
     this.excludedVertices = excludedVertices;
     this.aggregator = execution.getResources().scratch.acquireAggregator();
-    aggregator.configure(new WireReader(Aggregator.encodeParameters(output.request())));
+    aggregator.configure(new WireReader(plan.getAggregatorParameters()));
     this.neighbors =
         output.isPerNeighbor() || (output.listsNeighbors() && recordCount != 1)
             ? execution.getBudget().acquireResultTable()

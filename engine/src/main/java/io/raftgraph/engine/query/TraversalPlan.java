@@ -1,36 +1,54 @@
 package io.raftgraph.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.ExpandOutput;
 import io.raftgraph.graph.traversal.Projection;
+import io.raftgraph.graph.traversal.TimeWindow;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseRequest.Result;
+import io.raftgraph.protocol.v1.VertexId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The operators of a validated {@link TraverseRequest}. */
-final class TraversalPlan {
+/**
+ * The operators of a validated {@link TraverseRequest}. They do not depend on its start vertices.
+ * Owned by one loop.
+ */
+final class TraversalPlan implements QueryPlan {
   private static final ExpandOutput NEIGHBORS = new ExpandOutput.Neighbors();
   private static final ExpandOutput TIMESTAMPS = new ExpandOutput.Timestamps();
 
+  /** Its start vertices and its windows may be those of an earlier request. */
   final TraverseRequest request;
+
   final boolean hasHopRange;
   final @Nullable ResultSelection selection;
 
   /** Reads the properties of the returned vertices. */
   final @Nullable VertexLookup vertexLookup;
 
+  private final ReadOptions options;
   private final boolean tracksPaths;
 
-  // Created on first use.
+  /** By step: what replaces the windows of {@link #request}. May be empty. */
+  private final List<TimeWindow> windows;
+
+  // Created on first use, and shared with the copies of this plan.
   private final @Nullable Expansion[] expansions;
-  private @Nullable Expansion aggregatingExpansion;
+
+  /** Null unless {@link ShardAggregation} supports the request. */
+  private final @Nullable Expansion aggregatingExpansion;
+
+  private final byte[] aggregatorParameters;
 
   /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED unless {@code request} is valid. */
-  private TraversalPlan(TraverseRequest request) {
-
+  TraversalPlan(TraverseRequest request) {
+    this.options = ReadOptions.from(request);
     TraversalValidator.validate(request);
     this.request = request;
     this.expansions = new Expansion[request.getStepsCount()];
@@ -47,19 +65,55 @@ final class TraversalPlan {
     this.vertexLookup =
         VertexLookup.forProjection(
             request.getIncludeVertexProperties(), request.getVertexPropertiesList());
+    this.windows = List.of();
+    this.aggregatingExpansion = createAggregatingExpansion();
+    this.aggregatorParameters = Aggregator.encodeParameters(request.getAggregates());
   }
 
-  static void start(QueryExecution execution, TraverseRequest request) {
-    TraversalPlan plan = new TraversalPlan(request);
-    SliceTable startVertices = execution.getBudget().createTable(request.getStartCount());
-    for (int index = 0; index < request.getStartCount(); index++) {
-      int startIndex = startVertices.intern(Slice.of(request.getStart(index).toByteArray()));
+  private TraversalPlan(TraversalPlan original, List<TimeWindow> windows) {
+    this.options = original.options;
+    this.request = original.request;
+    this.expansions = original.expansions;
+    this.hasHopRange = original.hasHopRange;
+    this.tracksPaths = original.tracksPaths;
+    this.selection = original.selection;
+    this.vertexLookup = original.vertexLookup;
+    this.windows = windows;
+    this.aggregatingExpansion = original.aggregatingExpansion;
+    this.aggregatorParameters = original.aggregatorParameters;
+  }
+
+  @Override
+  public QueryPlan withWindows(List<TimeWindow> newWindows) {
+    return new TraversalPlan(this, newWindows);
+  }
+
+  @Override
+  public ReadOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public List<VertexId> getStartVertices() {
+    return request.getStartList();
+  }
+
+  @Override
+  public boolean isReusable() {
+    return request.getPageSize() == 0;
+  }
+
+  @Override
+  public void start(QueryExecution execution, List<Slice> startIds) {
+    SliceTable startVertices = execution.getBudget().createTable(startIds.size());
+    for (int index = 0; index < startIds.size(); index++) {
+      int startIndex = startVertices.intern(startIds.get(index));
       startVertices.setValue(startIndex, 1L << startIndex);
     }
-    if (plan.tracksPaths) {
-      new PathTracker(execution, plan, startVertices).expandStart();
+    if (tracksPaths) {
+      new PathTracker(execution, this, startVertices).expandStart();
     } else {
-      new Traversal(execution, plan, startVertices).expandStart();
+      new Traversal(execution, this, startVertices).expandStart();
     }
   }
 
@@ -81,9 +135,7 @@ final class TraversalPlan {
   }
 
   boolean canAggregateOnShards() {
-    return request.getResult() == Result.AGGREGATES
-        && !FilteredExpansion.isNeeded(request.getSteps(expansions.length - 1))
-        && ShardAggregation.supports(request.getAggregates());
+    return aggregatingExpansion != null;
   }
 
   /** Returns the expansion of a step's first hop. */
@@ -93,24 +145,24 @@ final class TraversalPlan {
       expansion = createExpansion(stepIndex, selectOutput(stepIndex), stepIndex == 0);
       expansions[stepIndex] = expansion;
     }
-    return expansion;
+    return applyWindow(expansion, stepIndex);
   }
 
   /** Returns the expansion of a step's later hops. */
   Expansion getRepeatedExpansion(int stepIndex) {
-    return stepIndex == 0 ? createExpansion(0, selectOutput(0), false) : getExpansion(stepIndex);
+    return stepIndex == 0
+        ? applyWindow(createExpansion(0, selectOutput(0), false), 0)
+        : getExpansion(stepIndex);
   }
 
   /** Returns the last step for {@link ShardAggregation}. Requires {@link #canAggregateOnShards}. */
   Expansion getAggregatingExpansion() {
-    if (aggregatingExpansion == null) {
-      AggregateRequest aggregates = request.getAggregates();
-      ExpandOutput output =
-          new ExpandOutput.PartialAggregates(
-              aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart());
-      aggregatingExpansion = createExpansion(expansions.length - 1, output, expansions.length == 1);
-    }
-    return aggregatingExpansion;
+    return applyWindow(requireNonNull(aggregatingExpansion), expansions.length - 1);
+  }
+
+  byte[] getAggregatorParameters() {
+
+    return aggregatorParameters;
   }
 
   ExpandOutput selectOutput(int stepIndex) {
@@ -123,6 +175,23 @@ final class TraversalPlan {
       return new ExpandOutput.Edges(Aggregation.getEdgePropertyNames(request.getAggregates()));
     }
     return Steps.hasTimeOrder(request.getSteps(stepIndex)) ? TIMESTAMPS : NEIGHBORS;
+  }
+
+  private Expansion applyWindow(Expansion expansion, int stepIndex) {
+    return windows.isEmpty() ? expansion : expansion.withWindow(windows.get(stepIndex));
+  }
+
+  private @Nullable Expansion createAggregatingExpansion() {
+    AggregateRequest aggregates = request.getAggregates();
+    if (request.getResult() != Result.AGGREGATES
+        || FilteredExpansion.isNeeded(request.getSteps(expansions.length - 1))
+        || !ShardAggregation.supports(aggregates)) {
+      return null;
+    }
+    ExpandOutput output =
+        new ExpandOutput.PartialAggregates(
+            aggregates, aggregates.getGroupByNeighbor() || request.getExcludeStart());
+    return createExpansion(expansions.length - 1, output, expansions.length == 1);
   }
 
   private Expansion createExpansion(int stepIndex, ExpandOutput output, boolean expandsStart) {

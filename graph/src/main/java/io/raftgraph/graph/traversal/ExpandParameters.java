@@ -2,6 +2,7 @@ package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.store.Varints;
 import io.raftgraph.graph.store.VertexIds;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Step;
@@ -18,12 +19,12 @@ public final class ExpandParameters {
   private static final int FOLLOWS_IN = 1 << 1;
   private static final int RETURNS_EDGES = 1 << 2;
   private static final int AGGREGATES_EDGES = 1 << 3;
-  private static final int HAS_FROM = 1 << 4;
-  private static final int HAS_TO = 1 << 5;
+  private static final int HAS_EDGE_FILTER = 1 << 4;
+  private static final int RETURNS_TIMESTAMPS = 1 << 5;
   private static final int HAS_MAX_DEGREE = 1 << 6;
   private static final int HAS_AFTER = 1 << 7;
 
-  /** The result needs at most neighbors and timestamps, of one list's head. A hint. */
+  /** The result needs at most neighbors and timestamps, of one list's newest edges. A hint. */
   private static final int READS_LIST_HEAD = 1 << 8;
 
   private static final int FALLS_IN_TIME = 1 << 9;
@@ -31,8 +32,6 @@ public final class ExpandParameters {
   private static final int HAS_NEIGHBORS = 1 << 11;
   private static final int LISTS_NEIGHBORS = 1 << 12;
   private static final int AGGREGATES_PER_NEIGHBOR = 1 << 13;
-  private static final int HAS_EDGE_FILTER = 1 << 14;
-  private static final int RETURNS_TIMESTAMPS = 1 << 15;
 
   /** If {@link #hasNeighbors}: the only neighbors that match. */
   final SliceList neighbors = new SliceList();
@@ -98,13 +97,11 @@ public final class ExpandParameters {
             | (step.getDirection() != Direction.OUT ? FOLLOWS_IN : 0)
             | (result instanceof ExpandOutput.Edges ? RETURNS_EDGES : 0)
             | (result instanceof ExpandOutput.Timestamps ? RETURNS_TIMESTAMPS : 0)
-            | (after == null && canReadListHead(step, limit, result) ? READS_LIST_HEAD : 0)
+            | (after == null && selectsListPrefix(step, result) ? READS_LIST_HEAD : 0)
             | (TimeOrders.isFalling(step.getTimeOrder()) ? FALLS_IN_TIME : 0)
             | (checksExistence ? CHECKS_EXISTENCE : 0)
             | (step.hasNeighbors() ? HAS_NEIGHBORS : 0)
             | (step.hasEdgeFilter() ? HAS_EDGE_FILTER : 0)
-            | (step.hasFromMs() ? HAS_FROM : 0)
-            | (step.hasToMs() ? HAS_TO : 0)
             | (step.hasMaxDegree() ? HAS_MAX_DEGREE : 0)
             | (after != null ? HAS_AFTER : 0);
     if (result instanceof ExpandOutput.PartialAggregates aggregates) {
@@ -113,15 +110,8 @@ public final class ExpandParameters {
               | (aggregates.listsNeighbors() ? LISTS_NEIGHBORS : 0)
               | (aggregates.isPerNeighbor() ? AGGREGATES_PER_NEIGHBOR : 0);
     }
-    output.writeByte(LocalOperator.EXPAND).writeVarint(flags);
+    writeBounds(limit, TimeWindow.of(step), output).writeVarint(flags);
     SliceList.write(step.getLabelsList(), output);
-    output.writeVarint(limit);
-    if (step.hasFromMs()) {
-      output.writeLong(step.getFromMs());
-    }
-    if (step.hasToMs()) {
-      output.writeLong(step.getToMs());
-    }
     if (step.hasMaxDegree()) {
       output.writeLong(step.getMaxDegree());
     }
@@ -145,6 +135,23 @@ public final class ExpandParameters {
     new Slice().writeDelimited(output);
   }
 
+  /** Returns {@code encoded} with another limit and window. */
+  public static byte[] replaceBounds(byte[] encoded, long limit, TimeWindow window) {
+    int offset = Varints.skip(encoded, Varints.skip(encoded, Varints.skip(encoded, 1)));
+    return writeBounds(limit, window, new WireWriter())
+        .writeRaw(encoded, offset, encoded.length - offset)
+        .toByteArray();
+  }
+
+  /** An open end of the window takes one byte. */
+  private static WireWriter writeBounds(long limit, TimeWindow window, WireWriter output) {
+    return output
+        .writeByte(LocalOperator.EXPAND)
+        .writeVarint(limit)
+        .writeVarint(window.fromMs() ^ Long.MIN_VALUE)
+        .writeVarint(window.toMs() ^ Long.MAX_VALUE);
+  }
+
   /** Returns {@code encoded}, changed so that selected edges to other neighbors are left out. */
   public static byte[] restrictToNeighbor(byte[] encoded, Slice neighbor) {
     WireWriter output = new WireWriter(encoded.length + neighbor.length());
@@ -154,8 +161,11 @@ public final class ExpandParameters {
 
   /** Returns whether {@link ListHeadReader} can run {@code step}. */
   public static boolean canReadListHead(Step step, long limit, ExpandOutput result) {
+    return limit <= ListHeadReader.MAX_LIMIT && selectsListPrefix(step, result);
+  }
+
+  private static boolean selectsListPrefix(Step step, ExpandOutput result) {
     return (result instanceof ExpandOutput.Neighbors || result instanceof ExpandOutput.Timestamps)
-        && limit <= ListHeadReader.MAX_LIMIT
         && step.getLabelsCount() == 1
         && step.getDirection() != Direction.BOTH
         && !TimeOrders.isFalling(step.getTimeOrder())
@@ -206,21 +216,23 @@ public final class ExpandParameters {
   }
 
   /**
-   * Reads only the directions, labels, limit and oldest timestamp, with which the parameters begin,
-   * and returns the flags.
+   * Reads only the limit, window, directions and labels, with which the parameters begin, and
+   * returns the flags.
    */
   int readListSelection(WireReader input) {
+    limit = input.readVarint();
+    fromMs = input.readVarint() ^ Long.MIN_VALUE;
+    toMs = input.readVarint() ^ Long.MAX_VALUE;
     int flags = input.readVarint32();
     followsOut = (flags & FOLLOWS_OUT) != 0;
     followsIn = (flags & FOLLOWS_IN) != 0;
-    readsListHead = (flags & READS_LIST_HEAD) != 0;
+    readsListHead = (flags & READS_LIST_HEAD) != 0 && limit <= ListHeadReader.MAX_LIMIT;
     fallsInTime = (flags & FALLS_IN_TIME) != 0;
     labels.read(input);
     selectionHash =
         readsListHead ? StoreCache.hashSelection(getFirstDirection(), labels.get(0)) : 0;
-    limit = input.readVarint();
     expectedEdgeCount = (flags & HAS_EDGE_FILTER) != 0 ? Math.max(limit, 2 * limit) : limit;
-    fromMs = (flags & HAS_FROM) != 0 ? input.readLong() : Long.MIN_VALUE;
+
     return flags;
   }
 
@@ -229,7 +241,7 @@ public final class ExpandParameters {
     returnsEdges = (flags & RETURNS_EDGES) != 0;
     returnsTimestamps = (flags & RETURNS_TIMESTAMPS) != 0;
     aggregatesEdges = (flags & AGGREGATES_EDGES) != 0;
-    toMs = (flags & HAS_TO) != 0 ? input.readLong() : Long.MAX_VALUE;
+
     maxDegree = (flags & HAS_MAX_DEGREE) != 0 ? input.readLong() : Long.MAX_VALUE;
     after = (flags & HAS_AFTER) != 0 ? EdgePosition.readFrom(input) : null;
     listsNeighbors = (flags & LISTS_NEIGHBORS) != 0;

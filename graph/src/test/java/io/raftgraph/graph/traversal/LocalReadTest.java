@@ -179,6 +179,22 @@ final class LocalReadTest {
     assertThat(hitCount).isGreaterThan(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, ListHeadReader.MAX_LIMIT + 1})
+  void replacedBoundsGiveTheParametersOfAStepWithThem(long limit) {
+    Step step = Step.newBuilder().addLabels("paid").build();
+    Step boundedStep = step.toBuilder().setFromMs(-1).setToMs(7).build();
+    WireWriter original = new WireWriter();
+    WireWriter expected = new WireWriter();
+    ExpandParameters.write(step, 5, null, new ExpandOutput.Neighbors(), original);
+    ExpandParameters.write(boundedStep, limit, null, new ExpandOutput.Neighbors(), expected);
+
+    assertThat(
+            ExpandParameters.replaceBounds(
+                original.toByteArray(), limit, TimeWindow.of(boundedStep)))
+        .isEqualTo(expected.toByteArray());
+  }
+
   @Test
   void listHeadsOfAnEarlierLeadershipAreNotUsed() {
     beginExpansion(
