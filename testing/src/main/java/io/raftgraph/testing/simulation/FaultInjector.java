@@ -209,7 +209,7 @@ final class FaultInjector {
         lastPauseEndNs = Math.max(lastPauseEndNs, scheduler.getNowNs() + durationNs);
       }
       case LEADER_PARTITION -> partitions.partitionLeader(process, 2 * durationNs);
-      case PARTITION_DURING_MOVE -> partitions.partitionDuringMove(process, 2 * durationNs);
+      case PARTITION_DURING_MOVE -> partitions.partitionDuringMove(process, durationNs / 2);
       case MEMBERSHIP_CHANGE -> changeMembership(process);
       case GRACEFUL_RESTART -> {
         Runnable stopNode =

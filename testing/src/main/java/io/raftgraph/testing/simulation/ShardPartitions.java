@@ -18,6 +18,10 @@ import java.util.function.Predicate;
  */
 final class ShardPartitions {
   private static final long MOVE_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
+
+  /** About twice the time from a promotion to the end of its move. */
+  private static final long MAX_FOLLOWER_CUT_NS = 800 * Scheduler.MILLISECOND_NS;
+
   private static final int UNCOMMITTED_ENTRY_COUNT = 64;
 
   private final SimulatedCluster cluster;
@@ -67,9 +71,10 @@ final class ShardPartitions {
   }
 
   /**
-   * Drains a follower of a shard. Once another follower has appended the promotion of the
-   * destination, cuts the replication to both, so that the move ends without a majority of the old
-   * voters.
+   * Drains a follower of a shard, and cuts the replication to it and to a second follower, so that
+   * the move ends without a majority of the old voters. The second follower either has the
+   * promotion of the destination unapplied, or misses it. It is cut off again once it has caught
+   * up.
    */
   void partitionDuringMove(SimulatedProcess process, long durationNs) {
     int shard = drawShard();
@@ -88,25 +93,33 @@ final class ShardPartitions {
       }
     }
     sendChange(process, MembershipChange.newBuilder().setDrainNode(leavingId));
-    Runnable cutAfterCatchUp =
-        () ->
-            scheduleWhen(
-                stayingId,
-                shard,
-                replica ->
-                    !replica.getRaft().isRepairing()
-                        && !replica.getAppliedState().getConfiguration().isVoter(leavingId),
-                () -> cutReplicationTo(stayingId, durationNs / 4));
+    Runnable cutStayingNode =
+        () -> cutReplicationTo(stayingId, scheduler.getRandom().nextLong(MAX_FOLLOWER_CUT_NS));
+    boolean missesPromotion = scheduler.drawChance(0.5);
     scheduleWhen(
         stayingId,
+        shard,
+        missesPromotion ? ShardPartitions::hasLearner : ShardPartitions::hasUnappliedPromotion,
+        cutStayingNode);
+    scheduleWhen(
+        missesPromotion ? leavingId : stayingId,
         shard,
         ShardPartitions::hasUnappliedPromotion,
         () -> {
           cluster.coverage.increment("fault.after_promotion");
-          cutReplicationTo(leavingId, durationNs);
-          cutReplicationTo(stayingId, durationNs / 4);
-          cutAfterCatchUp.run();
+          cutReplicationTo(leavingId, 2 * MAX_FOLLOWER_CUT_NS + durationNs);
+          scheduleWhen(
+              stayingId,
+              shard,
+              replica ->
+                  !replica.getRaft().isRepairing()
+                      && !replica.getAppliedState().getConfiguration().isVoter(leavingId),
+              cutStayingNode);
         });
+  }
+
+  private static boolean hasLearner(Replica replica) {
+    return !replica.getRaft().configuration().learners().isEmpty();
   }
 
   private static boolean hasUnappliedPromotion(Replica replica) {
