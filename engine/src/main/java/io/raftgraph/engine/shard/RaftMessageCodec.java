@@ -9,10 +9,13 @@ import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * The wire format of Raft messages: sender, incarnations, term, a type byte and the type's fields
- * in declaration order. A changed layout takes a new type.
+ * in declaration order. A changed layout takes a new type. A term reply ends with the witness
+ * generations that a rebooted peer has forgotten; see {@link WitnessCheck}.
  */
 public final class RaftMessageCodec {
   private static final int HELLO = 1;
@@ -29,9 +32,18 @@ public final class RaftMessageCodec {
 
   private static final Message.AppendStatus[] APPEND_STATUSES = Message.AppendStatus.values();
 
-  private RaftMessageCodec() {}
+  private final IntToLongFunction getGeneration;
+  private final BiConsumer<Integer, Long> recordGeneration;
 
-  public static void encode(Envelope envelope, WireWriter writer) {
+  /** Both arguments access the witness generations by node id. */
+  public RaftMessageCodec(
+      IntToLongFunction getGeneration, BiConsumer<Integer, Long> recordGeneration) {
+    this.getGeneration = getGeneration;
+    this.recordGeneration = recordGeneration;
+  }
+
+  /** A term reply carries the generations of the members of {@code configuration}. */
+  public void encode(Envelope envelope, Configuration configuration, WireWriter writer) {
     writer
         .writeVarint(envelope.senderId())
         .writeLong(envelope.senderIncarnation())
@@ -80,19 +92,26 @@ public final class RaftMessageCodec {
               .writeVarint(request.generation())
               .writeVarint(request.commitIndex())
               .writeBytes(request.configuration().encode());
-      case Message.TermReply reply ->
-          writer
-              .writeByte(TERM_REPLY)
-              .writeBytes(reply.committed().encode())
-              .writeBytes(reply.latest().encode());
+      case Message.TermReply reply -> {
+        writer
+            .writeByte(TERM_REPLY)
+            .writeBytes(reply.committed().encode())
+            .writeBytes(reply.latest().encode());
+        for (int nodeId : configuration.members()) {
+          writer.writeVarint(nodeId).writeLong(getGeneration.applyAsLong(nodeId));
+        }
+      }
       case Message.TermQuery _ -> writer.writeByte(TERM_QUERY);
       case Message.TimeoutNow _ -> writer.writeByte(TIMEOUT_NOW);
       case Message.Hello _ -> writer.writeByte(HELLO);
     }
   }
 
-  /** Reverses {@link #encode}, or throws {@link MalformedDataException}. Payloads are copied. */
-  public static Envelope decode(WireReader reader) {
+  /**
+   * Reverses {@link #encode}, or throws {@link MalformedDataException}. Payloads are copied, and
+   * witness generations are recorded.
+   */
+  public Envelope decode(WireReader reader) {
     return new Envelope(
         reader.readVarint32(),
         reader.readLong(),
@@ -101,7 +120,7 @@ public final class RaftMessageCodec {
         decodeMessage(reader));
   }
 
-  private static Message decodeMessage(WireReader reader) {
+  private Message decodeMessage(WireReader reader) {
     int type = reader.readByte();
     return switch (type) {
       case APPEND -> decodeAppend(reader);
@@ -130,13 +149,20 @@ public final class RaftMessageCodec {
       case REPAIR_REQUEST ->
           new Message.RepairRequest(
               reader.readVarint32(), reader.readVarint(), decodeConfiguration(reader));
-      case TERM_REPLY ->
-          new Message.TermReply(decodeConfiguration(reader), decodeConfiguration(reader));
+      case TERM_REPLY -> decodeTermReply(reader);
       case TERM_QUERY -> new Message.TermQuery();
       case TIMEOUT_NOW -> new Message.TimeoutNow();
       case HELLO -> new Message.Hello();
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
+  }
+
+  private Message.TermReply decodeTermReply(WireReader reader) {
+    var reply = new Message.TermReply(decodeConfiguration(reader), decodeConfiguration(reader));
+    while (reader.hasRemaining()) {
+      recordGeneration.accept(reader.readVarint32(), reader.readLong());
+    }
+    return reply;
   }
 
   private static void encodeAppend(Message.Append append, WireWriter writer) {

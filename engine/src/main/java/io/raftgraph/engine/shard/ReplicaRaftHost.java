@@ -1,15 +1,12 @@
 package io.raftgraph.engine.shard;
 
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
-import io.raftgraph.raft.Message;
 import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.StoredState;
 import io.raftgraph.storage.ShardLog;
@@ -18,8 +15,6 @@ import java.util.List;
 
 /** Connects a replica's {@link RaftNode} to its loop, its log and its state. */
 final class ReplicaRaftHost implements RaftHost {
-  static final MessageType RAFT_MESSAGE = new MessageType(10);
-
   private final Replica replica;
   private final Replicas replicas;
   private final EngineLoop loop;
@@ -112,11 +107,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public void sendMessage(int nodeId, Envelope envelope) {
-    WireWriter output = loop.getMessenger().sendToShard(nodeId, replica.getShard(), RAFT_MESSAGE);
-    RaftMessageCodec.encode(envelope, output);
-    if (envelope.message() instanceof Message.TermReply) {
-      replicas.writeGenerations(replica.getRaft().configuration().members(), output);
-    }
+    replicas.sendRaftMessage(replica, nodeId, envelope);
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
 import io.raftgraph.storage.LoopStorage;
@@ -27,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** The replicas of one loop. Opens and deletes them as the cluster map says. */
 public final class Replicas implements Topology.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+  private static final MessageType RAFT_MESSAGE = new MessageType(10);
 
   /** Like {@link io.raftgraph.engine.runtime.CallHandler}, for calls that need a local replica. */
   @FunctionalInterface
@@ -38,7 +38,7 @@ public final class Replicas implements Topology.Listener {
   private final Topology topology;
   private final Platform platform;
   private final LoopStorage storage;
-  private final PeerGenerations peerGenerations;
+  private final RaftMessageCodec codec;
   private final RemovalCheck removalCheck;
   private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
@@ -67,7 +67,8 @@ public final class Replicas implements Topology.Listener {
       PeerGenerations peerGenerations,
       List<Replicas> replicasByLoop) {
     this.replicasByLoop = replicasByLoop;
-    this.peerGenerations = peerGenerations;
+    this.codec =
+        new RaftMessageCodec(peerGenerations::getGeneration, peerGenerations::recordGeneration);
     this.loop = loop;
     this.topology = loop.getTopology();
     this.platform = loop.getNode().getPlatform();
@@ -77,15 +78,11 @@ public final class Replicas implements Topology.Listener {
     this.replicasByShard = new Replica[topology.getMetadataShard() + 1];
     loop.getMessenger()
         .register(
-            ReplicaRaftHost.RAFT_MESSAGE,
+            RAFT_MESSAGE,
             (_, _, shard, body) -> {
               Replica replica = get(shard);
               if (replica != null) {
-                Envelope envelope = RaftMessageCodec.decode(body);
-                while (body.hasRemaining()) {
-                  peerGenerations.recordGeneration(body.readVarint32(), body.readLong());
-                }
-                replica.getRaft().receive(envelope);
+                replica.getRaft().receive(codec.decode(body));
               }
             });
   }
@@ -218,13 +215,11 @@ public final class Replicas implements Topology.Listener {
     storage.flush();
   }
 
-  /**
-   * Appends the witness generations that a rebooted peer has forgotten; see {@link WitnessCheck}.
-   */
-  void writeGenerations(List<Integer> nodeIds, WireWriter output) {
-    for (int nodeId : nodeIds) {
-      output.writeVarint(nodeId).writeLong(peerGenerations.getGeneration(nodeId));
-    }
+  void sendRaftMessage(Replica sender, int nodeId, Envelope envelope) {
+    codec.encode(
+        envelope,
+        sender.getRaft().configuration(),
+        loop.getMessenger().sendToShard(nodeId, sender.getShard(), RAFT_MESSAGE));
   }
 
   long getSyncedPosition() {

@@ -10,12 +10,18 @@ import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.Message;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RaftMessageCodecTest {
+  private final Map<Integer, Long> recordedGenerations = new HashMap<>();
+  private final RaftMessageCodec codec =
+      new RaftMessageCodec(nodeId -> -10L * nodeId, recordedGenerations::put);
+
   static List<Message> createMessages() {
     Configuration configuration = new Configuration(7, List.of(1, 2, 3), List.of(9));
     List<Entry> entries =
@@ -43,9 +49,12 @@ class RaftMessageCodecTest {
   void decodeReversesEncode(Message message) {
     Envelope envelope = new Envelope(3, -5, 6, 1L << 40, message);
 
-    assertThat(RaftMessageCodec.decode(new WireReader(encode(envelope))))
+    assertThat(codec.decode(new WireReader(encode(envelope))))
         .usingRecursiveComparison()
         .isEqualTo(envelope);
+    assertThat(recordedGenerations)
+        .isEqualTo(
+            message instanceof Message.TermReply ? Map.of(1, -10L, 2, -20L, 9, -90L) : Map.of());
   }
 
   @ParameterizedTest
@@ -56,16 +65,16 @@ class RaftMessageCodecTest {
       byte[] bytes = encode(new Envelope(3, 5, 6, 7, message));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       WireReader reader = new WireReader(bytes, 0, bytes.length - random.nextInt(2));
-      Throwable thrown = catchThrowable(() -> RaftMessageCodec.decode(reader));
+      Throwable thrown = catchThrowable(() -> codec.decode(reader));
       if (thrown != null) {
         assertThat(thrown).isInstanceOf(MalformedDataException.class);
       }
     }
   }
 
-  private static byte[] encode(Envelope envelope) {
+  private byte[] encode(Envelope envelope) {
     WireWriter writer = new WireWriter();
-    RaftMessageCodec.encode(envelope, writer);
+    codec.encode(envelope, new Configuration(7, List.of(1, 2), List.of(9)), writer);
     return writer.toByteArray();
   }
 }

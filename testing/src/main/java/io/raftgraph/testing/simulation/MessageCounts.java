@@ -11,6 +11,8 @@ final class MessageCounts implements Network.Observer {
   /** The type id of the sender's generation, which is the header of a batch and not a message. */
   private static final int STAMP_TYPE_ID = 0;
 
+  private static final RaftMessageCodec CODEC = new RaftMessageCodec(_ -> 0, (_, _) -> {});
+
   final Multiset<Integer> bySender = HashMultiset.create();
   final Multiset<String> byType = HashMultiset.create();
 
@@ -28,7 +30,7 @@ final class MessageCounts implements Network.Observer {
       case 2 -> "reply";
       case 3, 4, 5, 8, 9 -> "peer health";
       case 6, 7 -> "relayed batch";
-      case Network.RAFT_TYPE_ID -> describeRaftMessage(RaftMessageCodec.decode(body).message());
+      case Network.RAFT_TYPE_ID -> describeRaftMessage(CODEC.decode(body).message());
       case 11 -> "leader notice";
       case 31, 34 -> "metadata version";
       case 78, 79 -> "clock sample";
