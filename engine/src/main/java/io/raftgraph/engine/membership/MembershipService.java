@@ -2,8 +2,10 @@ package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -43,18 +45,7 @@ public final class MembershipService {
       new MembershipController(loop, controlPlane.getAnnouncer()).start(replicas);
     }
     loop.getEndpoints()
-        .register(
-            MembershipChange.class,
-            (change, context) ->
-                loop.getCalls()
-                    .callLeader(
-                        loop.getTopology().getMetadataShard(),
-                        MembershipController.CHANGE,
-                        loop.getNowNs() + CHANGE_TIMEOUT_NS,
-                        ShardCall.of(
-                            request -> request.writeMessage(change),
-                            reply -> context.respond(reply.readMessage(ClusterMap.parser())),
-                            context::fail)));
+        .register(MembershipChange.class, (change, context) -> submitChange(loop, change, context));
     loop.getEndpoints()
         .register(
             SafeToStopRequest.class,
@@ -69,6 +60,27 @@ public final class MembershipService {
                           context.respond(
                               checkSafeToStop(status, Set.copyOf(request.getNodesList()))));
             });
+  }
+
+  private static void submitChange(
+      EngineLoop loop, MembershipChange change, RequestContext context) {
+    ShardCall call =
+        ShardCall.of(
+            request -> request.writeMessage(change),
+            reply -> {
+              context.respond(reply.readMessage(ClusterMap.parser()));
+              if (change.hasPreferLeader()) {
+                LeaderBalancer.expediteTransfer(
+                    loop, change.getPreferLeader().getShard(), change.getPreferLeader().getNode());
+              }
+            },
+            context::fail);
+    loop.getCalls()
+        .callLeader(
+            loop.getTopology().getMetadataShard(),
+            MembershipController.CHANGE,
+            loop.getNowNs() + CHANGE_TIMEOUT_NS,
+            call);
   }
 
   private static SafeToStopResponse checkSafeToStop(

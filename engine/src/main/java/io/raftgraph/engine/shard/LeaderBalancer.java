@@ -3,9 +3,11 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.RaftNode;
 import io.raftgraph.raft.Role;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -18,8 +20,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * For the way back, the receiving replica asks, because only it knows whether it is ready. A loop
  * asks for one shard at a time, so its load rises only while its latency stays normal.
  */
-final class LeaderBalancer {
+public final class LeaderBalancer {
   private static final MessageType LEADERSHIP_REQUEST = new MessageType(12);
+  private static final MessageType OPERATOR_TRANSFER = new MessageType(27);
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -45,6 +48,10 @@ final class LeaderBalancer {
   private final PeerHealth health;
   private final Int2ObjectHashMap<Eviction> evictionsByShard = new Int2ObjectHashMap<>();
   private final LeadershipRamp ramp;
+
+  /** The shards that an operator has transferred to this node, until it leads them. */
+  private final BitSet expeditedShards = new BitSet();
+
   private boolean isStopping;
 
   private LeaderBalancer(EngineLoop loop, Replicas replicas, LeadershipRamp ramp) {
@@ -62,8 +69,18 @@ final class LeaderBalancer {
     loop.getMessenger()
         .register(
             LEADERSHIP_REQUEST,
-            (requester, _, shard, body) -> balancer.onRequest(requester, shard, body.readVarint()));
+            (requester, _, shard, body) -> balancer.onRequest(requester, shard, body));
+    loop.getMessenger()
+        .register(OPERATOR_TRANSFER, (_, _, shard, _) -> balancer.expeditedShards.set(shard));
     return balancer;
+  }
+
+  /**
+   * Makes {@code nodeId}, the preferred leader of {@code shard}, ask for it regardless of its
+   * warm-up and load.
+   */
+  public static void expediteTransfer(EngineLoop loop, int shard, int nodeId) {
+    loop.getMessenger().sendToShard(nodeId, shard, OPERATOR_TRANSFER);
   }
 
   /**
@@ -137,6 +154,7 @@ final class LeaderBalancer {
 
   private void requestLeadership() {
     ramp.addLatency(loop.getIndex(), replicas.getLeaderCommitLatency().takeMeanNs());
+    requestExpeditedShards();
     if (replicas.isCatchingUp() || !health.canTakeLoad(loop.getNodeId())) {
       return;
     }
@@ -148,18 +166,38 @@ final class LeaderBalancer {
     int leaderId = replica.getRaft().leaderId();
     boolean usesRamp = loop.getNode().getPlatform().isWarmingUp() && !health.isCold(leaderId);
     if (!usesRamp || ramp.tryAcquireStep(loop.getNowNs())) {
-      loop.getMessenger()
-          .sendToShard(leaderId, replica.getShard(), LEADERSHIP_REQUEST)
-          .writeVarint(usesRamp ? ramp.getLatencyNs() : 0);
+      sendRequest(replica, false, usesRamp ? ramp.getLatencyNs() : 0);
     }
   }
 
-  private void onRequest(int requester, int shard, long requesterLatencyNs) {
+  private void requestExpeditedShards() {
+    for (Replica replica : replicas.getAll()) {
+      if (replica.isLeader()) {
+        expeditedShards.clear(replica.getShard());
+      } else if (expeditedShards.get(replica.getShard()) && shouldLead(replica)) {
+        sendRequest(replica, true, 0);
+      }
+    }
+  }
+
+  private void sendRequest(Replica replica, boolean isExpedited, long latencyNs) {
+    loop.getMessenger()
+        .sendToShard(replica.getRaft().leaderId(), replica.getShard(), LEADERSHIP_REQUEST)
+        .writeBoolean(isExpedited)
+        .writeVarint(latencyNs);
+  }
+
+  private void onRequest(int requester, int shard, WireReader request) {
+    boolean isExpedited = request.readBoolean();
+    // A slow node would lose the shard again at once.
+    boolean isEligible =
+        isExpedited
+            ? health.getState(requester) == PeerHealth.State.HEALTHY
+            : health.canTakeLoad(requester) && ramp.acceptsLatency(request.readVarint());
     Replica replica = replicas.get(shard);
     if (replica != null
         && replica.isLeader()
-        && health.canTakeLoad(requester)
-        && ramp.acceptsLatency(requesterLatencyNs)
+        && isEligible
         && isPreferred(shard, requester, loop.getNodeId())) {
       transferLeadership(replica, requester);
     }

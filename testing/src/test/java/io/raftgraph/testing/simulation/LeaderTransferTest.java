@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,41 @@ class LeaderTransferTest {
               scheduler.runUntil(
                   () -> other.process.hasReplicaMatching(0, Replica::isLeader), SECOND_NS))
           .isTrue();
+      simulation.healAndCheck();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0.95"})
+  void operatorsTransferDoesNotWaitForWarmUpOrSpareCapacity(
+      boolean isWarmingUp, double utilization) {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(3, 12, 3, 64, 8, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), Map.of());
+    try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
+      SimulatedCluster cluster = simulation.cluster;
+      Machine machine = cluster.getMachine(2);
+      scheduler.runFor(SECOND_NS);
+      machine.isWarmingUp = isWarmingUp;
+      machine.extraNetworkDelayNs = 1300 * Scheduler.MICROSECOND_NS;
+      cluster.crashNode(machine, SECOND_NS);
+      scheduler.scheduleWhen(
+          () -> machine.process != null,
+          2 * SECOND_NS,
+          () -> machine.process.utilization = utilization);
+      scheduler.runFor(4 * SECOND_NS);
+      IntPredicate leadsShard =
+          shard -> machine.process.hasReplicaMatching(shard, Replica::isLeader);
+      // The map prefers node 2 for these shards.
+      int shard = IntStream.of(1, 4, 7, 10).filter(leadsShard.negate()).findFirst().orElseThrow();
+
+      MembershipChange.Builder change = MembershipChange.newBuilder();
+      change.getPreferLeaderBuilder().setShard(shard).setNode(machine.nodeId);
+      ScriptedShard.callSuccessfully(cluster, cluster.getMachine(1), change.build());
+
+      assertThat(scheduler.runUntil(() -> leadsShard.test(shard), SECOND_NS)).isTrue();
+      assertThat(countLeaderships(machine)).isLessThan(4);
+      machine.process.utilization = 0;
       simulation.healAndCheck();
     }
   }
