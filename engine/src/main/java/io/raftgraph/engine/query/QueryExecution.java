@@ -104,7 +104,7 @@ final class QueryExecution {
             resources.loop.getNowNs() + timeoutNs,
             resources.barrier.getRequestStart(),
             plan,
-            true)
+            !context.isRackLocal())
         .runPlan();
   }
 
@@ -133,8 +133,7 @@ final class QueryExecution {
    */
   int selectNode(int shard, int excludedNode) {
     ReplicaSelector selector = resources.replicaSelector;
-    boolean prefersLeader =
-        acceptsClaims && !context.isRackLocal() && (hasSelectedNode || !selector.isFollower(shard));
+    boolean prefersLeader = acceptsClaims && (hasSelectedNode || !selector.isFollower(shard));
     hasSelectedNode = true;
     int leaderId = prefersLeader ? selector.findHealthyLeader(shard) : Topology.NO_NODE;
     if (leaderId == Topology.NO_NODE || leaderId == excludedNode) {
