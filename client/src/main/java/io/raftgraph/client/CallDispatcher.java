@@ -167,7 +167,7 @@ final class CallDispatcher {
     Topology topology = tracker.getTopology();
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     long nowMs = ClusterClock.getMonotonicMs();
-    NodeConnection replica = router.selectReplica(topology, shard, call.attemptNode, nowMs);
+    NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
     if (replica == null || replica.readLatency.isStalled() || nowMs >= call.deadlineMs) {
       return true;
     }

@@ -74,7 +74,7 @@ final class CallRouter {
     int avoidedNode = call.getAvoidedNode();
     NodeConnection selected =
         call.isRead()
-            ? selectReplica(topology, shard, avoidedNode, nowMs)
+            ? selectReplica(call, topology, shard, avoidedNode, nowMs)
             : findAvailable(topology.getLeader(shard), avoidedNode, nowMs);
     if (selected != null) {
       return selected;
@@ -105,10 +105,10 @@ final class CallRouter {
   /**
    * Returns the replica with the lowest score after a random factor from 1 to 2. The leader, or the
    * replica in the client's rack, gets all reads at equal latency, and gradually fewer as it slows
-   * down.
+   * down. Follower reads do not prefer the leader.
    */
   @Nullable NodeConnection selectReplica(
-      Topology topology, int shard, int avoidedNode, long nowMs) {
+      PendingCall call, Topology topology, int shard, int avoidedNode, long nowMs) {
     NodeConnection best = null;
     double bestScore = Double.MAX_VALUE;
     List<Integer> replicas = topology.getReplicas(shard);
@@ -116,7 +116,9 @@ final class CallRouter {
       NodeConnection replica = findAvailable(replicas.get(i), avoidedNode, nowMs);
       if (replica != null) {
         boolean isPreferred =
-            rack == null ? replica.nodeId == topology.getLeader(shard) : rack.equals(replica.rack);
+            rack == null
+                ? call.isFollowerRead || replica.nodeId == topology.getLeader(shard)
+                : rack.equals(replica.rack);
         double score =
             ThreadLocalRandom.current().nextDouble(1, 2)
                 * (double) getScore(replica)

@@ -33,6 +33,9 @@ final class PendingCall {
   final long deadlineMs;
   private final long retryDeadlineMs;
 
+  /** Whether a follower answers as fast as the leader. */
+  boolean isFollowerRead;
+
   long attemptTimeMs;
   long attemptTimeNs;
 

@@ -6,6 +6,7 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
@@ -297,13 +298,15 @@ public final class RaftGraphClient implements AutoCloseable {
   private <R> CompletableFuture<R> sendTyped(TypedCall<R> call, Executor executor) {
     CompletableFuture<R> result = new CompletableFuture<>();
     byte[] vertex = call.vertex().toByteArray();
-    dispatcher.submitCall(
+    PendingCall pendingCall =
         new PendingCall(
             call.type(),
             ShardRouting.hashVertex(vertex, 0, vertex.length),
             call.request().toByteArray(),
             call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
-            call.createHandler(result, executor)));
+            call.createHandler(result, executor));
+    pendingCall.isFollowerRead = call.consistency() == Consistency.FOLLOWER;
+    dispatcher.submitCall(pendingCall);
     return result;
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
@@ -31,7 +32,12 @@ import java.util.concurrent.Executor;
  * @param timeoutMs 0 selects the client's timeout
  */
 record TypedCall<R>(
-    CallType type, MessageLite request, VertexId vertex, int timeoutMs, Parser<R> parser) {
+    CallType type,
+    MessageLite request,
+    VertexId vertex,
+    int timeoutMs,
+    Consistency consistency,
+    Parser<R> parser) {
 
   static TypedCall<WriteResponse> of(WriteRequest request) {
     VertexId vertex =
@@ -39,20 +45,35 @@ record TypedCall<R>(
             ? VertexId.getDefaultInstance()
             : Mutations.getDecidingVertex(request.getMutations(0));
     return new TypedCall<>(
-        CallType.WRITE, request, vertex, request.getTimeoutMs(), WriteResponse.parser());
+        CallType.WRITE,
+        request,
+        vertex,
+        request.getTimeoutMs(),
+        Consistency.LEADER,
+        WriteResponse.parser());
   }
 
   static TypedCall<GetResponse> of(GetRequest request) {
     VertexId vertex = request.hasEdge() ? request.getEdge().getSource() : request.getVertex();
     return new TypedCall<>(
-        CallType.GET, request, vertex, request.getTimeoutMs(), GetResponse.parser());
+        CallType.GET,
+        request,
+        vertex,
+        request.getTimeoutMs(),
+        request.getConsistency(),
+        GetResponse.parser());
   }
 
   static TypedCall<TraverseResponse> of(TraverseRequest request) {
     VertexId vertex =
         request.getStartCount() == 0 ? VertexId.getDefaultInstance() : request.getStart(0);
     return new TypedCall<>(
-        CallType.TRAVERSE, request, vertex, request.getTimeoutMs(), TraverseResponse.parser());
+        CallType.TRAVERSE,
+        request,
+        vertex,
+        request.getTimeoutMs(),
+        request.getConsistency(),
+        TraverseResponse.parser());
   }
 
   static TypedCall<FindPathsResponse> of(FindPathsRequest request) {
@@ -61,6 +82,7 @@ record TypedCall<R>(
         request,
         request.getStart(),
         request.getTimeoutMs(),
+        request.getConsistency(),
         FindPathsResponse.parser());
   }
 
@@ -70,6 +92,7 @@ record TypedCall<R>(
         request,
         request.getStart(),
         request.getTimeoutMs(),
+        request.getConsistency(),
         SubgraphResponse.parser());
   }
 
@@ -81,6 +104,7 @@ record TypedCall<R>(
         request,
         vertex,
         request.getTimeoutMs(),
+        request.getConsistency(),
         ScanVerticesResponse.parser());
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.VertexId;
@@ -84,6 +85,14 @@ class ClientRoutingTest {
     int hedgeCount = nodes.getCalls().size() - 500;
     assertThat(hedgeCount).isLessThanOrEqualTo(16 + 25);
     assertThat(batchCount).isLessThanOrEqualTo(3 + hedgeCount);
+  }
+
+  @Test
+  void spreadsFollowerReadsOverTheReplicas() {
+    GetRequest request = GET.toBuilder().setConsistency(Consistency.FOLLOWER).build();
+
+    assertThat(Stream.generate(() -> client.get(request).getVersion()).limit(100))
+        .contains(1L, 2L, 3L);
   }
 
   @Test
