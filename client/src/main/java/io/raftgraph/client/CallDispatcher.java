@@ -37,7 +37,7 @@ final class CallDispatcher {
   /**
    * About a hundred small calls. With fewer in flight, warm-up calls would be a noticeable share.
    */
-  private static final long MIN_WARM_UP_IN_FLIGHT_BYTES = 32 << 10;
+  private static final long MIN_BUSY_IN_FLIGHT_BYTES = 32 << 10;
 
   private static final int MAX_CALLS_PER_DISPATCH = 4096;
   private static final ErrorDetail NO_NODE_ERROR =
@@ -178,6 +178,10 @@ final class CallDispatcher {
     return true;
   }
 
+  boolean isBusy() {
+    return inFlightBytes.get() >= MIN_BUSY_IN_FLIGHT_BYTES;
+  }
+
   void close() {
     closed = true;
     router.getConnections().forEach(connection -> connection.failConnection(CLOSED_ERROR));
@@ -247,7 +251,7 @@ final class CallDispatcher {
     }
     call.attemptTimeMs = nowMs;
     call.attemptLeader = topology.getLeader(shard);
-    boolean isBusy = inFlightBytes.get() >= MIN_WARM_UP_IN_FLIGHT_BYTES;
+    boolean isBusy = isBusy();
     NodeConnection probed =
         call.isRead()
             ? router.selectProbedReplica(connection, topology, shard, isBusy, nowMs)

@@ -257,7 +257,9 @@ final class NodeConnection implements BatchStream.Listener {
     long delayNs = lastFlushNs + MAX_FLUSH_INTERVAL_NS - System.nanoTime();
     if (delayNs <= 0
         || sentCalls.size()
-            < Math.max(MIN_BATCHING_CALL_COUNT, MESSAGES_IN_FLIGHT * unsentCalls.size())) {
+            < Math.max(
+                dispatcher.isBusy() ? 0 : MIN_BATCHING_CALL_COUNT,
+                MESSAGES_IN_FLIGHT * unsentCalls.size())) {
       return false;
     }
     if (!flushScheduled) {
