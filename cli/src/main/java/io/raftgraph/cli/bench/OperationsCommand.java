@@ -54,8 +54,9 @@ public final class OperationsCommand implements Callable<Integer> {
       names = "--interface",
       paramLabel = "java|grpc|http|cli",
       split = ",",
-      description = "The interfaces to time. Default: all.")
-  List<ClientInterfaces.Kind> kinds = List.of(ClientInterfaces.Kind.values());
+      description =
+          "The interfaces to time. Default: all; with --variant production, java and grpc.")
+  List<ClientInterfaces.Kind> kinds = List.of();
 
   @Option(
       names = "--executable",
@@ -90,6 +91,17 @@ public final class OperationsCommand implements Callable<Integer> {
         options.cluster() instanceof SessionOptions.Launched,
         "--address is not supported: this benchmark starts its own cluster");
     output.requireUsage(supernodeDegree >= 1, "--supernode-edges must be at least 1");
+    // The HTTP and CLI senders have neither TLS nor a token.
+    List<ClientInterfaces.Kind> supportedKinds =
+        options.variant().isProduction()
+            ? List.of(ClientInterfaces.Kind.JAVA, ClientInterfaces.Kind.GRPC)
+            : List.of(ClientInterfaces.Kind.values());
+    output.requireUsage(
+        supportedKinds.containsAll(kinds),
+        "--variant production uses TLS, which only --interface java and grpc support");
+    if (kinds.isEmpty()) {
+      kinds = supportedKinds;
+    }
     if (concurrency != null) {
       measureSaturation(options, concurrency);
       return 0;

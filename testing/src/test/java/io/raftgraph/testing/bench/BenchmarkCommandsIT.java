@@ -96,6 +96,15 @@ class BenchmarkCommandsIT {
   }
 
   @Test
+  void productionVariantRefusesAnInterfaceWithoutTls() {
+    CommandResult result =
+        CommandResult.run("bench operations --variant production --interface http".split(" "));
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("only --interface java and grpc");
+  }
+
+  @Test
   void everyTimedOperationSucceeds() throws IOException {
     JsonNode report =
         new ObjectMapper()
