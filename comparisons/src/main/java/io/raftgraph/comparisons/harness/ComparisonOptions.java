@@ -10,12 +10,14 @@ import io.raftgraph.cli.bench.LauncherOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every comparison. */
 public final class ComparisonOptions {
   public static final int NODE_COUNT = 3;
+  private static final int MAX_STEAL_PERCENT = 5;
 
   /** One measurement. */
   public interface Trial {
@@ -53,6 +55,14 @@ public final class ComparisonOptions {
   @Option(names = "--step", description = "The factor between a search's rates before it bisects.")
   private double stepFactor = 2;
 
+  @Option(
+      names = "--steal-retries",
+      description =
+          "How many failed trials of a search are repeated because steal time exceeded "
+              + MAX_STEAL_PERCENT
+              + "%%.")
+  private int stealRetryCount = 8;
+
   @Mixin public LauncherOptions launcher = new LauncherOptions();
 
   public boolean includesPeer() {
@@ -89,8 +99,28 @@ public final class ComparisonOptions {
   /** Warms a cluster up, and returns the highest rate at which {@code trial} passes. */
   public int findMaxRate(int initialRate, Trial trial) throws IOException, InterruptedException {
     trial.runSchedule(createWarmUpSchedule(initialRate));
+    return searchRates(initialRate, trial);
+  }
+
+  /** Like {@link #findMaxRate}, for a cluster that is warm. */
+  public int searchRates(int initialRate, Trial trial) throws IOException, InterruptedException {
+    AtomicInteger remainingRetryCount = new AtomicInteger(stealRetryCount);
     return RateSearch.findMaxRate(
-        initialRate, stepFactor, rate -> trial.runSchedule(createSchedule(rate)));
+        initialRate,
+        stepFactor,
+        rate -> {
+          while (true) {
+            CpuTimes start = CpuTimes.readTimes();
+            boolean passed = trial.runSchedule(createSchedule(rate));
+            double stealPercent = CpuTimes.readTimes().getStealPercentSince(start);
+            System.err.printf("  %s, steal %.0f%%%n", passed ? "passed" : "failed", stealPercent);
+            if (passed
+                || stealPercent <= MAX_STEAL_PERCENT
+                || remainingRetryCount.getAndDecrement() <= 0) {
+              return passed;
+            }
+          }
+        });
   }
 
   /** Describes the conditions, for the first line of a result. */

@@ -22,10 +22,10 @@ import picocli.CommandLine.Option;
 @Command(name = "jraft")
 public final class JRaftComparison implements Callable<Integer> {
   @Option(names = "--groups", split = ",", description = "The numbers of SOFAJRaft groups to try.")
-  List<Integer> groupCounts = List.of(3, 6, 12);
+  List<Integer> groupCounts = List.of(1, 3, 6);
 
   @Option(names = "--rate", description = "The first rate of each search.")
-  int initialRate = 200_000;
+  int initialRate = 50_000;
 
   @Mixin ComparisonOptions options = new ComparisonOptions();
 

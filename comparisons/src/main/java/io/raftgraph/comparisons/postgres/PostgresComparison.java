@@ -27,6 +27,9 @@ import picocli.CommandLine.Option;
 /** Finds each side's highest steady rate of payments within the benchmark's latency limits. */
 @Command(name = "postgresql")
 public final class PostgresComparison implements Callable<Integer> {
+  /** With fewer cores for each of six nodes, raftgraph has three nodes, as PostgreSQL does. */
+  private static final int MIN_CORES_PER_NODE = 2;
+
   @Option(
       names = "--programs",
       required = true,
@@ -36,7 +39,7 @@ public final class PostgresComparison implements Callable<Integer> {
   @Option(
       names = "--rate",
       description = "The first rate of PostgreSQL's search; raftgraph's begins at four times this.")
-  int initialRate = 4000;
+  int initialRate = 1000;
 
   @Option(names = "--variant", description = "The workload: ${COMPLETION-CANDIDATES}.")
   Variant variant = Variant.STANDARD;
@@ -46,6 +49,17 @@ public final class PostgresComparison implements Callable<Integer> {
       paramLabel = "KEY=VALUE",
       description = "Overrides a setting of postgresql.conf. Repeatable.")
   Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(names = "--read-connections", description = "PostgreSQL's read connections per core.")
+  int readConnectionsPerCore = 2;
+
+  @Option(
+      names = "--write-connections",
+      description = "PostgreSQL's write connections per core in the first search.")
+  int writeConnectionsPerCore = 16;
+
+  @Option(names = "--no-tuning", description = "Ends after PostgreSQL's first search.")
+  boolean skipsTuning;
 
   @Mixin ComparisonOptions options = new ComparisonOptions();
 
@@ -65,9 +79,12 @@ public final class PostgresComparison implements Callable<Integer> {
     Workload workload = new Workload(new DataSet(options.seed, options.scale, variant));
     try (PostgresCluster cluster =
         new PostgresCluster(programs, cpuPlan, workload.getDataSet(), settings)) {
-      PostgresSearch search = new PostgresSearch(cluster, workload, options);
+      PostgresSearch search =
+          new PostgresSearch(
+              cluster, workload, options, readConnectionsPerCore, writeConnectionsPerCore);
       cpuPlan.pinGenerator();
-      return search.findMaxRate(initialRate);
+      int rate = search.findMaxRate(initialRate);
+      return skipsTuning || rate == 0 ? rate : Math.max(rate, search.findTunedMaxRate(rate));
     } finally {
       cpuPlan.unpinGenerator();
     }
@@ -75,7 +92,7 @@ public final class PostgresComparison implements Callable<Integer> {
 
   private int measureRaftGraph() throws IOException, InterruptedException {
     int nodeCount =
-        options.serverCoreCount >= Profile.BOX.nodeCount
+        options.serverCoreCount >= MIN_CORES_PER_NODE * Profile.BOX.nodeCount
             ? Profile.BOX.nodeCount
             : ComparisonOptions.NODE_COUNT;
     SessionOptions sessionOptions =

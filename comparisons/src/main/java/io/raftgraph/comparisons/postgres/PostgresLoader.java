@@ -61,6 +61,10 @@ final class PostgresLoader {
     Stream.concat(Stream.of("vertex"), Arrays.stream(EdgeLabel.values()).map(EdgeLabel::getText))
         .parallel()
         .forEach(table -> statementExecutor.accept("VACUUM (FREEZE, ANALYZE) " + table));
+    // Doubles the WAL segments that the next checkpoint recycles, so that no trial has to create
+    // one.
+    statementExecutor.accept(
+        "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal() FROM pg_ls_waldir()");
   }
 
   private void copyRows(String table, int rowCount, IntFunction<String> rowFormatter) {

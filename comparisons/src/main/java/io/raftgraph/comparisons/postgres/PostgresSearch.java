@@ -3,7 +3,6 @@ package io.raftgraph.comparisons.postgres;
 import io.raftgraph.bench.check.WriteHistory;
 import io.raftgraph.bench.load.Partition;
 import io.raftgraph.bench.load.PaymentLoad;
-import io.raftgraph.bench.load.RateSearch;
 import io.raftgraph.bench.load.Schedule;
 import io.raftgraph.bench.workload.Workload;
 import io.raftgraph.comparisons.harness.ComparisonOptions;
@@ -14,15 +13,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/**
- * Finds PostgreSQL's highest rate, tunes its write path just above that rate, and searches again.
- */
+/** Finds PostgreSQL's highest rate, tunes its write path at that rate, and searches again. */
 final class PostgresSearch {
   private static final List<Integer> CONNECTIONS_PER_CORE = List.of(4, 8, 16, 32);
   private static final List<Integer> COMMIT_DELAYS_US = List.of(100, 500, 2000);
-  private static final double TUNING_RATE_FACTOR = 1.1;
   private static final double SECOND_START_FACTOR = 0.7;
-  private static final double SECOND_STEP_FACTOR = 1.3;
 
   private final PostgresCluster cluster;
   private final Workload workload;
@@ -34,7 +29,12 @@ final class PostgresSearch {
   /** {@code commitDelayUs} is how long a WAL flush waits for further commits. */
   private record WritePath(int connectionsPerCore, int commitDelayUs) {}
 
-  PostgresSearch(PostgresCluster cluster, Workload workload, ComparisonOptions options)
+  PostgresSearch(
+      PostgresCluster cluster,
+      Workload workload,
+      ComparisonOptions options,
+      int readConnectionsPerCore,
+      int writeConnectionsPerCore)
       throws InterruptedException {
     this.cluster = cluster;
     this.workload = workload;
@@ -47,27 +47,23 @@ final class PostgresSearch {
                     new PostgresTarget(
                         cluster,
                         workload.getDataSet().getKeys(),
-                        coresPerThread,
-                        CONNECTIONS_PER_CORE.getLast() * coresPerThread))
+                        readConnectionsPerCore * coresPerThread,
+                        Math.max(writeConnectionsPerCore, CONNECTIONS_PER_CORE.getLast())
+                            * coresPerThread))
             .limit(options.threadCount)
             .toList();
+    setWriteConnections(writeConnectionsPerCore);
     QueryVerifier.verifyQueries(workload, targets.getFirst());
   }
 
-  /** Returns the higher result of the two searches. */
   int findMaxRate(int initialRate) throws IOException, InterruptedException {
-    applyWritePath(new WritePath(8, 0));
-    int firstRate = options.findMaxRate(initialRate, this::passesTrial);
-    if (firstRate == 0) {
-      return 0;
-    }
-    applyWritePath(findBestWritePath((int) (firstRate * TUNING_RATE_FACTOR)));
-    return Math.max(
-        firstRate,
-        RateSearch.findMaxRate(
-            (int) (firstRate * SECOND_START_FACTOR),
-            SECOND_STEP_FACTOR,
-            rate -> passesTrial(options.createSchedule(rate))));
+    return options.findMaxRate(initialRate, this::passesTrial);
+  }
+
+  /** Selects the write path with the lowest latency at {@code firstRate}, and searches again. */
+  int findTunedMaxRate(int firstRate) throws IOException, InterruptedException {
+    applyWritePath(findBestWritePath(firstRate));
+    return options.searchRates((int) (firstRate * SECOND_START_FACTOR), this::passesTrial);
   }
 
   private WritePath findBestWritePath(int rate) throws InterruptedException {
@@ -97,10 +93,13 @@ final class PostgresSearch {
 
   private void applyWritePath(WritePath path) {
     System.err.println("postgresql uses " + path);
-    targets.forEach(
-        target -> target.setWriteConnectionCount(path.connectionsPerCore * coresPerThread));
+    setWriteConnections(path.connectionsPerCore);
     cluster.executeStatement("ALTER SYSTEM SET commit_delay = " + path.commitDelayUs);
     cluster.executeStatement("SELECT pg_reload_conf()");
+  }
+
+  private void setWriteConnections(int connectionsPerCore) {
+    targets.forEach(target -> target.setWriteConnectionCount(connectionsPerCore * coresPerThread));
   }
 
   private boolean passesTrial(Schedule schedule) throws InterruptedException {
