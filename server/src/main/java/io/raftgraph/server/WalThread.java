@@ -24,7 +24,13 @@ final class WalThread {
   private static final int CYCLES_PER_SYNC = 2;
 
   /** Shorter than that of the loops, which every write would otherwise wait for twice. */
-  private static final long TIME_SLICE_US = 200;
+  private static final long TIME_SLICE_US = 100;
+
+  /**
+   * At equal priority, a loop near the end of its slice keeps the CPU until the next scheduler
+   * tick. See journal/write-latency.md.
+   */
+  private static final int NICE_DECREMENT = 10;
 
   private final Pacer pacer;
   private final Counter fsyncCounter;
@@ -65,7 +71,7 @@ final class WalThread {
 
   private void commitBatches(WriteAheadLog wal) {
     ThreadScheduling.unbind();
-    ThreadScheduling.setTimeSlice(TIME_SLICE_US);
+    ThreadScheduling.raisePriority(TIME_SLICE_US, NICE_DECREMENT);
     while (true) {
       long startNs = System.nanoTime();
       mayPark = true;

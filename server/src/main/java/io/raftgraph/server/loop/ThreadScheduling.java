@@ -57,22 +57,38 @@ public final class ThreadScheduling {
    * process, which the JVM has replaced by its own.
    */
   public static void setTimeSlice(long sliceUs) {
+    trySetAttributes(sliceUs, 0);
+  }
+
+  /**
+   * Like {@link #setTimeSlice}, and lowers the thread's nice value by {@code niceDecrement} if
+   * {@code RLIMIT_NICE} or {@code CAP_SYS_NICE} allows it.
+   */
+  public static void raisePriority(long sliceUs, int niceDecrement) {
+    if (!trySetAttributes(sliceUs, niceDecrement)) {
+      setTimeSlice(sliceUs);
+    }
+  }
+
+  private static boolean trySetAttributes(long sliceUs, int niceDecrement) {
     Long systemCall = SCHED_SETATTR_NUMBERS.get(SYSTEM);
     ThreadStat process = ThreadStat.read((int) ProcessHandle.current().pid());
-    if (systemCall != null && process != null) {
-      try (Arena arena = Arena.ofConfined()) {
-        // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
-        MemorySegment attributes =
-            arena.allocateFrom(
-                ValueLayout.JAVA_LONG,
-                6 * Long.BYTES | ((long) process.policy() << Integer.SIZE),
-                0,
-                Integer.toUnsignedLong(process.nice()),
-                TimeUnit.MICROSECONDS.toNanos(sliceUs),
-                0,
-                0);
-        CLibrary.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0);
-      }
+    if (systemCall == null || process == null) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      // struct sched_attr: size and policy, flags, nice and priority, runtime, deadline, period.
+      MemorySegment attributes =
+          arena.allocateFrom(
+              ValueLayout.JAVA_LONG,
+              6 * Long.BYTES | ((long) process.policy() << Integer.SIZE),
+              0,
+              Integer.toUnsignedLong(process.nice() - niceDecrement),
+              TimeUnit.MICROSECONDS.toNanos(sliceUs),
+              0,
+              0);
+      return CLibrary.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0)
+          == 0;
     }
   }
 
