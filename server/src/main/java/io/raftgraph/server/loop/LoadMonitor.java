@@ -13,11 +13,13 @@ public final class LoadMonitor {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final List<ServerLoop> loops;
+  private final Pacer pacer;
   private long cpuTimeNs;
   private long sampleTimeNs = System.nanoTime();
   private volatile double utilization;
 
-  LoadMonitor(List<ServerLoop> loops) {
+  LoadMonitor(List<ServerLoop> loops, Pacer pacer) {
+    this.pacer = pacer;
     this.loops = loops;
   }
 
@@ -37,5 +39,6 @@ public final class LoadMonitor {
     double previous = utilization;
     utilization =
         previous + (sample - previous) * Math.min(1, (double) elapsedNs / SMOOTHING_TIME_NS);
+    pacer.setUtilization(utilization);
   }
 }

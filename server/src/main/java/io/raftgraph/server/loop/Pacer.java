@@ -24,7 +24,12 @@ public final class Pacer {
 
   private static final long MAX_PACKET_GAP_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  // The utilizations at which favorsLatency begins and ends. Each change can reorder messages.
+  private static final double HIGH_UTILIZATION = 0.5;
+  private static final double LOW_UTILIZATION = 0.45;
+
   private final long cycleIntervalNs;
+  private volatile boolean isUtilizationHigh;
   private volatile long packetGapNs;
 
   /** The counts that the loops have reported since {@code periodStartNs}. */
@@ -68,6 +73,19 @@ public final class Pacer {
    */
   public long getPacketGapNs() {
     return packetGapNs;
+  }
+
+  /** Sets the share of their CPUs that the loops use. Only one thread may call this. */
+  void setUtilization(double utilization) {
+    isUtilizationHigh = utilization >= (isUtilizationHigh ? LOW_UTILIZATION : HIGH_UTILIZATION);
+  }
+
+  /**
+   * Returns whether the loops should send more frames, so that messages wait for fewer cycles. Long
+   * cycles otherwise delay writes well before the CPUs saturate; see journal/write-latency.md.
+   */
+  public boolean favorsLatency() {
+    return isUtilizationHigh && packetGapNs == 0;
   }
 
   public boolean isBusy(long nowNs) {

@@ -202,7 +202,7 @@ public final class ServerLoop extends FastThreadLocalThread {
       writeOutput();
       delayNs = Math.min(delayNs, 1);
     }
-    hasSpareTime = isBusy && delayNs > 0;
+    hasSpareTime = isBusy && delayNs > 0 && !pacer.favorsLatency();
     return endCycle(startNs, delayNs);
   }
 

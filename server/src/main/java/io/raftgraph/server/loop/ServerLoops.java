@@ -23,7 +23,7 @@ public final class ServerLoops implements AutoCloseable {
   public ServerLoops(int count, Pacer pacer) {
     loops =
         IntStream.range(0, count).mapToObj(index -> new ServerLoop(index, count, pacer)).toList();
-    load = new LoadMonitor(loops);
+    load = new LoadMonitor(loops, pacer);
     loops.forEach(Thread::start);
     policyMonitor = IdlePolicyMonitor.start(pacer);
   }

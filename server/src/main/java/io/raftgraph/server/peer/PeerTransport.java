@@ -90,10 +90,15 @@ public final class PeerTransport {
     }
   }
 
-  /** The loops share one connection per peer, unless that would leave some of them without any. */
+  /**
+   * The loops share one connection per peer, unless that would leave some of them without any, or
+   * the two hand-offs per message take too long.
+   */
   private int selectLiveLoop(int loopIndex, int targetNode) {
+    boolean needsOwnLink =
+        peers.size() < loops.size() || loops.get(loopIndex).getPacer().favorsLatency();
     // Both ends of a pair choose the same loop, so TCP acknowledgements travel with data.
-    return peers.size() > Math.min(loops.size() - 1, MAX_PEERS_WITH_OWN_LINKS)
+    return !needsOwnLink || peers.size() > MAX_PEERS_WITH_OWN_LINKS
         ? (nodeId + targetNode) % loops.size()
         : loopIndex;
   }

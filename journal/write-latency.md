@@ -1,0 +1,50 @@
+# Write latency near saturation
+
+## Problem
+
+With a rack down at 68,000 payments/s, the nodes of `box` use 3.1 of their 4 cores, and write p99 is already 23 ms. So the write limit of 25 ms
+sets the rated load before the CPUs do. An edge waits about 13 times for a loop's next cycle, and twice for the WAL. At 60,000/s its median of 8.9 ms has
+2.6 ms outside the coordinator, two commits of 2.3 ms, and 1.7 ms for the mirror and its reply. A sync takes only 0.4 ms.
+
+Each comparison below switched its variants within one run, every 0.1 to 0.5 s. Medians and CPU then repeat within about 2%. One stall can decide a p99.
+
+## Hand-offs
+
+Sharing one connection per peer, and sending only after a cycle's reads, save CPU on 30 machines ([loop-threads.md](loop-threads.md)). They add up to two
+waits to each of an edge's six messages between nodes. `box` with a rack down, 72,000/s, scale 0.005, about 5 s per variant:
+
+| Connections | Output | Write p50 / p99, ms | Check p50 / p99, ms | Cores per node |
+|---|---|--:|--:|--:|
+| Shared | After the reads | 16.6 / 41 | 10.6 / 27 | 3.09 |
+| Shared | Before | 15.2 / 28 | 9.5 / 22 | 3.09 |
+| Per loop | After | 13.4 / 26 | 9.2 / 24 | 3.23 |
+| **Per loop** | **Before** | **12.0 / 23** | 8.5 / 22 | 3.23 |
+| Per loop | Before and after | 11.6 / 27 | 8.2 / 27 | 3.33 |
+
+At 17,000/s sharing saves 15% of the CPU, and cycles are short. So a small cluster uses the first row below half utilization, and the fourth above it.
+
+## The WAL thread waited for the loops
+
+Scheduler events of three 2-core nodes, for 10 s at 65% utilization, had 208 waits of over 1.5 ms of the WAL thread behind a loop. Next were 132 waits of a
+loop behind an `io` thread; the collector, the compilers and the scrub caused 23 together. The likely cause is that a waking thread preempts only one whose
+deadline is later, and the kernel next compares them at its tick. At 23,000 payments/s:
+
+| WAL thread | Write p50, ms | Commit p99, ms | Sync p99, ms |
+|---|--:|--:|--:|
+| Time slice of 200 µs (before) | 14.3 | 10.4 | 3.0 |
+| 100 µs | 14.2 | 9.7 | 3.1 |
+| **100 µs and nice -10** | **13.7** | **8.3** | **2.1** |
+| 200 µs, and loops read their CPU clock every 300 µs, which makes the kernel compare | 14.0 | 8.3 | 2.1 |
+
+The last needs no privilege, but relies on a side effect. A node without the privilege keeps the second row.
+
+## No gain
+
+| Attempt | Result |
+|---|---|
+| A sync in every cycle instead of every second | Write p50 11.2 instead of 11.7 ms for 1.5% more CPU on `box`, and 0.2 ms for 8% on 2-core nodes |
+| A sync in every fourth cycle | 1.8 ms more, and no CPU saved |
+| Reads for 350 instead of 700 µs per cycle | 11.9 against 11.7 ms |
+| Cycles of 0.9 instead of 0.6 ms | 5% less CPU, and 2.3 ms more |
+| Blaming the collector. ZGC starts two phases every 3 s on each node, and each costs the loops about 25 ms in method entry barriers | Write p99 was 23.8 ms within 100 ms of a phase's start, and 22.2 ms otherwise |
+| The parallel collector (a separate run) | Pauses of 11 to 34 ms, and write p99 of 24 instead of 17 ms |
