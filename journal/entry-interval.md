@@ -36,3 +36,6 @@ At a low rate per node, as on a fleet, the write path costs system calls and wak
 
 The pairs gain 9%, 4% and 5%; the host was contended during the first run. The median write takes about 1 ms longer. `log.entry.interval=0ms` restores the
 old behavior. It was not measured on a fleet, where a shard has a change only every few milliseconds, so both effects should be smaller.
+
+A later run switched the setting every 250 ms, on `box` with a rack down at 68,000/s. 3 ms gave a third as many entries, 1.7% less CPU, and a median write of
+14.3 instead of 11.7 ms. [roofline.md](roofline.md) has the prototype of shared prefetching.

@@ -77,3 +77,23 @@ source confirms it:
 - Confirming before the acknowledgement takes the two legs back, and saves only the sync.
 - Confirming afterwards makes a read of the target vertex wait for the source shard, to keep P8. A popular merchant always has a tentative edge, so its reads would depend on the slowest node.
 - Either way the confirmation is a third log record per edge, which costs CPU.
+
+### The prototype
+
+`137e035d` sends a mirror when the leader proposes its out half, and `824852aa` removes that. It is unsafe, because an out half that does not commit leaves its in half.
+Both modes alternated within one run. Write p50 / p99 in ms:
+
+| Cluster | Serial | Overlapped |
+|---|--:|--:|
+| 30 machines, five windows of 2 s each | 32 / 58 | 23 / 46 |
+| Three 2-core nodes on loopback, 17,000 payments/s | 8.7 / 16 | 6.6 / 23 |
+
+Checks and CPU were equal on 30 machines. So a leg is worth up to 4.5 ms there, and even the bound misses the limit of 25 ms at p99. The safe designs were compared by reasoning:
+
+| Design | Legs | Why serial commits stay |
+|---|--:|---|
+| The target replicates the in half at once, and applies it when the source confirms | 6 | A new leader of the target must ask the source. While the source has no majority, the target's log is blocked, and a shard's failure spreads |
+| The target logs a hidden intent, and reads of its vertex wait for the decision | 6 | A hot vertex always has an intent, so its reads wait for the slowest source |
+| Followers acknowledge directly to the next shard, which counts the majority | 6 | A commit is revealed before its leader has applied it. Leaders could no longer answer at once ([leader-claims.md](leader-claims.md)) |
+| The target shows a committed mirror before its own commit, and its replicas acknowledge to the source | 6 | Needs an overlay in every read path, recovery of such mirrors at each election, and bookmarks without a log index |
+| The target answers the client | 7 | Safe for reads. It needs results on another node's stream, helps only the Java client, and sends each response twice, for at most 14% |

@@ -24,3 +24,9 @@ Simulated latency of 5,000 edge writes on 9 idle nodes, with exponential delays 
 An unavailable home shard must not block other shards, so the claim is skipped after a timeout. That makes a direct
 refusal by the home shard wrong: request A is applied without a claim, B claims the id, and A's retry would hear "not
 applied". After a conflict the deciding shards are therefore still asked, but only for a remembered outcome.
+
+## The price under load
+
+A temporary build skipped the claims in alternating windows of 110 ms, with `--variant production` at 7,000 payments/s on three 2-core nodes. Claims cost 1.4% of the
+CPU (1.384 against 1.365 cores per node), 8% more log entries, and 1.2 ms of the median write on its coordinator (7.3 against 6.1 ms), where a commit takes 2.2 ms.
+The round trip stays: without it, a refusal would come after the write is applied.

@@ -39,8 +39,8 @@ public final class ShardSettings {
           "Whether a leader shortens log entries with many changes, as those of imports.");
 
   /**
-   * 3ms saves 4 to 9% of the CPU. It is off because it adds 1 to 3 ms to a write; turn it on if CPU
-   * limits the cluster (journal/entry-interval.md).
+   * 3ms saves about 2% of the CPU. It is off because it adds 2 to 3 ms to a write; turn it on if
+   * CPU limits the cluster (journal/entry-interval.md).
    */
   static final Setting<Duration> ENTRY_INTERVAL =
       Setting.ofDuration(
