@@ -3,7 +3,6 @@ package io.raftgraph.engine.query;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Messenger;
-import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.shard.LogReport;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -24,8 +23,8 @@ final class BarrierProbes {
   private static final MessageType PROBE = new MessageType(82);
   private static final MessageType REPORT = new MessageType(83);
 
-  /** While a probe is unanswered, the next waits for this long, or for half a round trip. */
-  private static final long MIN_PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** While a probe is unanswered, the next waits for this long. */
+  private static final long PROBE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final long RETRANSMISSION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -68,7 +67,7 @@ final class BarrierProbes {
 
   private final EngineLoop loop;
   private final ObjIntConsumer<LogReport> reportSampler;
-  private final PeerHealth health;
+
   private final Runnable onReport;
 
   /** Distinguishes reports for an earlier start of this node. */
@@ -84,7 +83,7 @@ final class BarrierProbes {
   BarrierProbes(EngineLoop loop, ObjIntConsumer<LogReport> reportSampler, Runnable onReport) {
     this.loop = loop;
     this.reportSampler = reportSampler;
-    this.health = loop.getNode().getPeerHealth();
+
     this.onReport = onReport;
     this.incarnation = loop.getRandom().nextLong();
     Messenger messenger = loop.getMessenger();
@@ -148,10 +147,7 @@ final class BarrierProbes {
 
   private void sendProbe(Peer peer, long round) {
     peer.sentRound = round;
-    peer.nextSendNs =
-        loop.getNowNs()
-            + Math.clamp(
-                health.getLatencyNs(peer.nodeId) / 2, MIN_PROBE_GAP_NS, RETRANSMISSION_TIMEOUT_NS);
+    peer.nextSendNs = loop.getNowNs() + PROBE_GAP_NS;
     WireWriter probe = loop.getMessenger().sendToLoop(peer.nodeId, Messenger.ANY_LOOP, PROBE);
     probe.writeLong(incarnation).writeVarint(round);
     for (int index = 0; index < peer.queuedReplicas.size(); index++) {
