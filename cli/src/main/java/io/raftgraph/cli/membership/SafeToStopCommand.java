@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code raftgraph admin safe-to-stop}. */
 @Command(
     name = "safe-to-stop",
-    description = "Exit with 0 if every shard keeps a caught-up majority without the given nodes.")
+    description =
+        "Exit with 0 if every shard keeps a caught-up majority without the given nodes, and no other node is warming up under load.")
 public final class SafeToStopCommand implements Callable<Integer> {
   @Option(
       names = "--node",
@@ -34,14 +35,20 @@ public final class SafeToStopCommand implements Callable<Integer> {
         connection.callMethod(
             MembershipServiceGrpc.getCheckSafeToStopMethod(),
             SafeToStopRequest.newBuilder().addAllNodes(nodeIds).build());
-    output.printMessage(
-        response,
-        () ->
-            response.getSafe()
-                ? "Safe to stop."
-                : "Not safe to stop: the shards "
-                    + response.getShardsAtRiskList()
-                    + " would lack a majority.");
+    output.printMessage(response, () -> describeResponse(response));
     return response.getSafe() ? 0 : 1;
+  }
+
+  private static String describeResponse(SafeToStopResponse response) {
+    if (response.getSafe()) {
+      return "Safe to stop.";
+    }
+    return response.getShardsAtRiskCount() > 0
+        ? "Not safe to stop: the shards "
+            + response.getShardsAtRiskList()
+            + " would lack a majority."
+        : "Not safe to stop yet: the nodes "
+            + response.getColdNodesList()
+            + " are still warming up.";
   }
 }

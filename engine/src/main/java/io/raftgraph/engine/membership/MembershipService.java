@@ -98,8 +98,16 @@ public final class MembershipService {
                         <= shard.getReplicasCount() / 2)
             .map(ShardStatus::getShard)
             .toList();
+    List<Integer> coldNodes =
+        status.getNodesList().stream()
+            .flatMap(node -> node.getColdPeersList().stream())
+            .filter(nodeId -> !stoppedNodes.contains(nodeId))
+            .distinct()
+            .sorted()
+            .toList();
     return SafeToStopResponse.newBuilder()
-        .setSafe(shardsAtRisk.isEmpty())
+        .setSafe(shardsAtRisk.isEmpty() && coldNodes.isEmpty())
+        .addAllColdNodes(coldNodes)
         .addAllShardsAtRisk(shardsAtRisk)
         .build();
   }

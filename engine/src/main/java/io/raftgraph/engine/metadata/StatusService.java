@@ -178,6 +178,11 @@ public final class StatusService {
         .setReachable(true)
         .setClockErrorMs(clock.getWallClockErrorMs())
         .putAllCounters(counters)
+        .addAllColdPeers(
+            loop.getTopology().getClusterMap().getNodesList().stream()
+                .map(NodeInfo::getId)
+                .filter(loop.getNode().getPeerHealth()::isTooCold)
+                .toList())
         .addAllProblems(loop.getNode().listProblems())
         .build();
   }

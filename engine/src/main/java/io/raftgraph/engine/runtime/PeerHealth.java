@@ -38,7 +38,7 @@ public final class PeerHealth {
   private volatile long slowSinceNs = PeerRecord.NEVER;
 
   private volatile double peakRatio;
-  private volatile boolean isOwnNodeCold;
+  private volatile boolean isOwnNodeCold = true;
 
   private volatile boolean avoidsColdPeers;
 
@@ -75,7 +75,7 @@ public final class PeerHealth {
     return avoidsColdPeers && isCold(nodeId);
   }
 
-  /** Returns whether {@code nodeId} is warming up, and has never been warm under load. */
+  /** Returns whether {@code nodeId} has been warming up ever since it started. */
   public boolean isCold(int nodeId) {
     PeerRecord record = findRecord(nodeId);
     return nodeId == ownNodeId ? isOwnNodeCold : record != null && record.isCold;
@@ -103,7 +103,7 @@ public final class PeerHealth {
   }
 
   void sampleWarmUp(long nowNs) {
-    isOwnNodeCold = warmLoadTimeNs == PeerRecord.NEVER && platform.isWarmingUp();
+    isOwnNodeCold = isOwnNodeCold && platform.isWarmingUp();
     if (!isOwnNodeCold && platform.isBusy()) {
       warmLoadTimeNs = nowNs;
     }

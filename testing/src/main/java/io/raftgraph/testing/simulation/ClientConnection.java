@@ -11,6 +11,8 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.SafeToStopRequest;
+import io.raftgraph.protocol.v1.SafeToStopResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
@@ -105,6 +107,7 @@ final class ClientConnection implements RequestContext {
           case FindPathsRequest _ -> FindPathsResponse.parser();
           case VerifyEdgesRequest _ -> VerifyEdgesResponse.parser();
           case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
+          case SafeToStopRequest _ -> SafeToStopResponse.parser();
           default -> Empty.parser();
         };
     completeRequest(

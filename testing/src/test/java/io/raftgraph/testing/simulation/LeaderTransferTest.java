@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.SafeToStopRequest;
+import io.raftgraph.protocol.v1.SafeToStopResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -99,13 +101,47 @@ class LeaderTransferTest {
       assertThat(scheduler.runUntil(() -> countLeaderships(machine) > 0, 4 * SECOND_NS)).isTrue();
       scheduler.runFor(SECOND_NS / 3);
       assertThat(countLeaderships(machine)).isOne();
-      scheduler.runFor(2 * SECOND_NS);
+      scheduler.runFor(3 * SECOND_NS);
       assertThat(countLeaderships(machine)).isEqualTo(expectedCount);
 
       machine.isWarmingUp = false;
       assertThat(scheduler.runUntil(() -> countLeaderships(machine) == 4, 2 * SECOND_NS)).isTrue();
       simulation.healAndCheck();
     }
+  }
+
+  @Test
+  void busyClusterGivesAColdNodeNoShardAndStopsNoOtherNode() {
+    Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(3, 12, 3, 64, 2, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), Map.of());
+    try (Simulation simulation = new Simulation(scheduler, profile, new Coverage())) {
+      SimulatedCluster cluster = simulation.cluster;
+      Machine machine = cluster.getMachine(2);
+      scheduler.runFor(SECOND_NS);
+      cluster.getOtherMachines(machine).forEach(other -> other.process.isBusy = true);
+      machine.isWarmingUp = true;
+      cluster.crashNode(machine, SECOND_NS);
+      scheduler.runFor(4 * SECOND_NS);
+
+      assertThat(countLeaderships(machine)).isZero();
+      assertThat(checkSafeToStop(cluster, 1))
+          .isEqualTo(SafeToStopResponse.newBuilder().addColdNodes(2).build());
+      assertThat(checkSafeToStop(cluster, 2).getSafe()).isTrue();
+
+      machine.isWarmingUp = false;
+      assertThat(scheduler.runUntil(() -> countLeaderships(machine) == 4, 2 * SECOND_NS)).isTrue();
+      assertThat(checkSafeToStop(cluster, 1).getSafe()).isTrue();
+      simulation.healAndCheck();
+    }
+  }
+
+  private static SafeToStopResponse checkSafeToStop(SimulatedCluster cluster, int nodeId) {
+    return (SafeToStopResponse)
+        ScriptedShard.callSuccessfully(
+            cluster,
+            cluster.getMachine(2),
+            SafeToStopRequest.newBuilder().addNodes(nodeId).build());
   }
 
   private static long countLeaderships(Machine machine) {

@@ -81,11 +81,12 @@ final class ScriptedShard {
     callSuccessfully(cluster, machine, OverrideSimulation.createRequest(machine.nodeId, shard));
   }
 
-  static void callSuccessfully(SimulatedCluster cluster, Machine machine, Message request) {
+  static Message callSuccessfully(SimulatedCluster cluster, Machine machine, Message request) {
     List<Message> results = new ArrayList<>();
     ClientConnection.sendRequest(cluster, machine.process, request, results::add);
     cluster.scheduler.runUntil(() -> !results.isEmpty(), SECOND_NS);
     assertThat(results).singleElement().isNotInstanceOf(ErrorDetail.class);
+    return results.getFirst();
   }
 
   double sumCounters(String name) {

@@ -94,7 +94,9 @@ class SlowNodeTest {
   @Test
   void coldNodeKeepsItsShardUntilItsPeersAreWarm() {
     cluster.getMachines().forEach(machine -> machine.isWarmingUp = true);
-    scheduler.runFor(SECOND_NS / 4);
+    cluster.getMachines().forEach(machine -> cluster.crashNode(machine, SECOND_NS));
+    scheduler.runFor(5 * SECOND_NS);
+    assertThat(cluster.getMachines()).allMatch(this::leadsAShard);
     double electionCount = countElections();
     Machine slowMachine = cluster.getMachine(1);
     slowMachine.extraNetworkDelayNs = 10 * MILLISECOND_NS;
