@@ -1,5 +1,7 @@
 # Threads and frames follow the load
 
+[A later trace](fleet-latency.md) replaced the sender described here, and removed the moving of loops between threads.
+
 ## Problem
 
 A node of a 30-machine cluster serves 1,700 payments/s, and pays mostly for wake-ups and packets. Operators had to lower

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Joins live batches for one peer into frames. Any thread adds batches, and the connection's loop
- * does the rest. See journal/loop-threads.md.
+ * does the rest. See journal/fleet-latency.md.
  *
  * <p>A busy node with many peers numbers each frame, and sends the next when the peer has
  * acknowledged it. So the two ends alternate: a reply leaves without waiting, and frames grow with
