@@ -60,7 +60,7 @@ final class Aggregation {
     this.plan = plan;
     this.request = plan.request.getAggregates();
     this.startVertices = startVertices;
-    this.deduplicator = EdgeDeduplicator.create(budget, mayRepeatEdges);
+    this.deduplicator = new EdgeDeduplicator(budget, mayRepeatEdges);
     this.edgeAggregator = Aggregator.create(request, "edge");
     this.vertexAggregator =
         Aggregator.create(
@@ -166,10 +166,11 @@ final class Aggregation {
     if (neighborRecords != null) {
       GetVertexOperator.getProperties(neighborRecords.get(neighborIndex), neighborProperties);
     }
-    addToGroup(TOTAL_GROUP, vertex, edge, neighborIndex);
+    addToGroup(TOTAL_GROUP, deduplicator.addEdge(vertex, edge), edge, neighborIndex);
     if (hasGroups(request)) {
       writeKey(vertex, edge, startIndex, hopCount);
-      addToGroup(groups.putMinimum(keyView.wrap(key), hopCount) + 1, vertex, edge, neighborIndex);
+      int group = groups.putMinimum(keyView.wrap(key), hopCount) + 1;
+      addToGroup(group, deduplicator.addLastEdgeToGroup(group), edge, neighborIndex);
       // A key can hold a large property, so one slice could exceed the limit many times over.
       execution.getBudget().checkMemory();
     }
@@ -178,8 +179,8 @@ final class Aggregation {
         .addMemory(edgeAggregator.getMemoryBytes() + vertexAggregator.getMemoryBytes() - oldBytes);
   }
 
-  private void addToGroup(int group, Slice vertex, EdgeListReader edge, int neighborIndex) {
-    if (deduplicator.addEdge(group, vertex, edge)) {
+  private void addToGroup(int group, boolean isNewEdge, EdgeListReader edge, int neighborIndex) {
+    if (isNewEdge) {
       edgeAggregator.addEdge(group, edge);
     }
     if (neighborIndex >= 0

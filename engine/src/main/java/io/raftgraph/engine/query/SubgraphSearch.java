@@ -26,7 +26,7 @@ final class SubgraphSearch {
 
     this.vertices = VertexLookup.createTable(execution, request.getStart());
     this.deduplicator =
-        EdgeDeduplicator.create(
+        new EdgeDeduplicator(
             execution.getBudget(), request.getStep().getDirection() == Direction.BOTH);
     this.maxVertexCount =
         request.hasMaxVertices()
@@ -74,7 +74,7 @@ final class SubgraphSearch {
     if (vertices.add(edge.getNeighbor())) {
       frontier.add(edge.getNeighbor());
     }
-    if (deduplicator.addEdge(0, vertex, edge)) {
+    if (deduplicator.addEdge(vertex, edge)) {
       edge.writeEdgeField(vertex, SubgraphResponse.EDGES_FIELD_NUMBER, execution.getResponse());
     }
   }

@@ -81,13 +81,13 @@ record TraversalResults(QueryExecution execution, TraversalPlan plan, SliceTable
   }
 
   private void respondWithEdges(ResultEdges edges, boolean mayRepeatEdges) {
-    EdgeDeduplicator deduplicator = EdgeDeduplicator.create(execution.getBudget(), mayRepeatEdges);
+    EdgeDeduplicator deduplicator = new EdgeDeduplicator(execution.getBudget(), mayRepeatEdges);
     ResultWriter writer =
         new ResultWriter(execution, TraverseResponse.EDGES_FIELD_NUMBER, plan.selection);
     WireWriter response = execution.getResponse();
     edges.forEachEdge(
         (vertex, edge, _, _) -> {
-          if (deduplicator.addEdge(0, vertex, edge)) {
+          if (deduplicator.addEdge(vertex, edge)) {
             int fieldOffset = response.size();
             edge.writeEdgeField(vertex, TraverseResponse.EDGES_FIELD_NUMBER, response);
             writer.selectElement(fieldOffset);
