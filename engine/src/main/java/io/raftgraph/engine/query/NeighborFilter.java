@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NeighborFilter {
   private static final long REJECTED = 0;
-  private static final int INITIAL_CANDIDATE_COUNT = 256;
+  private static final int INITIAL_CANDIDATE_COUNT = 64;
 
   /**
    * The new neighbors of one round. Their ids are consecutive from {@link #firstId}. A value is
@@ -48,7 +48,8 @@ final class NeighborFilter {
     }
 
     boolean isAccepted(int index) {
-      return neighbors.getValue(index) != REJECTED && (records == null || !records.isEmpty(index));
+      return neighbors.getValue(index) != REJECTED
+          && (records == null || !records.get(index).isEmpty());
     }
 
     private int findId(Slice neighbor) {

@@ -34,10 +34,6 @@ final class Records {
     return view.wrap(arrays[itemIndex], ranges[2 * itemIndex], ranges[2 * itemIndex + 1]);
   }
 
-  boolean isEmpty(int itemIndex) {
-    return ranges[2 * itemIndex + 1] == 0;
-  }
-
   boolean contains(int itemIndex) {
     return arrays[itemIndex] != null;
   }

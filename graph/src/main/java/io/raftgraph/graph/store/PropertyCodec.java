@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * dictionary, so erased data does not outlive its element.
  */
 final class PropertyCodec {
-  static final int NAME_TAG = (Property.NAME_FIELD_NUMBER << 3) | 2;
+  private static final int NAME_TAG = (Property.NAME_FIELD_NUMBER << 3) | 2;
 
   /** A dictionary entry is the name's tag, its one-byte length, the name and the value's tag. */
   private static final int NAME_OFFSET = 2;

@@ -36,15 +36,8 @@ public final class PropertyReader {
   /** Moves to the property named {@code propertyName}, searching from the first property. */
   public boolean find(Slice propertyName) {
     wrap(map);
-    byte[] array = map.array();
-    while (entries.hasRemaining()) {
-      entries.skip(1);
-      int offset = encoded.readDelimited(entries).offset();
-      boolean hasOtherNameLength =
-          encoded.length() > 1
-              && array[offset] == PropertyCodec.NAME_TAG
-              && Varints.readInt(array, offset + 1) != propertyName.length();
-      if (!hasOtherNameLength && moveToMessage(encoded).name.equals(propertyName)) {
+    while (next()) {
+      if (name.equals(propertyName)) {
         return true;
       }
     }

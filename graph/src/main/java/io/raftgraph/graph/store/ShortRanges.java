@@ -5,16 +5,12 @@ import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
- * Copies and compares byte ranges with word accesses. Keys, names and values are mostly 64 bytes or
+ * Copies and compares byte ranges with word accesses. Keys, names and values are mostly 32 bytes or
  * shorter, and at that size the call overhead of the JDK's routines exceeds their work. A {@code
  * VarHandle} would do, but the compiler stops inlining its many layers in large methods.
  */
 public final class ShortRanges {
   static final int MAX_BYTES = 2 * Long.BYTES;
-
-  /** Covers a vertex id with a UUID. */
-  private static final int MAX_WORDWISE_BYTES = 4 * MAX_BYTES;
-
   static final long ARRAY_BASE = UnsafeApi.arrayBaseOffset(byte[].class);
 
   static {
@@ -54,7 +50,7 @@ public final class ShortRanges {
       byte[] source, int offset, int length, byte[] target, int targetOffset) {
     int spareBytes =
         Math.min(source.length - offset, target.length - targetOffset) - MAX_BYTES - length;
-    if ((offset | targetOffset | length | spareBytes) >= 0 && length <= MAX_WORDWISE_BYTES) {
+    if ((offset | targetOffset | length | spareBytes) >= 0 && length <= 4 * MAX_BYTES) {
       return copyUnchecked(source, offset, length, target, targetOffset);
     }
     System.arraycopy(source, offset, target, targetOffset, length);
@@ -66,15 +62,10 @@ public final class ShortRanges {
    */
   static int copyUnchecked(byte[] source, int offset, int length, byte[] target, int targetOffset) {
     copyTwoWords(source, offset, target, targetOffset);
-    if (length > MAX_WORDWISE_BYTES) {
+    if (length > 2 * MAX_BYTES) {
       System.arraycopy(source, offset, target, targetOffset, length);
     } else if (length > MAX_BYTES) {
       copyTwoWords(source, offset + MAX_BYTES, target, targetOffset + MAX_BYTES);
-      if (length > 2 * MAX_BYTES) {
-        copyTwoWords(source, offset + 2 * MAX_BYTES, target, targetOffset + 2 * MAX_BYTES);
-        int lastIndex = length - MAX_BYTES;
-        copyTwoWords(source, offset + lastIndex, target, targetOffset + lastIndex);
-      }
     }
     return targetOffset + length;
   }
@@ -91,18 +82,12 @@ public final class ShortRanges {
   }
 
   static boolean areEqual(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-    if (length < Integer.BYTES || length > MAX_WORDWISE_BYTES) {
+    if (length < Integer.BYTES || length > MAX_BYTES) {
       return Arrays.equals(
           left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
     }
     long leftStart = getCheckedOffset(left, leftOffset, length);
     long rightStart = getCheckedOffset(right, rightOffset, length);
-    for (int index = Long.BYTES; index < length - Long.BYTES; index += Long.BYTES) {
-      if (UnsafeApi.getLong(left, leftStart + index)
-          != UnsafeApi.getLong(right, rightStart + index)) {
-        return false;
-      }
-    }
     return getFirstWord(left, leftStart, length) == getFirstWord(right, rightStart, length)
         && getLastWord(left, leftStart, length) == getLastWord(right, rightStart, length);
   }
