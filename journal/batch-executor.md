@@ -43,3 +43,23 @@ profile of the production variant at 2,000 payments/s, decoding, planning and st
 
 The CPU time did not change measurably; at a fixed rate it includes polling. In both builds, lookups were already prefetched, and more than 128 of them
 still took one call per shard.
+
+## One call per node and cycle
+
+The commit "Prototype one read call per node and cycle" joins the calls of all traversals of a cycle, and their replies. The driver of
+[vertex-filters.md](vertex-filters.md) started 16 checks at a time on 6 nodes, and measured µs per check:
+
+| Build | Production | Standard |
+|---|---|---|
+| Plans cached by all bytes after the start vertex | 143, 164, 202 | |
+| No plan cache (`e00c2c15`) | 146, 170, 206 | 126, 100, 66 |
+| No plan cache, and one call per node and cycle | 156, 184, 207 | |
+| **Plans cached with windows as parameters** | 140, 160, 189 | 113, 87, 58 |
+| `4a59bace` | | 111, 93, 62 |
+
+**Joined calls gained nothing, and were removed.** A cycle's calls to one node already share a frame, so joining them saves only a header and a
+table entry each, and adds a copy. One read that waits at its barrier would also delay all others.
+
+Deleting the plan cache was a wrong turn. A first profile in one process had priced it at 1 µs per request. On `box`, where a loop handles about one payment
+per cycle and its code is cold, starting requests rose from 0.9% to 3.4% of a node. So the cache is back, and a step's window is now a parameter: the
+encoded operator begins with its limit and window, which are replaced without decoding. Filter operands remain part of the key.

@@ -56,3 +56,15 @@ One longer run of `67d6f098` on three one-core nodes, on a shared machine at a l
 ## Left
 
 Unary and HTTP reads run on the loop of their connection, so one gRPC channel coordinates on one loop. Only batch streams spread their reads.
+
+## A longer warm-up
+
+`bench operations --profile smoke --nodes 3 --cores 1 --threads 5 --scale 0.001 --concurrency 768 --duration 10s` with `multi_read`, on `e00c2c15` and an
+8-core VM. The last three of five passes, in server CPU µs per payment:
+
+| Java | gRPC | HTTP |
+|---|---|---|
+| 231, 221, 290 | 252, 257, 244 | 382, 430, 384 |
+
+gRPC cost at most 1.2 times the Java client, and HTTP 1.3 to 1.9 times. The Java runs used only 1.8 of the 3 cores, which favors both ratios.
+Up to 20 of a pass's 70,000 HTTP payments failed; the benchmark does not report why.
