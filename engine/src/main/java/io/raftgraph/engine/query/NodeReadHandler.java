@@ -83,8 +83,7 @@ final class NodeReadHandler {
   }
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record RemoteClient(
-      Caller caller, byte[] operation, int index, int[] left, WireWriter all) implements Client {
+  private record RemoteClient(Caller caller, byte[] operation) implements Client {
     @Override
     public boolean isWaiting() {
       return true;
@@ -97,8 +96,7 @@ final class NodeReadHandler {
 
     @Override
     public boolean deliverReply(WireWriter reply) {
-      all.writeVarint(index).writeInt(reply.size()).writeRaw(reply.array(), 0, reply.size());
-      if (--left[0] == 0) caller.reply().writeRaw(all.array(), 0, all.size());
+      caller.reply().writeRaw(reply.array(), 0, reply.size());
       return true;
     }
   }
@@ -155,18 +153,7 @@ final class NodeReadHandler {
    * A call is the request's start, whether it accepts claims, the barrier's timeout, the item count
    * and the operation.
    */
-  private void onCall(Caller caller, WireReader r) {
-    int count = r.readVarint32();
-    int[] left = {count};
-    WireWriter all = new WireWriter(count * 400);
-    WireReader b = new WireReader();
-    for (int i = 0; i < count; i++) {
-      int n = r.readInt();
-      onPart(caller, b.wrap(r.array(), r.skip(n), n), i, left, all);
-    }
-  }
-
-  private void onPart(Caller caller, WireReader call, int i, int[] left, WireWriter all) {
+  private void onCall(Caller caller, WireReader call) {
     long round = barrier.readRound(call);
     boolean acceptsClaims = call.readBoolean();
     long timeoutNs = call.readVarint();
@@ -179,8 +166,7 @@ final class NodeReadHandler {
       vertexHashes[index] = itemHash;
     }
     barrier.addRead(
-        new NodeRead(
-            new RemoteClient(caller, operation, i, left, all), vertexHashes, round, acceptsClaims),
+        new NodeRead(new RemoteClient(caller, operation), vertexHashes, round, acceptsClaims),
         timeoutNs);
   }
 

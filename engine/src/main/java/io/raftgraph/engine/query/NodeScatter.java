@@ -107,45 +107,8 @@ final class NodeScatter implements Runnable {
       callCount++;
       execution.countMessage();
       if (node != loop.getNodeId()) {
-        java.util.List<Part> list = (java.util.List<Part>) resources.queued[node];
-        if (list == null) {
-          java.util.List<Part> l = list = new java.util.ArrayList<>();
-          resources.queued[node] = l;
-          long deadline = loop.getNowNs() + 2 * getTimeoutNs();
-          loop.runAtCycleEnd(
-              () -> {
-                resources.queued[node] = null;
-                loop.getCalls()
-                    .callAnyLoop(
-                        node,
-                        NodeReadHandler.READ,
-                        deadline,
-                        new ShardCall() {
-                          protected void writeRequest(WireWriter o) {
-                            o.writeVarint(l.size());
-                            for (Part p : l) {
-                              int s = o.reserve(4);
-                              p.writeRequest(o);
-                              o.setInt(s, o.size() - s - 4);
-                            }
-                          }
-
-                          protected void onReply(WireReader r) {
-                            WireReader b = new WireReader();
-                            while (r.hasRemaining()) {
-                              Part p = l.get(r.readVarint32());
-                              int n = r.readInt();
-                              p.onReply(b.wrap(r.array(), r.skip(n), n));
-                            }
-                          }
-
-                          protected void onFailure(ErrorDetail e) {
-                            l.forEach(p -> p.onFailure(e));
-                          }
-                        });
-              });
-        }
-        list.add(this);
+        loop.getCalls()
+            .callAnyLoop(node, NodeReadHandler.READ, loop.getNowNs() + 2 * getTimeoutNs(), this);
         return;
       }
       long[] hashes = vertexHashes;

@@ -41,7 +41,6 @@ final class QueryResources {
 
   final ShardGrouper shardGrouper;
   final ReadBarrier barrier;
-  final Object[] queued = new Object[64];
   final NodeReadHandler nodeReads;
   final ReplicaSelector replicaSelector;
 
