@@ -1,33 +1,55 @@
 # The distance to 100,000 payments/s
 
-With a rack down, 16 cores serve the load, so 100,000 payments/s allows at most 160 µs per payment with no idle time. A failover needs
-spare capacity: runs pass while the survivors are about 85% busy, which allows 135 µs. A payment costs 147 µs while the host is fast.
-The same work takes up to a third longer when it is not, and a run must pass in its slowest half minute.
+With a rack down, 16 cores serve the load. Write p99 reaches its limit when they are about 80% busy ([write-latency.md](write-latency.md)), so
+100,000 payments/s allows 128 µs per payment. A payment costs about 185 µs, which puts the limit near 70,000/s. **The target is missed by 57 µs, and no
+known change closes more than a few.** An earlier build cost 147 µs on a faster host; see [the host](#the-host).
 
 ## Where the time goes
 
-async-profiler on two surviving nodes for 14 s, at 90,000 payments/s and the full scale of 0.05, with a rack down, on a quiet host, with the read path
-of `89a5c29`. The floors are estimates from the hardware figures in `batching.md`: a dependent
-cache miss costs 165 to 465 ns, and a loopback write with its wake-up about 13 µs. During a run, a dependent read over 64 MiB took 480 to 540 ns.
+async-profiler on two surviving nodes of `7f8456f6` for 10 s, at 70,000 payments/s and scale 0.01, with a rack down. The generator took 45 µs per payment.
+The total is from the threads' CPU clocks in a run at 72,000/s. The floors are estimates from the hardware figures in `batching.md`: a dependent
+cache miss costs 165 to 465 ns, and a loopback write with its wake-up about 13 µs. The fleet's shares are of one node of `4a59bace` at 50,000/s, where a payment cost 820 µs.
 
-| Part | µs per payment | Floor | Why it is higher |
-|---|--:|--:|---|
-| Reading about 17 cached list heads | 8 | 5 | Two dependent misses each, and about nine cache lines |
-| Prefetching and decoding the other lists | 15 | 7 | Up to four dependent misses in two layers, with few lists in a batch to overlap; snapshot bytes are checksummed |
-| Shard locks, and framing of the requests | 6 | 3 | Each of ten requests carries its operator, and each list its leadership claim |
-| Coordinator: replies, distinct neighbors, paths, responses | 26 | 12 | General operators, and about 20 objects per request that leave the 1 MiB L2 cache during each wait |
-| Decoding and starting five requests | 7 | 4 | Validation, and a plan whose window changes every millisecond |
-| Evaluation, mirrors and write replies | 13 | 7 | Most mirror batches hold one edge |
-| Raft, segments and four applies | 21 | 10 | An entry holds one or two changes, so its misses do not overlap |
-| Sockets between nodes | 15 | 8 | Each of four loops writes to three peers per cycle. The floor is one write per pair of nodes, which adds two hand-offs per hop |
-| gRPC and streams | 16 | 10 | 6.5 KB of responses, and a wake-up of the client per write |
-| Polling, pauses, dispatch and hand-offs | 11 | 5 | Paid per cycle, and a cycle has only four or five payments |
-| WAL thread, segment writes and collector | 9 | 9 | A sync is two exits to the hypervisor |
-| Total | 147 | 80 | |
+| Part | Share | µs | Floor | Fleet | Why it is higher |
+|---|--:|--:|--:|--:|---|
+| Reading lists and cached heads | 19% | 36 | 15 | 14% | Two to four dependent misses per list, with few lists in a batch to overlap |
+| Coordinator: plans, replies, neighbors, responses | 16% | 29 | 16 | 11% | A request's objects leave the 1 MiB L2 cache during each wait ([batch-executor.md](batch-executor.md)) |
+| Barrier and leader claims | 7% | 13 | 2 | 7% | Checked per request and shard, partly on cache lines that another loop writes for each entry |
+| gRPC and streams | 11% | 21 | 10 | 15% | 6.5 KB of responses, and a wake-up of the client per write. The streams' own code is 2.3% |
+| Writing to peers, and reading all sockets | 8% | 15 | 8 | 15% | Each loop writes to each peer. Shared connections save 4% of the total, and add 3 ms to a write |
+| Polling, pauses, dispatch and hand-offs | 8% | 15 | 5 | 17% | Paid per cycle and message. The fleet's share includes decryption |
+| Four applies; six on the fleet | 11% | 21 | 8 | 5% | About 5 µs per edge half, spread over 70 methods |
+| Validation, evaluation, mirrors and write replies | 8% | 15 | 7 | 5% | A look-up per write, and most mirror batches hold one edge |
+| Raft and closing entries | 3% | 6 | 2 | 2% | 3.3 messages per payment with all racks up |
+| WAL thread and segment files | 5% | 9 | 7 | 8% | A sync is three wake-ups and two exits to the hypervisor |
+| Collector and compiler | 3% | 5 | 2 | 2% | 45 KB allocated per payment, a sixth of it by writes |
+| Total | | 185 | 82 | | |
 
-No part has more than a fifth of the total. `ccd0378` cost 160 µs at 80,000/s and scale 0.01 on the same machine that day; `f0bc209` had cost 175 µs at 70,000/s.
+The write path is 28% of the total. Even at its floor it would save 27 µs, under half of the distance.
 
-## Attempts
+With all racks up at 60,000/s, `4a59bace` sent 21.7 messages per payment: 14.0 read calls and replies, 2.8 barrier probes and reports, 2.0 appends,
+1.3 acknowledgements, 1.5 mirror calls and replies, and 0.02 commit notices. `6aa9e70` sent 7 in a rated run, with one read call per node and cycle.
+
+## Batching writes across shards
+
+The guess was that entries of one or two changes make the write path expensive, because 3 shards had cost 0.70 times as much as 64. Its cost follows the
+changes instead. Variants alternated within one run, every 110 or 250 ms: on `box` with a rack down at 68,000/s, or on three 2-core nodes with 16 shards at
+17,000/s, which have the same load per shard. Total CPU repeats within about 1%, so applies were also timed.
+
+| Candidate | Method | Gain in server CPU | Kept |
+|---|---|---|---|
+| Fewer entries, and so fewer Raft messages, WAL records and segment records | `log.entry.interval=3ms` leaves a third of all of them | 1.7% on `box`, for 2.6 ms more per write | As a setting |
+| One append and acknowledgement per peer and cycle | Not built. They already share a frame | Less than the row above, and than Raft's 3% | No |
+| No separate commit notices | Counted | None: 0.02 per payment. At low load they keep followers current | No |
+| Applying a cycle's entries of all shards with shared prefetching | Prototype, which let reads miss queued changes | 3% of the applies, 0.6% | No |
+| One entry decoder per thread instead of per shard | Prototype | 1% of the applies | No |
+| Prefetching the look-up of a single write | Prototype | Evaluation took 10% longer | No |
+| No packing of entries under 8 KB | Prototype | 0.5 to 0.9%, for more bytes on the disk | No |
+| Half as many WAL syncs | Prototype | None, for 1.8 ms more per write | No |
+| Overlapping an edge's two commits | [Prototype](mirrors.md#the-prototype) | None; a quarter of the latency, but unsafe | No |
+| No commit for the caller's `request_id` | [Built](request-id-reuse.md) | The remaining claim costs 1.4% | Yes |
+
+## Earlier attempts
 
 In the order in which they were made. Most gains are smaller than the difference between two runs, so they are read from the profile's share of
 the changed code, or from a switch that changed within one run. The figures of the first eight are from slower hosts.
@@ -62,9 +84,6 @@ the changed code, or from a switch that changed within one run. The figures of t
 
 The two sets of prefetch and loop options were given to different nodes of one run, and swapped in a second run with the same seed. User time of the loops in the first run over that
 in the second was 1.03 for the node that lost both sets, and 1.03 for the node that gained both.
-
-Estimated and not built: a second, flat executor for the commonest traversals (9%, but the semantics would be written twice), and sending a mirror
-before its source has committed (a third of a write's latency and no CPU, but the target would need a log of tentative changes).
 
 ## The host
 
