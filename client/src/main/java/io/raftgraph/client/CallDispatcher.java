@@ -168,7 +168,10 @@ final class CallDispatcher {
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     long nowMs = ClusterClock.getMonotonicMs();
     NodeConnection replica = router.selectReplica(call, topology, shard, call.attemptNode, nowMs);
-    if (replica == null || replica.readLatency.isStalled() || nowMs >= call.deadlineMs) {
+    if (replica == null
+        || replica.isWarmingUp
+        || replica.readLatency.isStalled()
+        || nowMs >= call.deadlineMs) {
       return true;
     }
     if (inFlightBytes.get() > maxInFlightBytes / 2 || !hedgePolicy.tryAcquireHedges(1)) {

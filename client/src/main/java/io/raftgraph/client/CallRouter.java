@@ -23,6 +23,7 @@ final class CallRouter {
   private static final int NOT_PREFERRED_FACTOR = 3;
   private static final int LOST_LEADERSHIPS_FACTOR = 6;
   private static final int STALLED_FACTOR = 64;
+  private static final int WARMING_UP_FACTOR = 256;
 
   private final @Nullable String rack;
 
@@ -92,12 +93,16 @@ final class CallRouter {
   /**
    * Returns the connection to the node that is about to take over {@code shard}, if it has few
    * unanswered calls. A restarted node compiles its request path on these calls before it gets a
-   * shard's whole load, and while it is slow it gets few of them.
+   * shard's whole load, and while its reads are slow it gets none.
    */
   @Nullable NodeConnection selectWarmUpConnection(Topology topology, int shard, long nowMs) {
     NodeConnection preferred =
         findAvailable(topology.getReplicas(shard).get(0), topology.getLeader(shard), nowMs);
-    return preferred != null && preferred.getUnansweredCount() < MAX_WARM_UP_CALLS
+    NodeConnection leader = connections.get(topology.getLeader(shard));
+    return preferred != null
+            && leader != null
+            && preferred.getUnansweredCount() < MAX_WARM_UP_CALLS
+            && 2 * preferred.readLatency.getScoreNs() < 3 * leader.readLatency.getScoreNs()
         ? preferred
         : null;
   }
@@ -161,7 +166,8 @@ final class CallRouter {
   private static long getScore(NodeConnection node) {
     return node.readLatency.getScoreNs()
         * (node.readLatency.isStalled() ? STALLED_FACTOR : 1)
-        * (node.hasLostLeaderships ? LOST_LEADERSHIPS_FACTOR : 1);
+        * (node.hasLostLeaderships ? LOST_LEADERSHIPS_FACTOR : 1)
+        * (node.isWarmingUp ? WARMING_UP_FACTOR : 1);
   }
 
   private void markLostLeaderships(Topology topology) {
@@ -170,7 +176,10 @@ final class CallRouter {
       nodeIds.add(topology.getReplicas(shard).get(0));
     }
     topology.routing().getLeadersList().forEach(nodeIds::remove);
-    connections.values().forEach(node -> node.hasLostLeaderships = nodeIds.contains(node.nodeId));
+    for (NodeConnection node : connections.values()) {
+      node.hasLostLeaderships = nodeIds.contains(node.nodeId);
+      node.isWarmingUp &= node.hasLostLeaderships;
+    }
   }
 
   private @Nullable NodeConnection findAvailable(int nodeId, int avoidedNode, long nowMs) {

@@ -45,6 +45,9 @@ final class NodeConnection implements BatchStream.Listener {
    */
   boolean hasLostLeaderships;
 
+  /** Whether the node has returned from a failure, and still {@link #hasLostLeaderships}. */
+  boolean isWarmingUp;
+
   long nextReadProbeMs = Long.MIN_VALUE;
 
   private final EventLoop loop;
@@ -231,6 +234,7 @@ final class NodeConnection implements BatchStream.Listener {
     }
     if (!established) {
       established = true;
+      isWarmingUp |= failed && hasLostLeaderships;
       failed = false;
       flush();
     }

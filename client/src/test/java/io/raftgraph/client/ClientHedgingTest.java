@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -66,6 +67,34 @@ class ClientHedgingTest {
     client.getExecutor().submit(() -> {}).get();
 
     assertThat(results).containsExactly("response");
+  }
+
+  @Test
+  void restartedNodeWithoutLeadershipsAnswersNoReadOfAStalledNode() {
+    FakeNode restarted = nodes.getNode(1);
+    nodes.setLeader(0, 2);
+    restarted.responder =
+        call -> {
+          throw new IllegalStateException("closes the stream");
+        };
+    RaftGraphClient client = nodes.connectClient(builder -> builder.setRack("rack2"));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> client.get(GET) != null && restarted.streams.size() > 1);
+    restarted.responder = restarted::createSuccess;
+    int callCount = restarted.getCalls().size();
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> client.get(GET) != null && restarted.getCalls().size() > callCount);
+
+    nodes.getNode(2).responder = call -> null;
+    nodes.getNode(3).responder = call -> null;
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(client.getAsync(GET))
+          .failsWithin(Duration.ofMillis(150))
+          .withThrowableOfType(TimeoutException.class);
+    }
   }
 
   @Test

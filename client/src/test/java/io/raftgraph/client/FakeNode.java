@@ -40,6 +40,8 @@ final class FakeNode implements ServerInterceptor {
   final int id;
   final List<BatchRequest> batches = new CopyOnWriteArrayList<>();
 
+  final List<StreamObserver<BatchResponse>> streams = new CopyOnWriteArrayList<>();
+
   /** Returns null to leave a call unanswered. */
   volatile Function<BatchCall, BatchResult.Builder> responder = this::createSuccess;
 
@@ -126,6 +128,7 @@ final class FakeNode implements ServerInterceptor {
     @Override
     public StreamObserver<BatchRequest> batch(StreamObserver<BatchResponse> responses) {
       answerBatch(BatchRequest.getDefaultInstance(), responses);
+      streams.add(responses);
       return new StreamObserver<>() {
         @Override
         public void onNext(BatchRequest batch) {

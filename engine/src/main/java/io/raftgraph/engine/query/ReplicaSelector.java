@@ -46,6 +46,8 @@ final class ReplicaSelector implements Topology.Listener {
     NONE,
     SLOW,
     UNRESPONSIVE,
+    /** It may not have opened the replica yet, and takes far longer than a short stall. */
+    COLD,
     DOWN,
     DISCONNECTED
   }
@@ -169,9 +171,12 @@ final class ReplicaSelector implements Topology.Listener {
     if (state == PeerHealth.State.DOWN) {
       return Penalty.DOWN;
     }
+    if (health.isTooCold(nodeId)) {
+      return Penalty.COLD;
+    }
     if (loop.getNowNs() < Math.max(candidate.behindUntilNs, candidate.node.stalledUntilNs)) {
       return Penalty.UNRESPONSIVE;
     }
-    return state == PeerHealth.State.SLOW || health.isTooCold(nodeId) ? Penalty.SLOW : Penalty.NONE;
+    return state == PeerHealth.State.SLOW ? Penalty.SLOW : Penalty.NONE;
   }
 }

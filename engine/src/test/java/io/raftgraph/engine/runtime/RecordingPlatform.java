@@ -36,6 +36,13 @@ public final class RecordingPlatform implements Platform {
         .getLoops();
   }
 
+  public void setColdPeer(EngineLoop loop, int nodeId) {
+    PeerRecord peer = new PeerRecord(nodeId);
+    peer.setCold(true, nowNs);
+    loop.getNode().getPeerHealth().setRecords(List.of(peer));
+    loop.getNode().getPeerHealth().sampleWarmUp(nowNs);
+  }
+
   @Override
   public long getMonotonicTimeNs() {
     return nowNs;
