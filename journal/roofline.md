@@ -1,7 +1,8 @@
 # The distance to 100,000 payments/s
 
 With a rack down, 16 cores serve the load. Write p99 reaches its limit when they are about 80% busy ([write-latency.md](write-latency.md)), so
-100,000 payments/s allows 128 µs per payment. A payment costs about 185 µs, which puts the limit near 70,000/s. **The target is missed by 57 µs, and no
+100,000 payments/s allows 128 µs per payment. A payment costs about 185 µs, which puts the limit near 70,000/s, or a little lower
+while the rack returns. **The target is missed by 57 µs, and no
 known change closes more than a few.** An earlier build cost 147 µs on a faster host; see [the host](#the-host).
 
 ## Where the time goes

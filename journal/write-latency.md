@@ -38,6 +38,17 @@ deadline is later, and the kernel next compares them at its tick. At 23,000 paym
 
 The last needs no privilege, but relies on a side effect. A node without the privilege keeps the second row.
 
+## The rack's return is the limit
+
+At 68,000/s the outage itself had write p99 of 21 ms. After the restart, 124,000 writes and 27,000 checks were late; a full run allows 204,000 and 20,400.
+Three runs at 70,000 and 72,000/s were worse. The guess was the cost of the repair, but that is 1% of a survivor's samples. Once the restarted nodes used their 8 cores,
+and before the disk's traffic rose, the machine's stolen time went from 0.1 to over 1 core, and the survivors' loops from 70 to 80% of a core.
+
+The loops then also waited 5 to 10% of the time for a CPU. So they were saturated just below the 85% of CPU time at which hedges stop and a repair slows down. Without
+hedges of hops, in alternating seconds of that run, check p99 was 35 instead of 60 ms. Counting the waits as utilization was not tried.
+
+While the heap was being touched after a start, write p99 per second was mostly 21 to 33 ms in one run and 15 to 27 ms in another. With a heap that was touched at launch, it was 14 to 19 ms.
+
 ## No gain
 
 | Attempt | Result |
