@@ -15,15 +15,11 @@ import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.security.Principal;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the calls of one batch stream on one loop, and collects their results until the end of the
  * loop's cycle. Confined to that loop.
- *
- * <p>A message costs as much as several reads. So a busy node briefly holds a few small results for
- * the other reads that arrived with them; see journal/small-clients.md.
  */
 final class BatchWorker {
   /** Receives encoded {@code BatchResponse.results} fields on the worker's loop. */
@@ -41,11 +37,6 @@ final class BatchWorker {
   /** An upper bound of the bytes of a {@code BatchResponse} around its only response. */
   private static final int ENVELOPE_BYTES = 64;
 
-  /** No result is held beyond this time after its read started, so no slow read gets slower. */
-  private static final long MAX_HOLD_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final int MAX_HELD_BYTES = 8 << 10;
-
   private static final ErrorDetail INVALID_CALL =
       Errors.createDetail(
           ErrorCode.INVALID_ARGUMENT, "a BatchCall needs exactly one request and no unknown field");
@@ -62,14 +53,9 @@ final class BatchWorker {
   private final boolean isRackLocal;
   private final ResultSink sink;
 
-  private final Runnable cycleEndTask = this::onCycleEnd;
+  private final Runnable flushTask = this::flushResults;
   private WireWriter results = new WireWriter();
   private int resultCount;
-
-  /** When the first of {@link #results} is due. */
-  private long dueNs;
-
-  private boolean isCycleEndScheduled;
 
   BatchWorker(
       ServerLoop loop,
@@ -95,7 +81,7 @@ final class BatchWorker {
    */
   void startCalls(byte[] batch, int[] writeOffsets, int[] readOffsets, Runnable onStarted) {
     if (writeOffsets.length > 0) {
-      startCalls(batch, writeOffsets, 0);
+      startCalls(batch, writeOffsets);
     }
     if (readOffsets.length == 0) {
       onStarted.run();
@@ -103,13 +89,12 @@ final class BatchWorker {
     }
     loop.runAfterOutput(
         () -> {
-          startCalls(batch, readOffsets, MAX_HOLD_NS);
+          startCalls(batch, readOffsets);
           onStarted.run();
         });
   }
 
-  private void startCalls(byte[] batch, int[] callOffsets, long maxHoldNs) {
-    CallGroup group = new CallGroup(callOffsets.length, System.nanoTime(), maxHoldNs);
+  private void startCalls(byte[] batch, int[] callOffsets) {
     BatchCallReader reader = new BatchCallReader();
     dispatcher.beginRequests();
     for (int offset : callOffsets) {
@@ -117,10 +102,10 @@ final class BatchWorker {
       reader.readNext();
       ApiMethod method = BatchMethods.findMethod(reader.requestField);
       if (method == null) {
-        addError(group, reader.id, INVALID_CALL);
+        addError(reader.id, INVALID_CALL);
       } else {
         dispatcher.dispatch(
-            new Call(method, group, reader.id, reader.requestField),
+            new Call(method, reader.id, reader.requestField),
             batch,
             reader.requestOffset,
             reader.requestLength);
@@ -128,14 +113,13 @@ final class BatchWorker {
     }
   }
 
-  private void addError(CallGroup group, long id, ErrorDetail error) {
+  private void addError(long id, ErrorDetail error) {
     byte[] encoded =
         error.equals(RequestDispatcher.OVERLOADED) ? ENCODED_OVERLOADED : error.toByteArray();
-    addResult(group, id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
+    addResult(id, BatchResult.ERROR_FIELD_NUMBER, encoded, 0, encoded.length);
   }
 
-  private void addResult(
-      CallGroup group, long id, int fieldNumber, byte[] bytes, int offset, int length) {
+  private void addResult(long id, int fieldNumber, byte[] bytes, int offset, int length) {
     if (length > MAX_SHARED_BYTES) {
       flushResults();
     }
@@ -146,25 +130,10 @@ final class BatchWorker {
     results.writeDelimitedTag(BatchResponse.RESULTS_FIELD_NUMBER).writeVarint(resultLength);
     results.writeVarintField(BatchResult.ID_FIELD_NUMBER, id);
     results.writeDelimitedTag(fieldNumber).writeVarint(length).writeRaw(bytes, offset, length);
-    long resultDueNs = group.completeCall();
-    if (resultCount++ == 0 || resultDueNs - dueNs < 0) {
-      dueNs = resultDueNs;
-    }
-    if (!isCycleEndScheduled) {
-      isCycleEndScheduled = true;
-      loop.runAfterCycle(cycleEndTask);
+    if (resultCount++ == 0) {
+      loop.runAfterCycle(flushTask);
     }
     if (results.size() >= FLUSH_BYTES) {
-      flushResults();
-    }
-  }
-
-  private void onCycleEnd() {
-    isCycleEndScheduled =
-        loop.isBusy() && results.size() < MAX_HELD_BYTES && System.nanoTime() - dueNs < 0;
-    if (isCycleEndScheduled) {
-      loop.runAfterNextCycle(cycleEndTask);
-    } else {
       flushResults();
     }
   }
@@ -178,13 +147,11 @@ final class BatchWorker {
   }
 
   private final class Call extends ApiCall {
-    private final CallGroup group;
     private final long id;
     private final int fieldNumber;
 
-    Call(ApiMethod method, CallGroup group, long id, int fieldNumber) {
+    Call(ApiMethod method, long id, int fieldNumber) {
       super(BatchWorker.this.dispatcher, method, BatchWorker.this.principal);
-      this.group = group;
       this.id = id;
       this.fieldNumber = fieldNumber;
     }
@@ -220,12 +187,12 @@ final class BatchWorker {
 
     @Override
     protected void sendResponse(byte[] encodedResponse, int offset, int length) {
-      addResult(group, id, fieldNumber, encodedResponse, offset, length);
+      addResult(id, fieldNumber, encodedResponse, offset, length);
     }
 
     @Override
     protected void sendError(ErrorDetail error) {
-      addError(group, id, error);
+      addError(id, error);
     }
   }
 }
