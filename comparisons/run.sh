@@ -18,7 +18,7 @@ run_comparison() {
   fi
   # The generator's JVM options are those of `raftgraph bench`.
   CLASSPATH="$target/classes:$(cat "$target/classpath")" "$JAVA_HOME/bin/java" \
-    "@$home/conf/jvm.options" -XX:ErgoHeapSizeLimit=0 -XX:MaxRAMPercentage=25 \
+    "@$home/conf/jvm.options" -XX:CompilerThreadPriority=7 -XX:ErgoHeapSizeLimit=0 -XX:MaxRAMPercentage=25 \
     -XX:InitialRAMPercentage=2 -XX:ZCollectionIntervalMinor=2 -XX:-PrintWarnings \
     -Draftgraph.log.level=WARN io.raftgraph.comparisons.Comparisons "$@"
 }

@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -43,6 +44,7 @@ import org.slf4j.LoggerFactory;
 final class ServerPlatform implements Platform {
   private static final Logger LOG = LoggerFactory.getLogger(ServerPlatform.class);
   private static final int MIN_POOL_THREADS = 4;
+  private static final long WARM_UP_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * A full second of the wall clock, so that the timers of all nodes expire together. A heartbeat
@@ -127,6 +129,17 @@ final class ServerPlatform implements Platform {
     peers.start();
     isCatchingUp = engine.getReplicas(engine.getNode().getControlLoop())::isCatchingUp;
     HeapWarmUp.start();
+    EngineLoop controlLoop = engine.getNode().getControlLoop();
+    controlLoop.execute(() -> lowerCompilerPriorityWhenWarm(controlLoop));
+  }
+
+  /** Until then, a backlog of retries would starve the compiler, and so prolong itself. */
+  private void lowerCompilerPriorityWhenWarm(EngineLoop loop) {
+    if (loop.getNode().getPeerHealth().isCold(loop.getNodeId())) {
+      loop.schedule(WARM_UP_POLL_INTERVAL_NS, () -> lowerCompilerPriorityWhenWarm(loop));
+    } else {
+      runInBackground(Pool.IO, ThreadScheduling::lowerCompilerPriority);
+    }
   }
 
   @Override

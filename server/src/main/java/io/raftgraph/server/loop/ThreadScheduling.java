@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 public final class ThreadScheduling {
   private static final int MASK_BYTES = 512;
   private static final int CALLING_THREAD = 0;
+  private static final int PRIO_PROCESS = 0;
+  private static final int COMPILER_NICE = 7;
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
       Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
 
@@ -89,6 +91,16 @@ public final class ThreadScheduling {
               0);
       return CLibrary.callFunction("syscall", systemCall, CALLING_THREAD, attributes.address(), 0)
           == 0;
+    }
+  }
+
+  /** Makes the JVM's compiler threads yield to the event loops. Blocks. */
+  public static void lowerCompilerPriority() {
+    for (int threadId : ThreadStat.listThreadIds()) {
+      ThreadStat thread = ThreadStat.read(threadId);
+      if (thread != null && thread.name().contains(" Compiler") && thread.nice() < COMPILER_NICE) {
+        CLibrary.callFunction("setpriority", PRIO_PROCESS, threadId, COMPILER_NICE);
+      }
     }
   }
 
