@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * a loop.
  *
  * <p>Every entry and range is applied in one {@link GraphStore#runUpdate}. After {@link
- * #startSharing}, any thread may therefore read the graph and its position between {@link
+ * #startSharing}, any thread may therefore read the graph and its index between {@link
  * #tryBeginRead} and {@link #endRead}.
  */
 public final class AppliedState implements AutoCloseable {
@@ -37,9 +37,8 @@ public final class AppliedState implements AutoCloseable {
   private Configuration configuration;
   private @Nullable Checkpoint pendingCheckpoint;
 
-  // The position at the end of the last update, written under the lock of the graph.
+  // The index at the end of the last update, written under the lock of the graph.
   private volatile long sharedIndex;
-  private long sharedTerm;
 
   private AppliedState(ShardState state, SnapshotId snapshotId, Configuration configuration) {
     this.state = state;
@@ -47,7 +46,7 @@ public final class AppliedState implements AutoCloseable {
     this.index = snapshotId.index();
     this.term = snapshotId.term();
     this.configuration = configuration;
-    publishPosition();
+    publishIndex();
     state.addSystemValueListener(
         (_, key, _) -> {
           if (key.equals(Checkpoint.MARKER_KEY)) {
@@ -175,11 +174,6 @@ public final class AppliedState implements AutoCloseable {
     return sharedIndex;
   }
 
-  /** Returns the term of {@link #getSharedIndex}. Only during a read. */
-  public long getSharedTerm() {
-    return sharedTerm;
-  }
-
   /** Applies the next committed entry. */
   public void apply(LogEntry entry) {
     state.getGraph().runUpdate(() -> applyEntry(entry));
@@ -193,18 +187,17 @@ public final class AppliedState implements AutoCloseable {
     } else if (entry.type() == Entry.CONFIGURATION) {
       configuration = Configuration.decode(entry.payload());
     }
-    publishPosition();
+    publishIndex();
   }
 
   private void applyRun(PreparedRange.Run run, PreparedEntries prepared) {
     index = run.lastIndex();
     term = run.lastTerm();
     state.applyPrepared(index, prepared);
-    publishPosition();
+    publishIndex();
   }
 
-  private void publishPosition() {
-    sharedTerm = term;
+  private void publishIndex() {
     sharedIndex = index;
   }
 
