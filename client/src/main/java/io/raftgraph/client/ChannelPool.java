@@ -1,6 +1,7 @@
 package io.raftgraph.client;
 
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -8,6 +9,7 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
 import io.raftgraph.protocol.RackLocalHeader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +20,18 @@ final class ChannelPool {
   private final Map<String, ManagedChannel> channels = new HashMap<>();
   private final EventLoop loop;
   private final ChannelCredentials credentials;
+  private final List<ClientInterceptor> interceptors;
   private final Metadata headers = new Metadata();
   private boolean closed;
 
   ChannelPool(
-      EventLoop loop, ChannelCredentials credentials, @Nullable String token, boolean isRackLocal) {
+      EventLoop loop,
+      ChannelCredentials credentials,
+      @Nullable ClientInterceptor interceptor,
+      @Nullable String token,
+      boolean isRackLocal) {
     this.loop = loop;
+    this.interceptors = interceptor == null ? List.of() : List.of(interceptor);
     this.credentials = credentials;
     if (isRackLocal) {
       headers.put(RackLocalHeader.KEY, "true");
@@ -52,6 +60,7 @@ final class ChannelPool {
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxInboundMessageSize(Integer.MAX_VALUE)
         .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .intercept(interceptors)
         .build();
   }
 }

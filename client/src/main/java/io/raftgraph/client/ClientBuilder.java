@@ -3,7 +3,7 @@ package io.raftgraph.client;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
-import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.io.IOException;
@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link RaftGraphClient}. One builder can connect any number of clients. */
 public final class ClientBuilder {
   final List<String> addresses;
   ChannelCredentials credentials = InsecureChannelCredentials.create();
+  @Nullable FallbackSslContext sslContext;
   @Nullable String token;
   @Nullable String rack;
   @Nullable ClientThreads threads;
@@ -40,7 +42,8 @@ public final class ClientBuilder {
 
   /** Enables TLS, and trusts the certificate authorities in the PEM file {@code caFile}. */
   public ClientBuilder setTrustedCertificates(Path caFile) throws IOException {
-    return setCredentials(TlsChannelCredentials.newBuilder().trustManager(caFile.toFile()).build());
+    sslContext = new FallbackSslContext(caFile);
+    return setCredentials(NettySslContextChannelCredentials.create(sslContext));
   }
 
   /** Sets any transport security that gRPC supports. The default is plaintext. */
@@ -98,8 +101,13 @@ public final class ClientBuilder {
    * @throws RaftGraphException the error of the node, or {@code UNAVAILABLE} if it does not answer
    */
   public <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request) {
+    return runWithTlsFallback(() -> sendNodeCall(address, method, request));
+  }
+
+  private <Q, R> R sendNodeCall(String address, MethodDescriptor<Q, R> method, Q request) {
     try (ClientThreads callThreads = new ClientThreads(1)) {
-      ChannelPool channels = new ChannelPool(callThreads.getNextLoop(), credentials, token, false);
+      ChannelPool channels =
+          new ChannelPool(callThreads.getNextLoop(), credentials, sslContext, token, false);
       try {
         return UnaryCalls.sendCall(
                 channels.getChannel(address), method, request, timeout.toMillis())
@@ -119,6 +127,24 @@ public final class ClientBuilder {
    * @throws RaftGraphException if no address answers, or the token is refused
    */
   public RaftGraphClient connect() {
+    return runWithTlsFallback(this::createClient);
+  }
+
+  /** Repeats {@code attempt} if it fails while {@link #sslContext} switches to the JDK's TLS. */
+  private <T> T runWithTlsFallback(Supplier<T> attempt) {
+    if (sslContext != null && !sslContext.usesJdk()) {
+      try {
+        return attempt.get();
+      } catch (RaftGraphException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE || !sslContext.usesJdk()) {
+          throw failure;
+        }
+      }
+    }
+    return attempt.get();
+  }
+
+  private RaftGraphClient createClient() {
     RaftGraphClient client = new RaftGraphClient(this);
     try {
       client.awaitResult(client::refreshTopology);

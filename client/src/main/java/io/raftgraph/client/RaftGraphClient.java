@@ -70,7 +70,9 @@ public final class RaftGraphClient implements AutoCloseable {
     loop = threads.getNextLoop();
     callbackExecutor = options.callbackExecutor;
     timeoutMs = options.timeout.toMillis();
-    channels = new ChannelPool(loop, options.credentials, options.token, options.rack != null);
+    channels =
+        new ChannelPool(
+            loop, options.credentials, options.sslContext, options.token, options.rack != null);
     tracker = new TopologyTracker(loop, channels, clock, options.addresses, timeoutMs);
     dispatcher =
         new CallDispatcher(loop, channels, tracker, clock, options.maxInFlightBytes, options.rack);

@@ -110,7 +110,11 @@ public final class PeerSockets {
             channel
                 .pipeline()
                 .addLast(
-                    tls.peerClient().newHandler(channel.alloc(), address.host(), address.port()));
+                    tls.peerClient()
+                        .createHandler(
+                            context ->
+                                context.newHandler(
+                                    channel.alloc(), address.host(), address.port())));
           }
           channel.pipeline().addLast(createHelloSender(hello));
           configureChannel(channel, onReply);
@@ -133,7 +137,10 @@ public final class PeerSockets {
         ConnectionLimiter.createForHandshakes(),
         channel -> {
           if (tls != null) {
-            channel.pipeline().addLast(tls.peerServer().newHandler(channel.alloc()));
+            channel
+                .pipeline()
+                .addLast(
+                    tls.peerServer().createHandler(context -> context.newHandler(channel.alloc())));
           }
           configureChannel(channel, (_, frame) -> onHello.accept(channel, PeerHello.decode(frame)));
         });

@@ -4,11 +4,13 @@ import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.raftgraph.server.config.ConfigurationException;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record TlsContexts(
     SslContext grpc,
     SslContext http,
-    SslContext peerServer,
-    SslContext peerClient,
+    PeerTls peerServer,
+    PeerTls peerClient,
     NodeCertificate certificate) {
 
   /** Loads the files that {@code config} names. Returns null if TLS is not configured. */
@@ -37,23 +39,34 @@ public record TlsContexts(
     List<X509Certificate> authority =
         NodeCertificate.readCertificates(
             config.findPath(ServerSettings.TLS_CA_CERTIFICATE).orElseThrow());
+    SslProvider provider =
+        isSupportedByBoringSsl(key) ? SslContext.defaultServerProvider() : SslProvider.JDK;
     try {
       return new TlsContexts(
-          GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain)).build(),
-          SslContextBuilder.forServer(key, chain).build(),
-          SslContextBuilder.forServer(key, chain)
-              .trustManager(authority)
-              .clientAuth(ClientAuth.REQUIRE)
-              .build(),
-          SslContextBuilder.forClient()
-              .keyManager(key, chain)
-              .trustManager(authority)
-              .endpointIdentificationAlgorithm("HTTPS")
-              .build(),
+          GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain), provider).build(),
+          SslContextBuilder.forServer(key, chain).sslProvider(provider).build(),
+          new PeerTls(
+              SslContextBuilder.forServer(key, chain)
+                  .trustManager(authority)
+                  .clientAuth(ClientAuth.REQUIRE),
+              provider),
+          new PeerTls(
+              SslContextBuilder.forClient()
+                  .keyManager(key, chain)
+                  .trustManager(authority)
+                  .endpointIdentificationAlgorithm("HTTPS"),
+              provider),
           certificate);
     } catch (SSLException | IllegalArgumentException e) {
       throw new ConfigurationException(
           "cannot load the files of the security.* settings: " + e.getMessage(), e);
     }
+  }
+
+  /** Netty's BoringSSL offers no signature scheme for P-521, EdDSA or RSASSA-PSS keys. */
+  private static boolean isSupportedByBoringSsl(PrivateKey key) {
+    return key instanceof ECKey ecKey
+        ? ecKey.getParams().getOrder().bitLength() <= 384
+        : key.getAlgorithm().equals("RSA");
   }
 }
