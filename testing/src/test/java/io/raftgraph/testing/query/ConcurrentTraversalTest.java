@@ -55,7 +55,7 @@ final class ConcurrentTraversalTest {
     List<TraverseResponse> expected =
         requests.stream().map(ConcurrentTraversalTest::traverseAlone).toList();
 
-    List<CompletableFuture<byte[]>> responses = traverseConcurrently(requests);
+    List<CompletableFuture<byte[]>> responses = traverseConcurrently(requests, false);
 
     for (int index = 0; index < requests.size(); index++) {
       assertThat(
@@ -67,13 +67,13 @@ final class ConcurrentTraversalTest {
   }
 
   @Test
-  void concurrentTraversalsShareTheirMessages() {
+  void rackLocalTraversalsShareTheirProbes() {
     List<TraverseRequest> requests = createRequests(TraverseRequest.Result.VERTICES);
     Counter messages =
         CLUSTER.getReplica(1, 0).getLoop().getMeterRegistry().counter("raftgraph.peer.messages");
     double initialCount = messages.count();
 
-    assertThat(traverseConcurrently(requests))
+    assertThat(traverseConcurrently(requests, true))
         .noneMatch(CompletableFuture::isCompletedExceptionally);
 
     assertThat(messages.count() - initialCount).isPositive().isLessThan(requests.size());
@@ -98,9 +98,9 @@ final class ConcurrentTraversalTest {
   }
 
   private static List<CompletableFuture<byte[]>> traverseConcurrently(
-      List<TraverseRequest> requests) {
+      List<TraverseRequest> requests, boolean isRackLocal) {
     List<CompletableFuture<byte[]>> responses =
-        requests.stream().map(request -> CLUSTER.send(1, request)).toList();
+        requests.stream().map(request -> CLUSTER.send(1, request, isRackLocal)).toList();
     CLUSTER.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
     return responses;
   }

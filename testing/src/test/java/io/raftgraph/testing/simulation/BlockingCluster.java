@@ -52,7 +52,8 @@ public final class BlockingCluster implements AutoCloseable {
   private static final long STEP_NS = 100 * Scheduler.MICROSECOND_NS;
   private static final long TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
 
-  private record FutureContext(CompletableFuture<byte[]> future) implements RequestContext {
+  private record FutureContext(CompletableFuture<byte[]> future, boolean isRackLocal)
+      implements RequestContext {
     @Override
     public String getPrincipal() {
       return "";
@@ -234,7 +235,11 @@ public final class BlockingCluster implements AutoCloseable {
 
   /** Starts {@code request} on {@code nodeId}. Cancelling the future cancels the request. */
   public CompletableFuture<byte[]> send(int nodeId, MessageLite request) {
-    FutureContext context = new FutureContext(new CompletableFuture<>());
+    return send(nodeId, request, false);
+  }
+
+  public CompletableFuture<byte[]> send(int nodeId, MessageLite request, boolean isRackLocal) {
+    FutureContext context = new FutureContext(new CompletableFuture<>(), isRackLocal);
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getLoops().getLast();
     process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
@@ -246,7 +251,7 @@ public final class BlockingCluster implements AutoCloseable {
    */
   public CompletableFuture<byte[]> sendAfterStall(
       int nodeId, int shard, Duration stall, MessageLite request) {
-    FutureContext context = new FutureContext(new CompletableFuture<>());
+    FutureContext context = new FutureContext(new CompletableFuture<>(), false);
     SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
     EngineLoop loop = process.getEngine().getNode().getShardLoop(shard);
     loop.execute(
