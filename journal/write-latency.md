@@ -45,9 +45,23 @@ Three runs at 70,000 and 72,000/s were worse. The guess was the cost of the repa
 and before the disk's traffic rose, the machine's stolen time went from 0.1 to over 1 core, and the survivors' loops from 70 to 80% of a core.
 
 The loops then also waited 5 to 10% of the time for a CPU. So they were saturated just below the 85% of CPU time at which hedges stop and a repair slows down. Without
-hedges of hops, in alternating seconds of that run, check p99 was 35 instead of 60 ms. Counting the waits as utilization was not tried.
+hedges of hops, in alternating seconds of that run, check p99 was 35 instead of 60 ms. So a coordinator now stops hedging at 78%. Counting the waits as utilization was not tried.
 
 While the heap was being touched after a start, write p99 per second was mostly 21 to 33 ms in one run and 15 to 27 ms in another. With a heap that was touched at launch, it was 14 to 19 ms.
+
+## Frames of writes that skip the pacing
+
+On [30 machines](fleet-latency.md#method), a prototype sent these frames at the end of their cycle. Seven windows of 2 s per variant:
+
+| Sent at once | Write p50 / p99, ms | Late checks, % | Frames/s per node |
+|---|--:|--:|--:|
+| **Nothing** | 34 / 62 | 1.0 | 6,760 |
+| Raft acknowledgements | 30 / 58 | 1.7 | 7,520 |
+| Mirrors and their replies | 32 / 57 | 1.9 | 8,180 |
+| Both | 28 / 52 | 1.6 | 8,990 |
+| Also appends | 28 / 53 | 3.3 | 10,440 |
+
+None reaches the write limit, and each makes more checks late.
 
 ## No gain
 

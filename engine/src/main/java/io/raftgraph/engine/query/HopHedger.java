@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 final class HopHedger {
   private static final long MIN_TIMER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** From here on, hops are slow because of this node's own queues, which hedges would lengthen. */
+  private static final double MAX_UTILIZATION = 0.78;
+
   private final EngineLoop loop;
   private final HedgePolicy policy = new HedgePolicy();
   private final Counter hedgeCounter;
@@ -55,7 +58,8 @@ final class HopHedger {
   private void hedgeOverdueHops() {
     while (!hops.isEmpty()
         && (!hops.element().isWaiting() || getRemainingDelayNs(hops.element()) <= 0)) {
-      if (hops.remove().tryHedge(policy)) {
+      NodeScatter hop = hops.remove();
+      if (loop.getNode().getPlatform().getUtilization() < MAX_UTILIZATION && hop.tryHedge(policy)) {
         hedgeCounter.increment();
       }
     }
