@@ -42,16 +42,33 @@ Only the last was built. The others were compared by counting round trips for a 
 
 ## Planted faults
 
-Each was planted alone. The simulator ran seeds 1 to 200, with `--focus MEMBERSHIP` for the two membership faults.
+Each was planted alone in `8c9a51e7`, and `bin/simulate --focus BARRIERS --count 100` ran. Every failure is a violation of P2; the unchanged code has none.
 
-| Weaker barrier | Scripted test that fails | Seeds that fail |
+| Weaker barrier | Scripted test that fails | Seeds of 100 that fail |
 |---|---|--:|
-| A report from before the read counts | `ShardBarrierTest.reportFromBeforeTheReadDoesNotCount` | 102 |
-| Unapplied entries are ignored | `BarrierReadTest.unappliedEntryDelaysOnlyTheVerticesThatItChanges` | 64 |
-| A learner counts itself | `ShardBarrierTest.learnerDoesNotCountItself` | 5 |
-| The highest index instead of the highest term | `ShardBarrierTest.laterTermOutranksALongerLog` | 0 |
-| A later configuration, appended or in a snapshot, is ignored | `appendedConfigurationBlocksReadsUntilItIsTruncated`, `configurationInASnapshotInvalidatesTheReports` | 0 |
-| A report from before the configuration counts | `reportFromBeforeTheConfigurationDoesNotCount` | not run |
+| A report from before the read counts | `ShardBarrierTest.reportFromBeforeTheReadDoesNotCount` | 95 |
+| Unapplied entries are ignored | `BarrierReadTest.unappliedEntryDelaysOnlyTheVerticesThatItChanges` | 55 |
+| A learner counts itself | `ShardBarrierTest.learnerDoesNotCountItself` | 20 |
+| The highest index instead of the highest term | `ShardBarrierTest.laterTermOutranksALongerLog` | 23 |
+| An appended configuration is ignored | `appendedConfigurationBlocksReadsUntilItIsTruncated` | 30 |
+| A configuration that arrives in a repair is ignored | `configurationInASnapshotInvalidatesTheReports` | 19 |
+| A report of a later term confirms a leader's claim | not run | 21 |
+| A report from before the read confirms a claim | not run | 46 |
+| A recovering replica reports | not run | 2 |
+| A report from before the configuration counts | `reportFromBeforeTheConfigurationDoesNotCount` | 0 |
+
+Random partitions found neither the index comparison nor an ignored configuration in 200 seeds. A cut link also stops the reports, so the outdated
+replica answers nothing. `ShardPartitions` drops only Raft messages and announcements, at a moment that a replica's state triggers. What each fault needed:
+
+| Fault | Condition | Failing seeds without and with it |
+|---|---|---|
+| Appended configuration | A spare node in every rack, and two followers as the minority | 0 and 23 of 60 |
+| Claim of a deposed leader | A connection reset, so that the successor is elected before the leader steps down, and no leader notice | 0 and 21 of 60 |
+| Highest index | 64 more uncommitted entries on the old leader | 2 of 60, and 20 of 100 |
+| Configuration in a repair | The replica misses the promotion too. Longer partitions, my first guess, changed nothing | 2 and 19 of 100 |
+
+Seeds 168 and 354 of the first 700 fail on progress. Two moves of one shard backfill over 1,200 segments of 1 KiB, one at a time on a slow disk, which
+exceeds the simulator's 300 s.
 
 Two faults cannot be planted. Only applied configurations are probed, so none is truncated under a read. The store no longer has a backlog;
 `repairLeavesNoOutdatedListHead` covers the cache across a repair.

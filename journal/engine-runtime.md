@@ -24,3 +24,9 @@ may be duplicated.
 
 A shard without a majority would hold its callers' admission slots until their deadlines, and so
 overload healthy shards. Calls therefore fail early once a shard has lacked a leader for 2 s.
+
+## Wiring
+
+The parts first found each other in a map by type, so only a run showed a wrong order of installation. Since `fe21968c`, `Engine` passes them to
+constructors. One cycle remains between objects: retention listens to the replicas, and a replica asks retention for disk space. Replicas therefore get
+their collaborators in `start`, before any opens. A repair gets the six methods that bypass Raft as a `Replica.RepairTarget`, which nothing else can obtain.

@@ -251,7 +251,7 @@ Power loss, full disks, flipped bits, clock errors, expired tokens (P6), overrid
 | 22 | **Acknowledged writes were lost.** X stopped cleanly, missed writes of P and Q, and rebooted. P died, and Q returned to an earlier machine | The proof made X current while it lagged and had forgotten Q's witness. The same revert |
 | 23 | A group got nothing from a shard for 59 s while nodes restarted | A member could not leave during an outage, and its session restarted with each metadata leader. Its silence now adds up |
 
-Open: `status` can report a group's lag as growing for some seconds after its only member has caught up and left.
+`status` also reported a group's lag as growing for some seconds after its only member had left. It now reads the current members (`GroupStatusTest`).
 
 A wrong guess: the first test of fix 3 saw no refusal, because gRPC's client enlarges its window and buffers responses
 that the application has not read. The test now uses a fixed window.

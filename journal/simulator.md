@@ -65,6 +65,23 @@ Steady cost per node is flat, and consumers on a replica's node add no message b
 is the metadata leader, with one ping per node and second. Leader notices cost nodes x elections, which is
 small at this size. The 300-node rack failure took 1,020 ms instead of 20, which exposed an election bug (`bugs-consensus.md`).
 
+Probes for peer health later made the cost grow with the cluster: the command printed 57 messages per edge write on 300 nodes, and 37 on 6.
+Counting by type showed that 25 and 17 of them were the stamps that start each batch, which are no longer counted. The rest, at 100 writes/s per node:
+
+| Per edge write | 6 nodes | 300 nodes | 6 nodes, `28b2f4b4` | 300 nodes, `28b2f4b4` |
+|---|--:|--:|--:|--:|
+| Appends with entries | 4.0 | 4.1 | | 4.1 |
+| Empty appends | 5.0 | 5.1 | | 5.1 |
+| Append replies | 5.2 | 5.3 | | 5.3 |
+| Mirror calls and replies | 1.6 | 2.0 | | 2.0 |
+| Peer health | 4.6 | 15.0 | 3.1 | 8.2 |
+| All | 20.4 | 31.5 | 19.0 | 24.7 |
+| A quiescent node with consumers, per second | 162 | 565 | 113 | 362 |
+
+`28b2f4b4` makes three changes, which were not measured apart: the health report travels in the probe, replies and periodic notices cause no probe, and the
+interval between nodes that share no shard grows with the cluster. Most remaining probes go to a node's 16 shard peers. Timers bound their rate, so
+their share falls with load. They stay, because a longer interval would delay the replacement of a silent leader.
+
 ## Long runs
 
 | Run | Commit | Result |
