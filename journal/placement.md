@@ -28,6 +28,17 @@ Placement and the leader rack cannot change that fast, so their baselines are fr
 In those rack-local rows, a leader still answered with a claim. Without any claim and with 3 ms between all frames, an earlier series had
 4.7% late checks against 2.1%, a median of 33 ms against 24, and 12% less CPU.
 
+On six local nodes, `89a9426a` ran `bench payments --profile box --rate 60000 --scenario steady --scale 0.005 --warm-up 20s --duration 15s`,
+once per placement, minutes apart and without a violation. The leader rack was not measured there.
+
+| Placement | Late checks, % | Check p50 / p99, ms | Write p50 / p99, ms | Server CPU per payment, µs |
+|---|--:|--:|--:|--:|
+| Scattered | 2.1 | 19 / 59 | 30 / 63 | 297 |
+| Copysets | 0.003 | 11 / 26 | 18 / 32 | 294 |
+
+Copysets look better, but one pair cannot separate that from the machine's drift. The leaders may also have differed: 22 s after the start of the copyset run, two
+nodes led 63 of the 64 shards, while they were even in the other run. Alternating runs are needed before this changes the decision.
+
 ## Decision
 
 Replicas stay scattered, leaders spread, and reads go to leaders.
