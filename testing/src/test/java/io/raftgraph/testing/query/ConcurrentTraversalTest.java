@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs many traversals at once on one loop, so that they share calls and buffers. */
@@ -66,17 +66,21 @@ final class ConcurrentTraversalTest {
     }
   }
 
-  @Test
-  void rackLocalTraversalsShareTheirProbes() {
+  /** Unless it is rack-local, a second hop can call the leaders on both other nodes. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 2"})
+  void concurrentTraversalsShareTheirProbes(boolean isRackLocal, int maxCallsPerRequest) {
     List<TraverseRequest> requests = createRequests(TraverseRequest.Result.VERTICES);
     Counter messages =
         CLUSTER.getReplica(1, 0).getLoop().getMeterRegistry().counter("raftgraph.peer.messages");
     double initialCount = messages.count();
 
-    assertThat(traverseConcurrently(requests, true))
+    assertThat(traverseConcurrently(requests, isRackLocal))
         .noneMatch(CompletableFuture::isCompletedExceptionally);
 
-    assertThat(messages.count() - initialCount).isPositive().isLessThan(requests.size());
+    assertThat(messages.count() - initialCount)
+        .isPositive()
+        .isLessThan((maxCallsPerRequest + 1) * requests.size());
   }
 
   private static List<TraverseRequest> createRequests(TraverseRequest.Result result) {
