@@ -4,15 +4,11 @@ import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.runtime.Platform;
-import io.raftgraph.engine.shard.FileTasks;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.storage.ShardLog;
-import io.raftgraph.storage.segment.EncodedRecords;
 import io.raftgraph.storage.segment.LogPosition;
-import io.raftgraph.storage.segment.SegmentCopy;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.BitSet;
@@ -23,11 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,19 +61,6 @@ final class SegmentRestorer implements ReplicaListener {
    * The consecutive queries in which no member of one configuration had the entry {@code index}.
    */
   private record Misses(long index, long configurationIndex, int count) {}
-
-  private record CopyAppender(FileTasks tasks, SegmentCopy copy)
-      implements RecordTransfer.Sink<EncodedRecords> {
-    @Override
-    public Function<EncodedRecords, EncodedRecords> createDecoder() {
-      return Function.identity();
-    }
-
-    @Override
-    public void accept(EncodedRecords records, Runnable onConsumed, Runnable onFailure) {
-      tasks.execute(() -> copy.append(records), onConsumed, _ -> onFailure.run());
-    }
-  }
 
   SegmentRestorer(
       EngineLoop loop,
@@ -318,30 +299,14 @@ final class SegmentRestorer implements ReplicaListener {
 
   private void copySegment(
       Replica replica, List<Manifest> manifests, SegmentRange range, Consumer<Boolean> onFinished) {
-    FileTasks tasks = replica.getFileTasks();
-    tasks.run(
-        () -> replica.getLog().createCopy(range.start()),
-        copy -> {
-          Consumer<Boolean> closeCopy =
-              isAdopted ->
-                  loop.runInBackground(
-                      Platform.Pool.BULK,
-                      Executors.callable(copy::close, isAdopted),
-                      onFinished,
-                      _ -> onFinished.accept(false));
-          new RecordTransfer<>(
-                  replica,
-                  new SourceSet(Receiver.of(replica), manifests, queue),
-                  range.start().index() + 1,
-                  range.end().index(),
-                  new CopyAppender(tasks, copy),
-                  isComplete ->
-                      tasks.run(
-                          () -> isComplete && replica.getLog().adopt(copy),
-                          closeCopy,
-                          _ -> closeCopy.accept(false)))
-              .start(range.getSizeBytes());
-        },
-        _ -> onFinished.accept(false));
+    SegmentCopySink sink = new SegmentCopySink(replica, range);
+    new RecordTransfer<>(
+            replica,
+            new SourceSet(Receiver.of(replica), manifests, queue),
+            range.start().index() + 1,
+            range.end().index(),
+            sink,
+            _ -> sink.finishCopy(onFinished))
+        .start(range.getSizeBytes());
   }
 }

@@ -18,6 +18,8 @@ class BackfillTest {
           "raft.tail.size", "1KiB",
           "raft.replay.entries", "4",
           "log.segment.size", "1KiB",
+          // A copy that needs only one request has no temporary file between two tasks.
+          "repair.chunk.size", "256B",
           "checkpoint.log.size", "2KiB");
 
   @Test
