@@ -7,14 +7,16 @@ import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Extends {@code -XX:+AlwaysPreTouch} to most of the heap, in the background. Touching it at launch
- * would delay a restart by seconds, and leaving it to the event loops would stall them.
+ * Extends {@code -XX:+AlwaysPreTouch} to most of the heap once the node has caught up. Touching it
+ * at launch would delay a restart by seconds, and leaving it to the event loops would stall them.
  *
  * <p>On Linux, ZGC's heap is a file in memory. Reading a second mapping of that file allocates its
  * pages without involving the collector. See journal/warm-start.md.
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class HeapWarmUp {
   private static final String HEAP_FILE_NAME = "/memfd:java_heap (deleted)";
   private static final long MIN_SOFT_LIMIT_BYTES = 1 << 30;
+  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_POLL_COUNT = 30;
   private static final double TOUCHED_FRACTION = 0.85;
 
   /**
@@ -40,11 +44,11 @@ final class HeapWarmUp {
 
   private HeapWarmUp() {}
 
-  static void start() {
-    Thread.ofPlatform().name("heap-warm-up").daemon().start(HeapWarmUp::growHeap);
+  static void start(BooleanSupplier isCatchingUp) {
+    Thread.ofPlatform().name("heap-warm-up").daemon().start(() -> growHeap(isCatchingUp));
   }
 
-  static void growHeap() {
+  static void growHeap(BooleanSupplier isCatchingUp) {
     HotSpotDiagnosticMXBean vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     long targetBytes =
         Math.min(
@@ -56,6 +60,11 @@ final class HeapWarmUp {
       return;
     }
     long minLimitBytes = Math.min(MIN_SOFT_LIMIT_BYTES, (long) (SOFT_LIMIT_FRACTION * targetBytes));
+    vm.setVMOption("SoftMaxHeapSize", Long.toString(minLimitBytes));
+    int pollCount = 0;
+    do {
+      LockSupport.parkNanos(POLL_INTERVAL_NS);
+    } while (isCatchingUp.getAsBoolean() && ++pollCount < MAX_POLL_COUNT);
     try {
       touchPages(
           targetBytes,

@@ -128,7 +128,7 @@ final class ServerPlatform implements Platform {
     engine.getNode().getLoops().forEach(loop -> loops.get(loop.getIndex()).attach(engine));
     peers.start();
     isCatchingUp = engine.getReplicas(engine.getNode().getControlLoop())::isCatchingUp;
-    HeapWarmUp.start();
+    HeapWarmUp.start(isCatchingUp);
     EngineLoop controlLoop = engine.getNode().getControlLoop();
     controlLoop.execute(() -> lowerCompilerPriorityWhenWarm(controlLoop));
   }

@@ -19,7 +19,7 @@ class HeapWarmUpTest {
       try (FileChannel heap = FileChannel.open(HeapWarmUp.findHeapFile())) {
         var mapping = heap.map(FileChannel.MapMode.READ_ONLY, 0, 48 << 20);
         System.out.println("resident before: " + mapping.isLoaded());
-        HeapWarmUp.growHeap();
+        HeapWarmUp.growHeap(() -> false);
         System.out.println("resident after: " + mapping.isLoaded());
       }
       System.out.println("allocated: " + (Runtime.getRuntime().totalMemory() >= 48 << 20));

@@ -106,17 +106,18 @@ public final class AppliedState implements AutoCloseable {
     return mapSnapshot(platform, log, id, false);
   }
 
-  /** Reads the file into the page cache, so that no loop waits for the disk. */
+  /**
+   * Reads the whole file, so that no loop waits for the disk, unless {@code skipsCachedFile} and
+   * the page cache holds it.
+   */
   @SuppressWarnings("MustBeClosedChecker") // The snapshot's last reference closes the arena.
   private static Snapshot mapSnapshot(
-      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedChunks) {
+      Platform platform, ShardLog log, SnapshotId id, boolean skipsCachedFile) {
     Arena arena = Arena.ofShared();
     ChecksummedFile file;
     try {
       file = ChecksummedFile.map(platform.getFileSystem(), log.getSnapshots().getPath(id), arena);
-      if (skipsCachedChunks) {
-        file.verifyUncachedChunks();
-      } else {
+      if (!(skipsCachedFile && file.content().isMapped() && file.content().isLoaded())) {
         file.verify();
       }
     } catch (RuntimeException e) {

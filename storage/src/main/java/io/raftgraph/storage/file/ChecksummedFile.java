@@ -21,11 +21,6 @@ public record ChecksummedFile(String path, ChunkTable table, MemorySegment conte
    * @throws CorruptFileException if a checksum does not match
    */
   public void verify() {
-    table.verifyContent(path, content, false);
-  }
-
-  /** Like {@link #verify}, for the chunks that the page cache does not hold. */
-  public void verifyUncachedChunks() {
-    table.verifyContent(path, content, true);
+    table.verifyContent(path, content);
   }
 }

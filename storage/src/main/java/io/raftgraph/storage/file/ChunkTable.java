@@ -117,19 +117,16 @@ public final class ChunkTable {
   }
 
   /**
-   * Verifies the chunks of {@code content}, which also faults in the pages of a mapping. It reads a
-   * copy, because a fault inside the CRC32C intrinsic would crash the JVM.
+   * Verifies every chunk of {@code content}, which also faults in the pages of a mapping. It reads
+   * a copy, because a fault inside the CRC32C intrinsic would crash the JVM.
    */
-  public void verifyContent(String path, MemorySegment content, boolean skipsCachedChunks) {
+  public void verifyContent(String path, MemorySegment content) {
     byte[] chunk = new byte[getChunkLength(0)];
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
       int length = getChunkLength(chunkIndex);
-      MemorySegment slice = content.asSlice(getChunkOffset(chunkIndex), length);
-      if (skipsCachedChunks && slice.isMapped() && slice.isLoaded()) {
-        continue;
-      }
       try {
-        MemorySegment.copy(slice, ValueLayout.JAVA_BYTE, 0, chunk, 0, length);
+        MemorySegment.copy(
+            content, ValueLayout.JAVA_BYTE, getChunkOffset(chunkIndex), chunk, 0, length);
         MappingFaults.throwPendingFault();
       } catch (InternalError e) {
         throw MappingFaults.toCorruption(path, e);

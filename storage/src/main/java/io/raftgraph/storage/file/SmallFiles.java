@@ -30,7 +30,7 @@ public final class SmallFiles {
       ChunkTable table = ChunkTable.read(path, file);
       byte[] content = new byte[Math.toIntExact(table.getContentLength())];
       file.read(0, ByteBuffer.wrap(content));
-      table.verifyContent(path, MemorySegment.ofArray(content), false);
+      table.verifyContent(path, MemorySegment.ofArray(content));
       return content;
     }
   }
