@@ -47,4 +47,4 @@ Both use a stale witness, which peers can refuse only because every reboot is an
 | Q has moved between machines earlier. Q is dead and X stops cleanly. Q returns, saves writes with P, and dies. X reboots and P confirms, but dies before X has caught up. Q starts on its first machine | The reboot erased what X knew about Q, and X is current without the writes |
 
 A holder could hand over its table of witness generations, which would close the second case. That was not built, because the rule buys only
-availability. `admin safe-to-stop` refuses the stop of X while Q is dead.
+availability. `admin safe-to-stop` refuses the stop of X while Q is dead, as `MembershipIT.noNodeIsSafeToStopWhileAnotherIsDead` checks.

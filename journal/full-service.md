@@ -68,4 +68,48 @@ Three nodes with two loops each share 4 cores; 32 shards, scale 0.001, 1,500 pay
 
 Wrong guess: that refusing the backlog of retries would leave CPU for recovery. It was slower. In the last run the replicas were open
 after 11 s, and in 25 s one node used 10.5 s of CPU for compiling, 10.5 s in its loops and 2.3 s for loading, which is most of its
-share. **The target of 10 s is missed.** Not tried: keeping compiled code or profiles across restarts.
+share. **The target of 10 s is missed.** [A warm start](warm-start.md) continues this.
+
+## The time by cause
+
+One replica of 9.4M edges that missed 940,000 writes (172 MB), on 2 cores of a VM, in one profiled run: full service after 4.9 s. The limits
+are estimates: 1.2 GB/s of disk, 10 Gbit/s of network, and 0.7 to 3.7 ms for the first touch of each MB, from [earlier measurements](repair.md).
+
+| Phase | Elapsed, s | Hardware limit, s |
+|---|--:|--:|
+| The JVM, classes and the WAL, until the node listens | 1.3 | 0.2, for an empty JVM |
+| Reading the snapshot of 0.75 GB; this VM evicts idle page cache | 1.4 | 0.6 for the disk, 0.5 to 2.8 for first touches; none if cached |
+| Copying and applying the log | 2.1 | 0.14 each for network and disk, 0.1 to 0.6 for first touches |
+
+| CPU in the first 5 s, of 10 s available | s |
+|---|--:|
+| Compiling | 2.9 |
+| The loops without applying: receiving, probes, live requests, in cold code | 1.3 |
+| Inserting into the delta, and outcomes | 1.2 |
+| Starting, and loading classes | 1.0 |
+| Decoding | 0.7 |
+| Verifying the snapshot, writing segments, collecting, and the rest | 1.1 |
+
+Only decoding and inserting follow the missed changes: 1.9 s of 8.2 s. **The ready-to-read delta was therefore not built.** It would replace those by receiving and verifying twice the
+bytes, from one source, and the freeze would add a layer to that source's reads while it carries a failed rack's load. The start and the snapshot alone take 2.7 s
+of the 3 s. Applying one shard on several threads gains nothing on cores that are already busy; replicas already load in parallel, and ranges are decoded in parallel during
+the transfer. Under load the largest part of full service was the wait for leadership, [now 14 to 17 s instead of 44 to 50](warm-start.md).
+
+Reading a snapshot faster was tried on 4 cores, with two such logs after it. Launch until open, with the snapshot evicted, alternating:
+
+| Variant | s |
+|---|--:|
+| As it is: the whole file, unless all of it is cached | 4.1, 5.3, 5.7 |
+| Only the chunks that are not cached (removed) | 4.0, 4.3, 4.2 |
+| Ranges of 32 MiB on four threads (not committed) | 4.5, 4.4, 4.7 |
+
+With the second variant, and the heap touched from the launch on, `bench repair` on 2 cores opened the replica after 4.3, 5.9, 5.3, 4.7 and 3.5 s, against 3.7 and 1.9 s.
+Both were undone together, probably on a wrong guess: afterwards the time followed the replica's own log of the import, which differs between runs.
+
+| Alternating | Own entries after the snapshot | Open, s | Full service, s |
+|---|--:|--:|--:|
+| With the warm start | 812 | 5.2 | 8.2 |
+| Before it | 447 | 4.0 | 5.9 |
+| With it | 54 | 2.5 | 4.7 |
+
+These replicas took no leadership. **No gain shows for them, and the target of 3 s is missed.**

@@ -44,5 +44,5 @@ doubling, and a late reply no longer ends a coordinator's avoidance of a node. T
 ## Leadership after a restart
 
 Health alone returns leadership to a restarted node before its JVM has compiled the leader's code, because an unloaded node's probes are fast.
-At 60,000/s on `box`, `0ff87d8f` [failed three runs of three](reports/box-0.2.0.md), mostly after the restart. `LeadershipRamp` therefore delays and
-spreads the return under load. It uses fixed times; a ramp that follows measured latency is not built.
+At 60,000/s on `box`, `0ff87d8f` [failed three runs of three](reports/box-0.2.0.md), mostly after the restart. `LeadershipRamp` therefore delayed and
+spread the return by fixed times. It now [follows measurements](warm-start.md).

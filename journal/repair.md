@@ -363,3 +363,7 @@ The minority run of seed 4710 exceeded the backfill timeout. It looked like a st
 only after all others had finished, so a long backfill delayed the replacement of a damaged segment; now every pass
 admits it. The segments of one shard are still copied sequentially.
 With the same faults, the backfill ends at 169 s of simulated time; before, it was unfinished at 373 s. Real disks were not measured.
+
+Two moves of one shard with up to 1,610 segments later exceeded that timeout again, at 0.25 s per segment. A segment took eight background tasks in
+series, and each waits in its pool's queue. Joining only the close to the adoption was not enough. The first write now also creates the file, and the last adopts and closes it,
+which leaves five, and both seeds pass. Copying several segments into one file was rejected, because retention deletes whole files.

@@ -142,3 +142,24 @@ A model with the same subscriptions and changes per loop ran on a shared machine
 
 New changes arrived at several times the first catch-up rate, so resumed consumers fell further behind until the rate had grown. The two changes were not
 measured separately. With 64 shards, the consumers' random start delay adds up to 0.9 s to the resume.
+
+## The storm at 50,000 payments/s
+
+On `box`, `bench reconnect --rate 50000 --scale 0.01 --warm-up 20s --duration 36s --operations PUT_VERTEX` resumed in 2.08 s with a live p99 of 5.65 times.
+A model on an 8-core VM has the same subscriptions per loop and changes per shard: `--nodes 3 --cores 2 --shards 12 --rate 9000`. It showed two faults.
+
+| Fault | Change |
+|---|---|
+| A filtered subscription scanned 128 KiB for the charge of 8 KiB. Scanning was four fifths of the streams' CPU time in the storm | Each scanned change counts 32 bytes |
+| Behind the tail cache, every consumer read and decoded the same segments | A loop shares its last 16 MiB of history reads |
+
+With `--set stream.cache.size=18MiB`, alternating:
+
+| Version | Resume, ms | All caught up, ms | Write p99 in the storm's first second, ms |
+|---|--:|--:|--:|
+| Before | 1,010; 707; 986 | Not in the run's last 8,000 | 102; 62; 38 |
+| Both changes | 680; 805; 866 | 2,060; 2,638; 2,946 | 52; 82; 99 |
+
+So they end the backlog, and do nothing for the first second. One run on `box`, with other changes too, resumed in 1.32 s and caught up in 2.9 s. Write p99 was 67 ms for two
+seconds, against 17 ms: **3.99 times, so 1.5 is missed.** In the model's profile, the storm added about 0.3 s of scanning, 0.2 s of compiling and 0.1 s of
+connection setup to a node. Not tried: a first rate of a sixteenth, for which the resume time now has room.
