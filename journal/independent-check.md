@@ -223,6 +223,52 @@ Power loss, full disks, flipped bits, clock errors, expired tokens (P6), overrid
 | `PeerSenderTest`, for `SharedBatchesTest` | Weaker: the limit on frames in a large cluster is untested |
 | `ClientRoutingTest` | Weaker: the number of batches per node has no upper bound |
 
+## Changes after `4a59bace`
+
+A fifth model, which wrote only fix 24, extended the last recorder. The clusters had 3 to 9 nodes on loopback, and a proxy held,
+delayed or reset their links. Two clusters per full pass had 8 or 9 nodes, the size at which frames are paced. One Java client had a rack.
+
+| Feature | Check |
+|---|---|
+| Cached rows, heads and plans | Each of 12 writers owns a subgraph, so a read after its acknowledgement has one right answer. It replaces and deletes vertices, grows rows past the cached size, and moves and deletes edges, while another task refills the caches. Reads vary in window, limit (2 or 128), vertex filter and direction. Properties, `truncated` and the outcome of path searches must equal a model |
+| `aggregates.neighbor_edges` | Counts, sums and maxima per group must equal that model |
+| Expiry | A list head and a get must agree on whether an edge has expired; 271 expired in the last pass |
+| Backfill, shared history reads | All three disks are wiped in turn. Two new consumers must then get every change from the start |
+
+| Build | Clusters | Scenarios | Acknowledged writes | Leader reads | Follower reads | Reads compared with the model | Changes | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `25e73041` | 1 | 4 | 17,901 | 293,604 | 29,255 | 13,958 | 176,327 | none |
+| `aa56f396`, with fix 24 | 5 | 20 | 87,462 | 1,789,247 | 173,641 | 77,263 | 869,317 | none |
+| `f17426fd` | 10 | 39 | 181,307 | 2,995,020 | 296,840 | 161,057 | 1,809,332 | none |
+
+In the last pass, 18 requests that reused an id in another shard were accepted. The documents allow that around a change of leader;
+the recorder does not check their bound of 20 ms.
+
+| Deliberate bug | Violations in one run |
+|---|--:|
+| 1% of the removals of cached rows are skipped | 645 |
+| A hop's claims are not confirmed | 151 |
+| A cached head ignores the end of a window | 131 |
+
+The upgrade of the last section was repeated to `f17426fd`, after SIGKILL and after SIGTERM, with the same results.
+
+Clusters with RSA, P-256, P-384, P-521 and Ed25519 keys served peers, gRPC and HTTPS on `6aa9e70`. The last two failed on `25e73041`
+(finding 24), and all work on `f17426fd`. A peer with another authority's or an expired certificate is refused. So is a dialed peer with a wrong
+host name, but it can still join by dialing, as in `6aa9e70`: every holder of a certificate is trusted. The first check of another
+authority proved nothing, because the error came from a node that was still starting. The repeat waited, and found the refusals in the logs.
+
+Reading the changes to the caches, claims, probes, frames, history reads and segment copies found no race. Power loss, packet loss, full disks,
+flipped bits, clock errors, expired tokens (P6), overrides, import and backup were not tested, and the fault runs had no TLS.
+
+| Changed test | Verdict |
+|---|---|
+| `ClientRoutingTest`, `LinearizabilityChecker`, `LeaderTransferTest`, `SlowNodeTest`, `PeerSenderTest`, `RaftMessageCodecTest`, `FinBenchIT` | Stricter |
+| `SecurityIT`, `CertificatesIT`, `ArchitectureTest`, `FaultInjector`, `HeapWarmUpTest` | As strict |
+| `RepairBudgetsTest`, `LeadershipRampTest` | The deleted cases have successors in `BackgroundQueueTest` and `LeaderTransferTest` |
+| `LoopBalancerTest` | Its inputs follow the new policy, and a case is added |
+| `PeerTransportTest`, `ThreadCountPolicyTest` | They lost only what tested the removed sharing of threads |
+| `ConcurrentTraversalTest` | Was weaker: it bounded the messages of rack-local reads only. `1de08ca5` bounds the others too, allowing for their calls to leaders |
+
 ## Fixed findings
 
 | | Symptom | Cause |
@@ -250,6 +296,7 @@ Power loss, full disks, flipped bits, clock errors, expired tokens (P6), overrid
 | 21 | **Acknowledged writes were lost.** With Q dead, X stopped cleanly and ran on another machine. Then P rebooted, and X returned to its first machine | The clean-stop proof let X vote without Q learning its new witness, and accepted the answer of the recovering P. The proof was reverted before its release |
 | 22 | **Acknowledged writes were lost.** X stopped cleanly, missed writes of P and Q, and rebooted. P died, and Q returned to an earlier machine | The proof made X current while it lagged and had forgotten Q's witness. The same revert |
 | 23 | A group got nothing from a shard for 59 s while nodes restarted | A member could not leave during an outage, and its session restarted with each metadata leader. Its silence now adds up |
+| 24 | P-521 and Ed25519 certificates, which the release accepted, failed in handshakes | Netty's BoringSSL offers no signature scheme for them, and has no option to add one. A node with such a key now uses the JDK's TLS. Peers and the Java client switch to it after a refused handshake, because an authority's key does not tell a node's |
 
 `status` also reported a group's lag as growing for some seconds after its only member had left. It now reads the current members (`GroupStatusTest`).
 

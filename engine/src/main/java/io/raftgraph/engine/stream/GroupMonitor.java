@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Samples the consumer groups on the leader of the metadata group. It reports their lag, and
  * enforces {@code stream.group.processing.timeout} from the acknowledged tokens, so that the
- * timeout holds indefinitelyy kind of client.
+ * timeout holds for any kind of client.
  */
 final class GroupMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
