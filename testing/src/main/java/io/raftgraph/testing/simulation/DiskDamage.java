@@ -1,7 +1,6 @@
 package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.Topology;
-import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,11 @@ final class DiskDamage {
 
   /** By node, what restores the disk and the witness of the machine that it has moved from. */
   private final Map<Integer, Runnable> formerMachines = new HashMap<>();
+
+  /**
+   * By shard: the number of committed entries when the damaged node returned to a former machine.
+   */
+  private final Map<Integer, Integer> entryCountsAtReturn = new HashMap<>();
 
   private @Nullable Machine damagedMachine;
 
@@ -94,6 +98,9 @@ final class DiskDamage {
           machine.disk.restoreImage(disk);
           machine.witnessDisk.restoreImage(witness);
           cluster.coverage.increment("witness.stale");
+          for (int shard = 0; shard <= cluster.profile.shardCount(); shard++) {
+            entryCountsAtReturn.put(shard, cluster.observer.getEntries(shard).size());
+          }
         });
   }
 
@@ -117,6 +124,9 @@ final class DiskDamage {
                 || damagedMachine.equals(machine)
                 || (!hasLatentDamage && hasRecovered(damagedMachine)));
     if (allowed) {
+      if (!machine.equals(damagedMachine)) {
+        entryCountsAtReturn.clear();
+      }
       damagedMachine = machine;
     }
     return allowed;
@@ -138,8 +148,11 @@ final class DiskDamage {
     Topology topology = cluster.findNewestTopology().orElseThrow();
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
 
+      // Peers that have all rebooted refuse no witness.
+      int entryCount = entryCountsAtReturn.getOrDefault(shard, 0);
       if (topology.getReplicaNodes(shard).contains(machine.nodeId)
-          && !process.hasReplicaMatching(shard, Replica::isCurrent)) {
+          && !process.hasReplicaMatching(
+              shard, replica -> replica.isCurrent() && replica.getAppliedIndex() >= entryCount)) {
         return false;
       }
     }
