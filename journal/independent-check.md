@@ -268,6 +268,7 @@ flipped bits, clock errors, expired tokens (P6), overrides, import and backup we
 | `LoopBalancerTest` | Its inputs follow the new policy, and a case is added |
 | `PeerTransportTest`, `ThreadCountPolicyTest` | They lost only what tested the removed sharing of threads |
 | `ConcurrentTraversalTest` | Was weaker: it bounded the messages of rack-local reads only. `1de08ca5` bounds the others too, allowing for their calls to leaders |
+| `DiskDamage` | The fault was wrong. In seed 94323, entries 363-367 were on nodes 1 and 2; node 2 returned to index 237, and node 1 was wiped. As strict for one damaged disk. Node 2 did count as current, an exception to P10 that the documents now state |
 
 ## Fixed findings
 
