@@ -1,4 +1,41 @@
-# Full-size runs against the peers
+# Comparisons with other systems
+
+## Six server cores, with a tuned PostgreSQL
+
+[The report](reports/peers-0.2.0.md) has the machine, the commands and the trials. The host was contended, so a ratio uses the peer's best
+search. Each commit of raftgraph had one search.
+
+| Comparison | Peer's searches | `8c9a51e7` | `59b5c2a9` | Target | Result |
+|---|--:|--:|--:|---|---|
+| Standard payments/s, PostgreSQL | 6,591; 7,037; 7,514 | 10,000 | 18,045 | 10x | 2.4x: missed |
+| Production payments/s, PostgreSQL | 5,009; 2,135; 5,712; 3,380 | 2,023 | 3,900 | 10x | 0.7x: missed |
+| Vertex writes/s, SOFAJRaft with one group | 137,783; 106,939; 75,000 | 174,631 | 193,262 | 2x | 1.4x: missed |
+| Delivery p99 in ms at 5,000 writes/s, etcd | 34.6; 34.0 | 6.5 | | half | met |
+
+In a separate run of `8c9a51e7` at 3,000 production payments/s, a payment cost 1,261 µs of server CPU, and write p99 was 32 ms.
+Wrong guess: the 300 consumers, which PostgreSQL does not have. With 5 consumers of the same changes, the figures were 1,225 µs and 28 ms.
+
+### Tuning PostgreSQL
+
+One standard search each, starting at 1,000 or 3,000 payments/s:
+
+| Write, read connections per core | Other settings | Result | Limit that failed |
+|---|---|--:|---|
+| 8, 1 | LZ4 WAL compression | 6,726 | Checks; writes at 8,000 |
+| 16, 2 | LZ4 | 2,738 | Writes |
+| 8, 1 | LZ4, huge pages | 5,413 | Writes |
+| 16, 2 | LZ4, huge pages | 3,900 | Writes |
+| 16, 1 | LZ4, huge pages, `open_datasync` | 3,000 | Writes |
+| 16, 1 | No compression, huge pages | 6,591 | Checks; writes still passed at 8,568 |
+| 16, 4 | The same, twice the recycled WAL segments, repeats after steal time | 6,591 | Writes |
+| 16, 2 (chosen) | The same | 6,591 | Writes |
+
+Steal time came in bursts of up to 40%, so these rows cannot rank the settings. Searches therefore now repeat a failed trial
+with more than 5% of it, on both sides. At 6,591/s, write p99 was 729, 287, 83 and 94 ms with 4, 8, 16 and 32 connections
+per core, and 165, 514 and 2,277 ms with 16 and a `commit_delay` of 100, 500 and 2,000 µs, so the delay stays 0.
+The production search that ended at 2,135 had write stalls with little steal time; their cause is unknown.
+
+## Earlier runs on 24 server cores
 
 Measured on otherwise idle 32-vCPU AMD EPYC VMs: 24 server cores, 8 for the generator, scale 0.05, a new seed for each
 run. The two sides of a comparison ran alternately on one VM, three times each. Figures are medians with ranges, and
