@@ -33,6 +33,7 @@ its sender knows for the shard's members.
 
 `StaleWitnessTest` covers the generations, `BadDiskIT` the deletion, and the simulator's `ROLLED_BACK_DISK` returns nodes to former machines.
 
-If all peers reboot while a node returns to its former machine, none knows its higher generation, and the node counts as current with an old log. That
+If all peers rebooted while a node returned to its former machine, none knew its higher generation, and the node counted as current with an old log. That
 alone loses nothing, because recovering peers elect only unanimously. At `f17426fd`, seed 94323 then also wiped the only other copy of five entries, because the
 simulator took the returned node for recovered. It now waits until that node has applied what was committed before its return.
+The node still voted with an old log, so peers now also copy their records to disk in the background. Only a power loss of all of them before that copy hides the move.

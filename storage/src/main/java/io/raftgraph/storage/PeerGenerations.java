@@ -5,6 +5,7 @@ import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -31,6 +32,11 @@ public final class PeerGenerations implements AutoCloseable {
   /** Returns the highest generation of {@code nodeId}, or {@link Long#MIN_VALUE}. */
   public long getGeneration(int nodeId) {
     return generationsByNode.getOrDefault(nodeId, Long.MIN_VALUE);
+  }
+
+  /** Returns the highest generations by node id. */
+  public Map<Integer, Long> copyGenerations() {
+    return new TreeMap<>(generationsByNode);
   }
 
   /** Records that {@code nodeId} has {@code generation}, and returns its highest generation. */

@@ -148,7 +148,7 @@ final class DiskDamage {
     Topology topology = cluster.findNewestTopology().orElseThrow();
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
 
-      // Peers that have all rebooted refuse no witness.
+      // Peers that all lost power before they saved a generation refuse no witness.
       int entryCount = entryCountsAtReturn.getOrDefault(shard, 0);
       if (topology.getReplicaNodes(shard).contains(machine.nodeId)
           && !process.hasReplicaMatching(

@@ -60,6 +60,7 @@ class StaleWitnessTest {
     // Only the rebooted peer hears the first machine.
     shard.stopNode(rebooted);
     rebooted.witnessDisk.wipe();
+    rebooted.disk.delete("generations");
     shard.stopNode(leader);
     restoreFirstMachine.run();
     shard.startNode(moved);
@@ -79,6 +80,31 @@ class StaleWitnessTest {
 
     shard.stopNode(moved);
     restoreSecondMachine.run();
+    shard.healAndCheck();
+  }
+
+  @Test
+  void peersRefuseTheEarlierMachineAfterTheyAllRebooted() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    Machine moved = shard.cluster.getOtherMachines(shard.findLeader()).getLast();
+    List<Machine> peers = shard.cluster.getOtherMachines(moved);
+    Runnable restoreFirstMachine = stopAndCapture(shard, moved);
+    moved.witnessDisk.wipe();
+    shard.startNode(moved);
+    shard.runUntil(() -> shard.getReplica(moved).isCurrent());
+    shard.scheduler.runFor(SECOND_NS);
+
+    shard.stopNode(moved);
+    for (Machine peer : peers) {
+      shard.stopNode(peer);
+      peer.witnessDisk.wipe();
+    }
+    restoreFirstMachine.run();
+    shard.startNode(peers.getFirst());
+    shard.startNode(moved);
+    shard.scheduler.runFor(3 * SECOND_NS);
+
+    assertThat(shard.getReplica(moved).isCurrent()).isFalse();
     shard.healAndCheck();
   }
 
