@@ -3,7 +3,6 @@ package io.raftgraph.server.security;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.handler.ssl.SslProvider;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
@@ -32,8 +31,9 @@ public final class PeerTls {
         .handshakeFuture()
         .addListener(
             handshake -> {
+              // Netty also fails the handshake of a connection that was never established.
               if (handshake.cause() instanceof SSLHandshakeException cause
-                  && !(cause instanceof SslHandshakeTimeoutException)) {
+                  && cause.toString().contains("OPENSSL_internal")) {
                 switchToJdk();
               }
             });
