@@ -1,7 +1,97 @@
 # `box` reports for 0.2.0
 
-Commit `0ff87d8f`, on a shared 32-vCPU AMD EPYC VM with 128 GiB of memory. Each checkout was built with
-`bin/raftgraph admin archive-classes`. The figures are fields of the JSON reports. Every run is listed.
+All runs are from shared 32-vCPU AMD EPYC VMs with 128 GiB of memory. Each checkout was built with
+`bin/raftgraph admin archive-classes`. Every run is listed. The latest measured commit is `f17426fd`; earlier commits follow it.
+
+## Runs of `f17426fd`
+
+**No rate is rated: 62,000 payments/s passed one full run of three.** No run had a violation. The runs were on one VM, in this order.
+[`box-0.2.0.jsonl`](box-0.2.0.jsonl) has their reports without timelines. A planned `steady` run at 100,000/s was omitted for lack of time.
+
+```sh
+bin/raftgraph bench payments --profile box --rate 62000 --format json   # three times
+bin/raftgraph bench payments --profile box --rate 50000 --scenario slow-node --scale 0.01 --duration 190s --warm-up 20s --format json
+bin/raftgraph bench payments --profile box --rate 25000 --variant production --scale 0.01 --duration 100s --warm-up 25s --format json
+bin/raftgraph bench payments --profile box --rate 17000 --scenario steady --scale 0.005 --duration 15s --format json
+```
+
+| Field | Full 1 | Full 2 | Full 3 | `slow-node` | `production` | `steady` |
+|---|--:|--:|--:|--:|--:|--:|
+| Payments/s | 62,000 | 62,000 | 62,000 | 50,000 | 25,000 | 17,000 |
+| `seed` | 311104155 | 2021274819 | 404510051 | 1146178026 | 224504594 | 2093437202 |
+| `passed` | true | false | false | false | false | true |
+| `timely_check_percent` | 99.97 | 99.63 | 99.988 | 99.851 | 59.969 | 100.0 |
+| Write p50 / p99, ms | 10.4 / 20.5 | 10.1 / 22.0 | 10.6 / 39.7 | 9.5 / 18.3 | 22.1 / 87.6 | 9.7 / 14.4 |
+| Check p50 / p99, ms | 7.2 / 17.8 | 7.0 / 21.1 | 7.2 / 17.7 | 6.7 / 16.9 | 25.9 / 9,175.0 | 5.4 / 10.4 |
+| Delivery p50 / p99, ms | 29.8 / 99.3 | 27.4 / 96.8 | 31.7 / 99.3 | 22.3 / 69.1 | 70.7 / 254.0 | 20.7 / 37.6 |
+| Failed requests | 0 | 0 | 0 | 0 | 19,138 | 0 |
+| `server_cpu_us_per_payment` | 261 | 256 | 260 | 331 | 760 | 590 |
+| Growth of `raftgraph.elections` | 44 | 78 | 68 | 115 | 42 | 0 |
+| `write_outage_ms` | 113 | 104 | 106 | | 257 | |
+| `catch_up_ms` | 16,882 | 16,714 | 16,649 | | 9,979 | |
+| CPU steal time, s | 75 | 72 | 103 | 70 | 30 | 15 |
+
+- **Full 2** had 64,129 of its 68,538 late checks in seconds 171 to 173, with the rack down. Node 3 logged that its peers measured it as slow for 1.4 s.
+  Writes took up to 473 ms, but checks up to 8.7 s, while those sent from second 174 on had a p99 below 50 ms. Disk writes, I/O wait and steal time
+  did not rise. The cause was not traced.
+- **Full 3** had 384,017 of its 430,008 late writes before the kill, while checks were timely. I/O wait rose from 2% to 3-7% with no more bytes
+  written, so the disk is the first suspect.
+- **`slow-node`** had 1,097 late checks under `cpu`, 5,608 under `delay`, 5,906 under `bandwidth` and 1,231 under `pauses`. The limit allows 9,500 in all.
+- **`production`** was overloaded for 22 s after the kill and 23 s after the restart, and checks reached their timeout of 10 s. In between, with the rack
+  still down, each second's check p99 was 32 to 127 ms. Write p99 was 30.6 ms even before the kill.
+- **`steady`** cost 590 µs per payment, against 456 for `0ff87d8f` on another VM.
+
+### Reconnecting consumers
+
+```sh
+bin/raftgraph bench reconnect --rate 50000 --scale 0.01 --warm-up 20s --duration 36s --operations PUT_VERTEX --format json
+```
+
+Seed 94154012 failed. Consumers resumed within 1,430 ms, but **`live_p99_ratio` was 107**, against 5.65 in the one run of `0ff87d8f`.
+In the storm, write p99 rose from 16.1 to 86.5 ms, and check p99 from 13.6 to 1,458 ms. The slowest check took 6.1 s.
+
+### Repair
+
+```sh
+bin/raftgraph bench repair --nodes 3 --shards 1 --cores 2 --rate 1000 --consumers 5 --scenario replica --rounds 1 --method peers,replay --format json
+```
+
+Seed 1921103396: one replica of 9,375,000 edges missed 937,500 writes. `full_service_speedup` was 1.27.
+
+| Method | Open, ms | Repair, ms | Full service, ms | Leader's byte share | `live_p99_ratio` |
+|---|--:|--:|--:|--:|--:|
+| `peers` | 3,127 | 1,626 | 4,753 | 0.7% | 2.02 |
+| `replay` | 2,095 | 3,931 | 6,026 | 100% | 1.45 |
+
+## `4a59bace` against `f17426fd`
+
+The commits alternated on another VM in the order of the columns, each with its own generator. Each column is these two runs. None had a violation.
+
+```sh
+bin/raftgraph bench payments --profile box --variant production --rate 20000 --scale 0.005 --warm-up 25s --duration 60s --format json
+bin/raftgraph bench payments --profile box --rate 60000 --scenario steady --scale 0.005 --warm-up 20s --duration 15s --format json
+```
+
+**`production` improved, but failed all six runs. The standard workload passed all six, but became slower:** by the medians, it takes 6% more CPU, and
+check p99 is 25% higher. The ranges do not overlap. The window of 15 s does not separate a longer warm-up from a higher steady cost.
+
+| Field | `4a59bace` | `f17426fd` | `4a59bace` | `f17426fd` | `4a59bace` | `f17426fd` |
+|---|--:|--:|--:|--:|--:|--:|
+| Wait for the host's CPUs, s | 5.0 | 10.6 | 4.6 | 0.8 | 9.8 | 0.8 |
+| **`production`**, `seed` | 1769209226 | 490201649 | 2005111369 | 219604572 | 1753358710 | 2117636380 |
+| `timely_check_percent` | 60.996 | 79.513 | 66.279 | 97.303 | 51.032 | 95.137 |
+| Check p50 / p99, ms | 27.4 / 10,027 | 14.8 / 3,391 | 26.1 / 3,801 | 10.8 / 93 | 46.8 / 7,733 | 10.6 / 147 |
+| Write p50 / p99, ms | 23.6 / 69.1 | 15.9 / 77.8 | 22.7 / 81.9 | 12.5 / 58.9 | 28.3 / 85.0 | 12.4 / 68.1 |
+| Delivery p99, ms | 254 | 243 | 255 | 195 | 260 | 212 |
+| `server_cpu_us_per_payment` | 1,039 | 960 | 1,003 | 915 | 1,023 | 911 |
+| Failed requests | 21,948 | 21 | 11 | 0 | 4,240 | 0 |
+| `write_outage_ms` | 144 | 223 | 218 | 170 | 176 | 220 |
+| **Standard**, `seed` | 1656711596 | 848618498 | 673772886 | 332647434 | 1941674679 | 1506416824 |
+| `timely_check_percent` | 100 | 100 | 100 | 100 | 100 | 100 |
+| Check p50 / p99, ms | 6.6 / 13.8 | 8.1 / 20.5 | 6.3 / 12.5 | 7.5 / 17.2 | 6.6 / 13.7 | 7.0 / 16.0 |
+| Write p50 / p99, ms | 9.9 / 15.6 | 11.4 / 22.1 | 9.4 / 15.2 | 10.3 / 17.7 | 9.9 / 15.7 | 9.9 / 16.9 |
+| Delivery p99, ms | 79 | 102 | 54 | 92 | 87 | 80 |
+| `server_cpu_us_per_payment` | 313 | 341 | 293 | 330 | 312 | 316 |
 
 ## `6aa9e70` against `0ff87d8f` at 60,000 payments/s
 
@@ -173,7 +263,7 @@ java $(grep '^--' conf/jvm.options) -cp "$PWD/import-classes:$PWD/target/lib/*" 
 
 The timeout of the whole series ended the process after it had printed this line, about 55 s after its launch.
 
-## With the leadership ramp
+## With the leadership ramp: `f8045e12` and `7a6a7d3b`
 
 [`box-0.2.0.jsonl`](box-0.2.0.jsonl) has two whole reports of `f8045e12` at 60,000 payments/s, from a third VM: 140 s at scale 0.01, which passed, and a full
 run, which **failed** with a write p99 of 77.8 ms. From second 235 to 265, each second's write p99 was 61 to 231 ms, while 99.988% of all checks were timely.
