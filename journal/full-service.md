@@ -113,3 +113,18 @@ Both were undone together, probably on a wrong guess: afterwards the time follow
 | With it | 54 | 2.5 | 4.7 |
 
 These replicas took no leadership. **No gain shows for them, and the target of 3 s is missed.**
+
+## A rack at full size
+
+`bec9357b` on 30 machines with 600M edges, one run. Ten nodes were down for 20 minutes at 50,000 payments/s, and returned under about 44,000, because a generator's
+machine had been lost. They copied 9.3 GB, which expanded to about 2.5 GB of log per node. Leaders sent 29% of it.
+
+| Seconds after the launch | Nine nodes | The slowest node | Limit of these machines, estimated |
+|---|--:|--:|---|
+| Listening | About 1.5 | | |
+| All replicas open: snapshots verified, own logs applied | 11-17 | 26 | 2 to 4 s to read and checksum 6.5 GB |
+| All repaired | 25-35 | 52 | 5 to 13 s for 0.93 GB at 69 to 216 MB/s; 5 s to apply 7M payments on three cores |
+| Warm | 29-42 | 66 | |
+
+The rack led 18 shards after 37 s, of its usual 21 or 22, and its lag was gone after 50 s. **The target of 30 s is missed.** Opening and repair overlap, and share
+four cores with the compiler and the network's tunnel. For 30 s, 16 to 18% of the checks were late, against 2 to 7% just before.

@@ -306,3 +306,6 @@ that the application has not read. The test now uses a fixed window.
 
 Findings 19 and 20 came from the project's own review. Each test of fixes 11 and 13 to 20 was seen to fail with its fix removed.
 Without fix 11, `OverrideChecker` fails 7 of the first 30 override seeds.
+
+After peers began to keep witness generations on disk (`7ae2d12a`), five of the check's clusters ran again, including the one with stale witnesses and
+reboots. They had no violation in 78,510 writes and 1,230,980 leader reads.

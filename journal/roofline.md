@@ -50,6 +50,12 @@ changes instead. Variants alternated within one run, every 110 or 250 ms: on `bo
 | Overlapping an edge's two commits | [Prototype](mirrors.md#the-prototype) | None; a quarter of the latency, but unsafe | No |
 | No commit for the caller's `request_id` | [Built](request-id-reuse.md) | The remaining claim costs 1.4% | Yes |
 
+## The production variant
+
+60,000 payments/s allows 213 µs each, and a payment costs 730 to 760 µs at 25,000 to 30,000/s. [Its profile](vertex-filters.md) before the row cache had 30% in reads, mostly about a hundred vertex
+lookups per check, 29% in sockets, HTTP/2 and TLS, 18% in writes and streams, and 14% in coordination. With [60 clients](small-clients.md) a payment takes about six packets, which
+no batching in the server removes. Reaching the target would need fewer lookups and one packet each way per check; neither is built.
+
 ## Earlier attempts
 
 In the order in which they were made. Most gains are smaller than the difference between two runs, so they are read from the profile's share of

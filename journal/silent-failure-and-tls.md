@@ -28,3 +28,11 @@ the changes in [idle-cpu.md](idle-cpu.md)) whose gains may hide some of the cost
 | TLS and a token | 493, 501, 544 | 27, 22, 29 | 28, 20, 29 |
 
 For TLS, add `--ca-certificate`, `--token-file` and a `--set` for each `security.*` setting to the command.
+
+## BoringSSL in the server
+
+The JDK's handshakes and ciphers are slow until they are compiled, and a restarted node makes 232 handshakes with 29 peers. So the server uses BoringSSL.
+Its gain in CPU was not measured by itself. It does not offer P-521 or EdDSA signatures, so a node switches to the JDK after a refused handshake.
+
+The first form of that switch also counted a dial to a stopped peer. The survivors of an outage then met the returning rack with JDK code that had never run.
+On 30 machines, half of the checks were late for 5 s after the launch, and write p99 reached 1.1 and 2.3 s in two runs. `4906ec2b` fixes that; the next run had 13% and 117 ms.
