@@ -96,7 +96,7 @@ their share falls with load. They stay, because a longer interval would delay th
 | Seeds 1 to 100,000 | 3e9cdf49 | 6 failed: a slow backfill (4710), two damaged disks of one shard (9497, 17096), and pauses longer than the progress timeout (9520, 60970, 74390) |
 | Seeds 1 to 100,000, with pauses of at most 45 s | b311439d | 0 failed |
 | 97,608 of seeds 1 to 100,008; the process of the others was killed | f17426fd | 1 failed: 94323 damaged two disks, and showed [a gap in the witness check](witness.md#limits) |
-| SEEDS2 | 7ae2d12a | 3 failed on progress, each awaiting a backfill: 42780, 63910 and 88170. They were not traced |
+| Seeds 1 to 100,000 | 7ae2d12a | 3 failed on progress, each awaiting a backfill: 42780, 63910 and 88170. They were not traced |
 | `FaultSoak`, 2 x 30 minutes: 1.70M operations, 712 faults | f17426fd | No violation |
 | `FaultSoak`, 2 x 30 minutes: 2.90M operations, 1,248 faults | 3e9cdf49 | No violation |
 | `FaultSoak`, 2 x 20 minutes: 1.04M operations, 467 faults. One further round of each was cut off unchecked | 1826ce6 | No violation |
