@@ -16,7 +16,7 @@ class RepairSourceTest {
     Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
     shard.stopNode(receiver);
     // After a longer outage, the load's deletes have caused a snapshot that is cheaper to copy.
-    shard.scheduler.runFor(3 * SECOND_NS);
+    shard.scheduler.runFor(SECOND_NS);
     shard.startNode(receiver);
 
     shard.runUntil(
