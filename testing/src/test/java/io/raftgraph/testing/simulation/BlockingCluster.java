@@ -216,6 +216,11 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getMachine(nodeId).stallsWalSyncs = isStalled;
   }
 
+  /** Sets whether the background tasks of all nodes, such as segment writes, wait. */
+  public void stallBackgroundTasks(boolean isStalled) {
+    cluster.getMachines().forEach(machine -> machine.stallsBackgroundTasks = isStalled);
+  }
+
   /** Sets whether the running nodes favor throughput over latency. */
   public void setBusy(boolean isBusy) {
     cluster.getProcesses().forEach(process -> process.isBusy = isBusy);
