@@ -33,18 +33,21 @@ SETTINGS = {
     # Tokens and outcomes must still be valid when the test runs.
     "log.retention.time": CENTURY,
     "write.deduplication.window": CENTURY,
+    "stream.snapshot.lease": CENTURY,
+    "stream.snapshot.time.max": CENTURY,
 }
+ENVIRONMENT = os.environ | {"RAFTGRAPH_TOKEN": ROOT_TOKEN, "RAFTGRAPH_ADDRESS": f"127.0.0.1:{BASE_PORT}"}
+# An import's progress is valid only for the same path and modification time.
+IMPORT_FILE = Path("/tmp/raftgraph-release-fixture.csv")
+IMPORT_MODIFICATION_TIME_S = 1_700_000_000
+IMPORT_ROW_COUNT = 300_000
 
 launcher, output_file = sys.argv[1:]
 generator = random.Random(1)
 
 
 def run_command(*arguments):
-    environment = os.environ | {
-        "RAFTGRAPH_TOKEN": ROOT_TOKEN,
-        "RAFTGRAPH_ADDRESS": f"127.0.0.1:{BASE_PORT}",
-    }
-    return subprocess.check_output([launcher, *arguments], env=environment, text=True)
+    return subprocess.check_output([launcher, *arguments], env=ENVIRONMENT, text=True)
 
 
 def send_request(path, body=None):
@@ -76,7 +79,7 @@ def wait_until(condition):
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError("the condition did not hold within 60 s")
-        time.sleep(0.1)
+        time.sleep(0.01)
 
 
 def create_key(number):
@@ -149,6 +152,31 @@ def create_group(tokens):
     call_method("leave_group", member)
 
 
+def interrupt_import(directory):
+    """Leaves the input and the progress file of a killed import in `directory`."""
+    IMPORT_FILE.write_text("id\n" + "first\n" * (IMPORT_ROW_COUNT - 1) + "last\n")
+    os.utime(IMPORT_FILE, (IMPORT_MODIFICATION_TIME_S, IMPORT_MODIFICATION_TIME_S))
+    progress_file = directory / "import.progress.json"
+    arguments = ["import", "--vertices", str(IMPORT_FILE), "--label=imported", "--key=id"]
+    with subprocess.Popen([launcher, *arguments, f"--progress-file={progress_file}"], env=ENVIRONMENT) as process:
+        wait_until(lambda: call_method("get", {"vertex": {"label": "imported", "key": "first"}})["found"])
+        # Progress is saved every five seconds.
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(5)
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: json.loads(progress_file.read_text())["totals"]["created_count"])
+        process.kill()
+    shutil.move(IMPORT_FILE, directory / "import.csv")
+    return {"arguments": arguments, "modification_time_s": IMPORT_MODIFICATION_TIME_S, "row_count": IMPORT_ROW_COUNT}
+
+
+def pin_snapshot(shard):
+    """Returns a token in the middle of a snapshot, and the rows after it."""
+    rows = [line for line in read_stream(shard, "from=snapshot") if line["type"] == "snapshot_row"]
+    middle_index = len(rows) // 2
+    return {"shard": shard, "token": rows[middle_index]["token"], "rows": rows[middle_index + 1 :]}
+
+
 def kill_nodes(cluster_file, node_ids):
     for node in json.loads(cluster_file.read_text())["nodes"]:
         if node["id"] in node_ids:
@@ -177,6 +205,8 @@ def write_history(directory):
     write_phase("two-nodes", 300, 70, expected)
     # The checkpoints after those bulk writes precede the last phase, which is too small for one.
     time.sleep(5)
+    expected["snapshots"] = [pin_snapshot(shard) for shard in range(SHARD_COUNT)]
+    time.sleep(5)
     write_phase("after-checkpoint", 400, 11, expected)
 
     expected["streams"] = [
@@ -202,7 +232,8 @@ def create_fixture(running_directory, directory):
     settings = [f"--set={key}={value}" for key, value in SETTINGS.items()]
     run_command("cluster", "start", cluster_option, f"--shards={SHARD_COUNT}", f"--base-port={BASE_PORT}", *settings)
     try:
-        expected = write_history(running_directory)
+        directory.mkdir()
+        expected = {"import": interrupt_import(directory)} | write_history(running_directory)
         # The last entries are then only in the WAL.
         kill_nodes(running_directory / "cluster.json", [1, 2])
         run_command("cluster", "stop", cluster_option)

@@ -20,6 +20,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -27,11 +33,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the files that a released build wrote, and expects the responses that it gave. {@code
  * create_release_fixture.py} made the archive; see {@code docs/internals/upgrades.md}.
  */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class ReleasedDataIT {
   private static final String ROOT_TOKEN = "root-token-of-the-release-fixture";
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -40,13 +51,15 @@ class ReleasedDataIT {
   private static final int RESERVATION_PORT = 11799;
 
   @AutoClose private final HttpClient httpClient = HttpClient.newHttpClient();
+  @Parameter private String release;
   @TempDir private Path directory;
   private JsonNode expected;
   private LocalCluster cluster;
 
   @BeforeEach
   void extractArchive() throws IOException {
-    try (var archive = new ZipInputStream(getClass().getResourceAsStream("release-0.1.0.zip"))) {
+    try (var archive =
+        new ZipInputStream(getClass().getResourceAsStream("release-" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));
@@ -67,6 +80,7 @@ class ReleasedDataIT {
         cluster.startNodes(cluster.getNodeIds());
         cluster.awaitComplete();
 
+        checkSnapshotTokens();
         checkBookmarks();
         expected.get("retries").forEach(call -> checkCall(call, Set.of()));
         expected.get("reads").forEach(call -> checkCall(call, Set.of()));
@@ -74,6 +88,9 @@ class ReleasedDataIT {
         checkStreamsAndGroup();
         checkCredentials();
         checkReplicasAgreeAfterAWrite();
+        if (expected.has("import")) {
+          checkImportResumes(expected.get("import"));
+        }
       } finally {
         cluster.destroy();
       }
@@ -155,6 +172,45 @@ class ReleasedDataIT {
     }
   }
 
+  /** Node 1 wrote the pinned snapshots, and no later checkpoint has replaced them. */
+  private void checkSnapshotTokens() throws IOException {
+    for (JsonNode snapshot : expected.path("snapshots")) {
+      String parameter = "token=" + snapshot.get("token").asText();
+      ArrayNode rows = readEvents(1, snapshot.get("shard").asInt(), parameter, "snapshot_row");
+      assertHasFields(rows, snapshot.get("rows"), Set.of("token"), "snapshot");
+    }
+  }
+
+  /** The progress file is valid only for the recorded path and modification time of the input. */
+  private void checkImportResumes(JsonNode interrupted) throws IOException {
+    List<String> arguments = new ArrayList<>();
+    interrupted.get("arguments").forEach(argument -> arguments.add(argument.asText()));
+    Path input = Path.of(arguments.get(arguments.indexOf("--vertices") + 1));
+    Collections.addAll(
+        arguments,
+        "--resume",
+        "--format=json",
+        "--progress-file=" + directory.resolve("import.progress.json"),
+        "--token-file=" + directory.resolve("root.token"),
+        "--address=" + cluster.getGrpcAddresses().getFirst());
+    Files.copy(directory.resolve("import.csv"), input, StandardCopyOption.REPLACE_EXISTING);
+    try {
+      Files.setLastModifiedTime(
+          input,
+          FileTime.from(Instant.ofEpochSecond(interrupted.get("modification_time_s").asLong())));
+      JsonNode totals =
+          CommandResult.run(arguments.toArray(String[]::new)).requireSuccess().parseJson();
+      assertThat(totals.get("row_count")).isEqualTo(interrupted.get("row_count"));
+    } finally {
+      Files.delete(input);
+    }
+    assertThat(
+            callMethod("get", "{\"vertex\": {\"label\": \"imported\", \"key\": \"last\"}}")
+                .get("found")
+                .asBoolean())
+        .isTrue();
+  }
+
   private void checkCredentials() {
     String readerToken = expected.get("reader_token").asText();
     String read = expected.at("/page/request").toString();
@@ -217,13 +273,18 @@ class ReleasedDataIT {
   }
 
   private ArrayNode readChanges(int nodeId, int shard, String parameters) throws IOException {
+    return readEvents(nodeId, shard, parameters, "change");
+  }
+
+  private ArrayNode readEvents(int nodeId, int shard, String parameters, String type)
+      throws IOException {
     String path = "shards/" + shard + "/changes?follow=false&" + parameters;
     String body = HttpResult.send(httpClient, createRequest(nodeId, path, ROOT_TOKEN)).body();
     assertThat(body.lines()).last().asString().contains("\"type\":\"end\"");
     ArrayNode changes = MAPPER.createArrayNode();
     for (String line : body.lines().toList()) {
       JsonNode event = MAPPER.readTree(line);
-      if (event.get("type").asText().equals("change")) {
+      if (event.get("type").asText().equals(type)) {
         changes.add(event);
       }
     }
