@@ -73,17 +73,29 @@ public final class Sockets {
     return binding.channel();
   }
 
-  /** Starts to connect to {@code address}. The returned channel closes if that fails. */
-  public static Channel connect(
-      EventLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
-    return new Bootstrap()
-        .group(loop)
-        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .disableResolver()
-        .handler(createHandler(initializer))
-        .connect(address)
-        .channel();
+  /**
+   * Starts to connect to {@code address}. Runs {@code onClosed} once, on any thread, when that
+   * fails or the connection ends.
+   */
+  public static void connect(
+      EventLoop loop, InetSocketAddress address, Consumer<Channel> initializer, Runnable onClosed) {
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(loop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .disableResolver()
+            .handler(createHandler(initializer))
+            .connect(address);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            attempt.channel().closeFuture().addListener(_ -> onClosed.run());
+          } else {
+            // If the socket could not be created, the close future never completes.
+            onClosed.run();
+          }
+        });
   }
 
   /**

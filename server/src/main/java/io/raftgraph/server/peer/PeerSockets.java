@@ -119,13 +119,17 @@ public final class PeerSockets {
           channel.pipeline().addLast(createHelloSender(hello));
           configureChannel(channel, onReply);
         };
+    CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+    ended.whenCompleteAsync((_, _) -> onClosed.run(), loop);
     CompletableFuture.supplyAsync(address::resolve, RESOLVER)
         .thenAcceptAsync(
-            resolved ->
-                Sockets.connect(loop, resolved, initializer)
-                    .closeFuture()
-                    .addListener(_ -> onClosed.run()),
-            loop);
+            resolved -> Sockets.connect(loop, resolved, initializer, () -> ended.complete(null)),
+            loop)
+        .exceptionally(
+            failure -> {
+              ended.completeExceptionally(failure);
+              return null;
+            });
   }
 
   /** Accepts connections, and passes each one's first frame to {@code onHello}. */
