@@ -5,14 +5,18 @@ import io.raftgraph.storage.wal.WalAppender;
 import io.raftgraph.storage.wal.WalRecord;
 import io.raftgraph.storage.wal.WriteAheadLog;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** The logs of the shards that one event loop owns. Only that loop calls it; nothing blocks. */
 public final class LoopStorage {
   private final SegmentLog.Environment environment;
   private final WalAppender appender;
-  private final TreeMap<Integer, ShardLog> logs = new TreeMap<>();
+
+  /** Also read by {@link #getSegmentLogs} on other threads. */
+  private final Map<Integer, ShardLog> logs = new ConcurrentSkipListMap<>();
+
   private volatile long syncedPosition;
   private long durablePosition;
   private long rewritePosition;

@@ -74,23 +74,30 @@ public final class NodeStorage implements AutoCloseable {
     this.lock = lock;
     WalRecovery walRecovery = new WalRecovery(fileSystem, witnessFileSystem);
     Map<Integer, ShardWalState> walStates = new TreeMap<>();
-    fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
-        .filter(name -> name.matches("\\d{1,9}"))
-        .forEach(name -> walStates.put(Integer.valueOf(name), new ShardWalState()));
-    OrderedTasks<SegmentRecovery> recoveries = new OrderedTasks<>(host::runBulkTask);
-    Set<Integer> storedShards = new TreeSet<>(walStates.keySet());
-    storedShards.forEach(shard -> recoveries.submit(() -> verifySegments(fileSystem, shard)));
+    Map<Integer, SegmentRecovery> recoveries = verifyStoredShards(fileSystem, host);
+    Set<Integer> storedShards = Set.copyOf(recoveries.keySet());
+    storedShards.forEach(shard -> walStates.put(shard, new ShardWalState()));
     diskState =
         walRecovery.replay(
-            record ->
-                walStates.computeIfAbsent(record.shard(), _ -> new ShardWalState()).apply(record));
+            record -> {
+              SegmentRecovery recovery = recoveries.get(record.shard());
+              walStates
+                  .computeIfAbsent(record.shard(), _ -> new ShardWalState())
+                  .replay(record, recovery == null ? 0 : recovery.getEnd().index());
+            });
     LOG.info("The data directory is {}", diskState);
     walStates
         .entrySet()
         .removeIf(state -> state.getValue().isEmpty() && !storedShards.contains(state.getKey()));
     damagedPaths.addAll(walRecovery.getUnreadablePaths());
-    if (diskState == DiskState.CORRUPT) {
+    if (diskState == DiskState.CORRUPT
+        || (diskState == DiskState.EMPTY && !storedShards.isEmpty())) {
       reportDataLoss(options, "wal");
+    }
+    if (diskState == DiskState.ROLLED_BACK && !options.isReplicated()) {
+      throw new CorruptFileException(
+          "wal",
+          "it ends before the last saved write and there is no other replica; restore a backup, or delete the witness that witness.location names to accept the loss");
     }
 
     var segmentEnvironment =
@@ -101,9 +108,7 @@ public final class NodeStorage implements AutoCloseable {
     walStates.forEach(
         (shard, walState) -> {
           SegmentRecovery recovery =
-              storedShards.contains(shard)
-                  ? recoveries.takeResult()
-                  : verifySegments(fileSystem, shard);
+              recoveries.computeIfAbsent(shard, _ -> verifySegments(fileSystem, shard));
           segmentLogs.put(
               shard, recoverShard(shard, walState, recovery, segmentEnvironment, options));
           records.addAll(walState.toRecords(shard));
@@ -129,6 +134,20 @@ public final class NodeStorage implements AutoCloseable {
     wal.setReuseListener(reuse::releaseBefore);
   }
 
+  private static Map<Integer, SegmentRecovery> verifyStoredShards(
+      FileSystem fileSystem, StorageHost host) {
+    List<Integer> shards =
+        fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
+            .filter(name -> name.matches("\\d{1,9}"))
+            .map(Integer::valueOf)
+            .toList();
+    OrderedTasks<SegmentRecovery> tasks = new OrderedTasks<>(host::runBulkTask);
+    shards.forEach(shard -> tasks.submit(() -> verifySegments(fileSystem, shard)));
+    Map<Integer, SegmentRecovery> recoveries = new TreeMap<>();
+    shards.forEach(shard -> recoveries.put(shard, tasks.takeResult()));
+    return recoveries;
+  }
+
   private static SegmentRecovery verifySegments(FileSystem fileSystem, int shard) {
     String directory = ShardLog.getDirectory(shard);
     SnapshotId snapshot =
@@ -148,10 +167,9 @@ public final class NodeStorage implements AutoCloseable {
     LogPosition end = recovery.getEnd();
     // The WAL validates the other files: a missing, old or damaged one leaves a gap before it.
     boolean hasGap = !walState.isReachedBy(end.index(), end.term());
-    recovery.getDamages().stream()
-        .filter(damage -> hasGap || damage.isUnreadable())
-        .forEach(damage -> damagedPaths.add(damage.getPath()));
-    if (hasGap) {
+    damagedPaths.addAll(recovery.getDamagedPaths(hasGap));
+    // With peers, a crash while a copied snapshot is installed also separates it from the segments.
+    if (hasGap || (recovery.hasLostHistory() && !options.isReplicated())) {
       reportDataLoss(options, directory);
     }
     if (hasGap || diskState != DiskState.CURRENT) {
@@ -162,14 +180,16 @@ public final class NodeStorage implements AutoCloseable {
   }
 
   private void reportDataLoss(StorageOptions options, String directory) {
+    String path =
+        damagedPaths.stream()
+            .filter(damaged -> damaged.startsWith(directory + "/"))
+            .findFirst()
+            .orElse(directory);
     if (!options.isReplicated()) {
       throw new CorruptFileException(
-          directory,
-          "saved data is damaged or missing and there is no other replica; restore a backup");
+          path, "saved data is damaged or missing and there is no other replica; restore a backup");
     }
-    if (damagedPaths.stream().noneMatch(path -> path.startsWith(directory + "/"))) {
-      damagedPaths.add(directory);
-    }
+    damagedPaths.add(path);
     LOG.warn("Saved data in {} is damaged or missing; it will be repaired from peers", directory);
   }
 
@@ -198,6 +218,7 @@ public final class NodeStorage implements AutoCloseable {
   /** Repeats the writes that found the disk full. Call it periodically. Does not block. */
   public void retryStalledWrites() {
     reuse.retryStalledStep();
+    loops.forEach(loop -> loop.getSegmentLogs().forEach(SegmentLog::retryFailedFlush));
     wal.retryPurge();
     if (wal.isStalled()) {
       host.wakeWalWriter();

@@ -42,6 +42,24 @@ final class ShardWalState {
     }
   }
 
+  /**
+   * Like {@link #apply}, but retains no entry before {@code committedIndex}, through which the
+   * snapshot and the segments are verified.
+   */
+  void replay(WalRecord record, long committedIndex) {
+    // A reset to a dropped entry cannot be compared. If it discarded a conflicting tail, the next
+    // append or the term at committedIndex does so too.
+    if (record instanceof WalRecord.Reset reset
+        && reset.index() < baseIndex
+        && baseIndex < committedIndex) {
+      return;
+    }
+    apply(record);
+    if (record instanceof WalRecord.Append(_, LogEntry entry) && entry.index() < committedIndex) {
+      advanceBase(entry.index(), entry.term());
+    }
+  }
+
   private void append(LogEntry entry) {
     while (!entries.isEmpty() && entries.getLast().index() >= entry.index()) {
       entries.removeLast();

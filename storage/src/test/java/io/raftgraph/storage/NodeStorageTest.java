@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.LocalFileSystem;
+import io.raftgraph.storage.file.SmallFiles;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogEntry;
+import io.raftgraph.storage.simulation.SimulatedCrashError;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import io.raftgraph.storage.wal.WalRecovery.DiskState;
 import java.nio.file.Path;
@@ -107,13 +109,100 @@ class NodeStorageTest {
   void unreplicatedNodeRefusesToDropDamagedData() {
     commitEntries(100);
     disk.flipBit("shards/0/" + disk.list("shards/0").get(2), 1000);
+
+    assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void unreplicatedNodeRefusesAWalThatEndsBeforeItsWitness() {
+    commitEntries(2);
+    SimulatedFileSystem.Image image = disk.captureImage();
+    commitEntries(1);
+    disk.restoreImage(image);
+
+    assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void unreplicatedNodeRefusesAWalWithoutItsControlFile() {
+    commitEntries(2);
+    disk.delete("wal/control");
+    witness.wipe();
+
+    assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void unreplicatedNodeRefusesSegmentsWithoutAWal() {
+    commitEntries(30);
+    disk.deleteRecursively("wal");
+    witness.wipe();
+
+    assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void truncatedSegmentBeforeTheSnapshotIsReported() {
+    commitEntries(60);
+    createSnapshot();
+    SimulatedFileSystem.Image diskImage = disk.captureImage();
+    SimulatedFileSystem.Image witnessImage = witness.captureImage();
+    List<String> paths =
+        disk.getFilePaths().stream().filter(path -> path.endsWith(".segment")).toList();
+    assertThat(paths).hasSizeGreaterThan(3);
+
+    for (String path : paths) {
+      disk.restoreImage(diskImage);
+      witness.restoreImage(witnessImage);
+      try (StorageFile file = disk.open(path, FileSystem.OpenMode.WRITE)) {
+        file.truncate(file.getSize() - 100);
+      }
+
+      assertUnreplicatedStartIsRefused();
+      restartNode();
+      assertThat(host.storage.getDamagedPaths()).containsExactly(path);
+    }
+  }
+
+  @Test
+  void powerLossDuringRetentionIsNotDamage() {
+    commitEntries(60);
+    createSnapshot();
+    SimulatedFileSystem.Image diskImage = disk.captureImage();
+    SimulatedFileSystem.Image witnessImage = witness.captureImage();
+
+    for (int trial = 0; trial < 100; trial++) {
+      disk.restoreImage(diskImage);
+      witness.restoreImage(witnessImage);
+      restartNode();
+      disk.scheduleCrash(trial % 6);
+      assertThatThrownBy(() -> host.getLog(0).getSegments().truncatePrefix(60))
+          .isInstanceOf(SimulatedCrashError.class);
+      disk.losePower(random);
+
+      restartNode();
+      assertThat(host.storage.getDamagedPaths()).isEmpty();
+    }
+  }
+
+  /** Recovery reads only the name of a snapshot. */
+  private void createSnapshot() {
+    ShardLog log = host.getLog(0);
+    log.getSegments().sync();
+    SnapshotId id = new SnapshotId(log.getSegments().getLastIndex(), 1);
+    SmallFiles.write(disk, log.getSnapshots().getPath(id), new byte[1]);
+  }
+
+  private void assertUnreplicatedStartIsRefused() {
     disk.crashProcess();
     List<String> paths = disk.getFilePaths();
-    assertThatThrownBy(
-            () ->
-                new FakeStorageHost(
-                    disk, witness, new StorageOptions(4096, 4096, 4096, false), random))
-        .isInstanceOf(CorruptFileException.class);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(
+              () ->
+                  new FakeStorageHost(
+                      disk, witness, new StorageOptions(4096, 4096, 4096, false), random))
+          .isInstanceOf(CorruptFileException.class);
+    }
     assertThat(disk.getFilePaths()).isEqualTo(paths);
   }
 

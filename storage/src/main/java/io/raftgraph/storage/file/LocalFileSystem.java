@@ -10,9 +10,12 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -108,19 +111,28 @@ public final class LocalFileSystem implements FileSystem {
 
   @Override
   public boolean exists(String path) {
-    return Files.exists(root.resolve(path));
+    // Files.exists also returns false after an I/O error, and callers overwrite missing files.
+    return execute(
+        path,
+        () -> {
+          try {
+            Files.readAttributes(root.resolve(path), BasicFileAttributes.class);
+            return true;
+          } catch (NoSuchFileException _) {
+            return false;
+          }
+        });
   }
 
   @Override
   public List<String> list(String directory) {
-    if (!Files.isDirectory(root.resolve(directory))) {
-      return List.of();
-    }
     return execute(
         directory,
         () -> {
           try (Stream<Path> children = Files.list(root.resolve(directory))) {
             return children.map(child -> String.valueOf(child.getFileName())).sorted().toList();
+          } catch (NoSuchFileException | NotDirectoryException _) {
+            return List.of();
           }
         });
   }

@@ -17,6 +17,20 @@ public final class Truncation {
   }
 
   /**
+   * Durably deletes {@code path} from {@code directory}, and only then frees its blocks, so that no
+   * crash leaves a shortened file.
+   */
+  public static void deleteDurably(FileSystem fileSystem, String directory, String path) {
+    if (fileSystem.exists(path)) {
+      try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.WRITE)) {
+        fileSystem.delete(path);
+        fileSystem.syncDirectory(directory);
+        truncateInSteps(file, STEP_BYTES);
+      }
+    }
+  }
+
+  /**
    * Shrinks {@code file} to at most {@code size} bytes. Other files' writes run between the steps.
    */
   public static void truncateInSteps(StorageFile file, long size) {

@@ -52,6 +52,7 @@ public final class SegmentLog implements AutoCloseable {
 
   private boolean flushScheduled;
   private volatile boolean isCopying;
+  private final AtomicBoolean hasFailedFlush = new AtomicBoolean();
 
   /** Creates an empty log; its directory is created with the first file. */
   public SegmentLog(Environment environment, String directory) {
@@ -114,15 +115,11 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Appends the next entry. A {@code timeMs} below that of the previous entry is raised to it. */
   public void append(LogEntry entry, long timeMs) {
-    boolean shouldFlush;
     synchronized (this) {
       checkNextIndex(entry.index());
       unwritten.addRecord(new SegmentRecord(entry, Math.max(timeMs, unwritten.getEnd().timeMs())));
-      shouldFlush = claimFlush();
     }
-    if (shouldFlush) {
-      environment.executor().execute(this::flushInBackground);
-    }
+    scheduleFlushIfDue();
   }
 
   /**
@@ -130,15 +127,11 @@ public final class SegmentLog implements AutoCloseable {
    * #getWrittenIndex} reaches the last.
    */
   public void appendRecords(EncodedRecords records) {
-    boolean shouldFlush;
     synchronized (this) {
       checkNextIndex(records.getFirstIndex());
       unwritten.addChunk(records);
-      shouldFlush = claimFlush();
     }
-    if (shouldFlush) {
-      environment.executor().execute(this::flushInBackground);
-    }
+    scheduleFlushIfDue();
   }
 
   private void checkNextIndex(long index) {
@@ -148,7 +141,13 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
-  private boolean claimFlush() {
+  private void scheduleFlushIfDue() {
+    if (claimFlush()) {
+      environment.executor().execute(this::flushInBackground);
+    }
+  }
+
+  private synchronized boolean claimFlush() {
     if (flushScheduled
         || unwritten.getSizeBytes()
             < Math.min(
@@ -172,8 +171,16 @@ public final class SegmentLog implements AutoCloseable {
     try {
       modifyFiles(this::writeBufferedRecords);
     } catch (UncheckedIOException e) {
-      // The WAL keeps the entries, and retries through sync() before it reuses their file.
+      // The WAL keeps the entries until they are synced.
       LOG.warn("Cannot write to {}: {}", directory, e.getMessage());
+      hasFailedFlush.set(e instanceof StorageFullException);
+    }
+  }
+
+  /** Repeats the background write that found the disk full, if any. Does not block. */
+  public void retryFailedFlush() {
+    if (hasFailedFlush.getAndSet(false)) {
+      environment.executor().execute(this::flushInBackground);
     }
   }
 
@@ -188,9 +195,11 @@ public final class SegmentLog implements AutoCloseable {
         }
       }
     }
+    // Entries that arrived meanwhile may be the last, because appends wait for a large backlog.
     synchronized (this) {
       flushScheduled = false;
     }
+    scheduleFlushIfDue();
   }
 
   private synchronized UnwrittenRecords copyUnwrittenRecords() {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,10 @@ public final class SegmentRecovery {
   private final List<Segment> run = new ArrayList<>();
   private final List<CorruptFileException> damages = new ArrayList<>();
   private boolean isTailUnreadable;
+  private boolean hasLostHistory;
+
+  /** A failure after the snapshot in the last segment, which a power loss can explain. */
+  private @Nullable CorruptFileException tornTail;
 
   /** {@code snapshotIndex} and {@code snapshotTerm} are 0 if the shard has no snapshot. */
   public SegmentRecovery(
@@ -40,6 +46,7 @@ public final class SegmentRecovery {
     findConsecutiveSegments();
     verifySegmentsAfterSnapshot();
     if (getEnd().index() < snapshotIndex) {
+      hasLostHistory = true;
       run.clear();
     }
   }
@@ -49,9 +56,21 @@ public final class SegmentRecovery {
     return run.isEmpty() ? snapshotEnd : run.getLast().getEnd();
   }
 
-  /** Returns what did not verify, which includes a tail that a power loss has torn. */
-  public List<CorruptFileException> getDamages() {
-    return damages;
+  /** Returns the files that did not verify. A torn tail counts only if {@code isTailRequired}. */
+  public List<String> getDamagedPaths(boolean isTailRequired) {
+    return Stream.concat(damages.stream(), Stream.ofNullable(isTailRequired ? tornTail : null))
+        .map(CorruptFileException::getPath)
+        .toList();
+  }
+
+  /** Returns whether segments before the snapshot are outside the verified run. */
+  public boolean hasLostHistory() {
+    return hasLostHistory;
+  }
+
+  private void recordDamage(CorruptFileException damage) {
+    damages.add(damage);
+    LOG.warn("Found a {}", damage.getMessage());
   }
 
   private void findConsecutiveSegments() {
@@ -72,6 +91,12 @@ public final class SegmentRecovery {
             && previousFileSize > LogPosition.ENCODED_SIZE) {
           run.getLast().setEnd(start);
         } else if (start.index() <= snapshotEnd.index()) {
+          if (!run.isEmpty()) {
+            hasLostHistory = true;
+            recordDamage(
+                new CorruptFileException(
+                    run.getLast().getPath(), "it does not end where " + name + " starts"));
+          }
           run.clear();
         } else {
           return;
@@ -79,8 +104,8 @@ public final class SegmentRecovery {
         run.add(segment);
         previousFileSize = file.getSize();
       } catch (CorruptFileException e) {
-        damages.add(e);
-        LOG.warn("Ignoring {}", e.getMessage());
+        hasLostHistory |= path.compareTo(Segment.formatPath(directory, snapshotEnd.index())) <= 0;
+        recordDamage(e);
       }
     }
   }
@@ -95,7 +120,13 @@ public final class SegmentRecovery {
         try {
           cursor.advanceToEnd();
         } catch (CorruptFileException e) {
-          damages.add(e);
+          if (segmentIndex == run.size() - 1
+              && !e.isUnreadable()
+              && cursor.getPosition().index() >= snapshotEnd.index()) {
+            tornTail = e;
+          } else {
+            damages.add(e);
+          }
           LOG.warn(
               "The verified log ends at index {}: {}",
               cursor.getPosition().index(),

@@ -139,7 +139,10 @@ final class SegmentWriter {
     }
   }
 
-  /** Deletes the first {@code count} segments, which must be sealed. */
+  /**
+   * Deletes the first {@code count} segments, which must be sealed. A crash leaves no hole, so
+   * recovery can take one for damage.
+   */
   void deleteSegments(int count) {
     List<Segment> segments = files.getSegments();
 
@@ -147,8 +150,7 @@ final class SegmentWriter {
       files.setSegments(segments.subList(count, segments.size()));
       segments
           .subList(0, count)
-          .forEach(segment -> Truncation.deleteInSteps(fileSystem, segment.getPath()));
-      fileSystem.syncDirectory(directory);
+          .forEach(segment -> Truncation.deleteDurably(fileSystem, directory, segment.getPath()));
     }
   }
 

@@ -104,6 +104,20 @@ final class WalFrames {
     return valid ? new Header(header.getLong(), header.getInt(), header.getInt()) : null;
   }
 
+  /**
+   * Returns whether {@code file} starts with intact headers of which one follows another frame, in
+   * any incarnation.
+   */
+  static boolean hasFrameAfterFirst(WalFileReader file) {
+    if (file.getSize() < HEADER_SIZE) {
+      return false;
+    }
+    long incarnation = file.readBuffer(0, HEADER_SIZE).getLong(2 * Integer.BYTES);
+    Header header = readHeader(file, 0, incarnation);
+    return header != null
+        && (header.sequence() > 1 || readHeader(file, header.getFrameSize(), incarnation) != null);
+  }
+
   /** Returns the records of the frame at {@code offset}, or null if its body is damaged. */
   static @Nullable List<WalRecord> readRecords(WalFileReader file, long offset, Header header) {
     if (offset + HEADER_SIZE + header.bodyLength() > file.getSize()) {

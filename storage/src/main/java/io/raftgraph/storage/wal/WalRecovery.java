@@ -56,7 +56,10 @@ public final class WalRecovery {
       return DiskState.CORRUPT;
     }
     if (control == null) {
-      return DiskState.EMPTY;
+      // The first start writes the control file before its second frame.
+      return paths.stream().anyMatch(this::hasFrameAfterFirst)
+          ? DiskState.CORRUPT
+          : DiskState.EMPTY;
     }
     if (!replayFiles(control, consumer)) {
       return DiskState.CORRUPT;
@@ -78,6 +81,12 @@ public final class WalRecovery {
 
   public Set<String> getUnreadablePaths() {
     return unreadablePaths;
+  }
+
+  private boolean hasFrameAfterFirst(String path) {
+    try (WalFileReader file = new WalFileReader(fileSystem, path, this::onUnreadable)) {
+      return WalFrames.hasFrameAfterFirst(file);
+    }
   }
 
   private void onUnreadable(CorruptFileException damage) {
