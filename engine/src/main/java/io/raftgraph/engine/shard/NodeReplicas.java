@@ -51,11 +51,16 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
                 TimeUnit.MILLISECONDS.toNanos(100),
                 node.getConfig().settings().get(ShardSettings.WAL_PURGE_INTERVAL).toNanos()),
             storage.getWal()::purgeFiles);
+    PeerGenerationFile generationFile =
+        new PeerGenerationFile(
+            node.getLoops().getFirst(),
+            storage.getPeerGenerations(),
+            () -> node.broadcast(loop -> get(loop).onGenerationsSaved()));
+    generationFile.start();
     LeadershipRamp ramp = new LeadershipRamp(node.getLoops().size());
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas =
-          new Replicas(
-              loop, storage.getLoop(loop.getIndex()), storage.getPeerGenerations(), replicasByLoop);
+          new Replicas(loop, storage.getLoop(loop.getIndex()), generationFile, replicasByLoop);
       replicasByLoop.add(replicas);
       LeaderNotices.install(loop, replicas);
       balancersByLoop.add(LeaderBalancer.install(loop, replicas, ramp));

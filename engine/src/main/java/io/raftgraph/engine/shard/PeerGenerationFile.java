@@ -9,39 +9,72 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.SmallFiles;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies {@link PeerGenerations} to the data directory in the background, so that a stale witness
- * is refused also after all of its node's peers have rebooted. Owned by one loop.
+ * Copies {@link PeerGenerations} to the data directory, so that a stale witness is refused also
+ * after all of its node's peers have rebooted. Owned by one loop, except where noted.
  *
  * <pre>file = version:u8 (nodeId:varint generation:i64)*</pre>
  */
 final class PeerGenerationFile {
   private static final Logger LOG = LoggerFactory.getLogger(PeerGenerationFile.class);
-  private static final String PATH = "generations";
+
+  /** Two copies, because no peer may be left to restore a damaged one. */
+  private static final List<String> PATHS = List.of("generations", "generations.copy");
+
   private static final int FORMAT_VERSION = 1;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EngineLoop loop;
   private final FileSystem fileSystem;
   private final PeerGenerations generations;
-  private Map<Integer, Long> savedGenerations = Map.of();
+  private final Runnable onSaved;
+  private volatile Map<Integer, Long> savedGenerations = Map.of();
   private boolean isWriting;
 
-  PeerGenerationFile(EngineLoop loop, PeerGenerations generations) {
+  PeerGenerationFile(EngineLoop loop, PeerGenerations generations, Runnable onSaved) {
     this.loop = loop;
     this.fileSystem = loop.getNode().getPlatform().getFileSystem();
     this.generations = generations;
+    this.onSaved = onSaved;
   }
 
-  /** Records the file's generations, and starts to save later ones. Blocks. */
+  /** Records the stored generations, and starts to save later ones. Blocks. */
   void start() {
+    PATHS.forEach(this::loadCopy);
+    requestSave();
+    loop.scheduleRepeating(CHECK_INTERVAL_NS, this::saveChanges);
+  }
+
+  /** Any thread. */
+  PeerGenerations getGenerations() {
+    return generations;
+  }
+
+  /** Returns whether the highest generation of {@code nodeId} is durable. Any thread. */
+  boolean isSaved(int nodeId) {
+    return savedGenerations.getOrDefault(nodeId, Long.MIN_VALUE)
+        >= generations.getGeneration(nodeId);
+  }
+
+  /** Returns whether all generations are durable. Any thread. */
+  boolean areAllSaved() {
+    return generations.copyGenerations().equals(savedGenerations);
+  }
+
+  /** Saves new generations before the next periodic check. Any thread. */
+  void requestSave() {
+    loop.execute(this::saveChanges);
+  }
+
+  private void loadCopy(String path) {
     try {
-      byte[] content = SmallFiles.read(fileSystem, PATH);
+      byte[] content = SmallFiles.read(fileSystem, path);
       if (content != null && content[0] == FORMAT_VERSION) {
         for (WireReader input = new WireReader(content, 1, content.length - 1);
             input.hasRemaining(); ) {
@@ -49,9 +82,9 @@ final class PeerGenerationFile {
         }
       }
     } catch (CorruptFileException | UncheckedIOException e) {
-      LOG.warn("Ignoring the unreadable file {}: {}", PATH, e.getMessage());
+      LOG.warn("Replacing the unreadable file {}: {}", path, e.getMessage());
+      loop.getNode().getFailures().recordDamage(path);
     }
-    loop.scheduleRepeating(CHECK_INTERVAL_NS, this::saveChanges);
   }
 
   private void saveChanges() {
@@ -66,15 +99,17 @@ final class PeerGenerationFile {
     loop.runInBackground(
         Platform.Pool.IO,
         () -> {
-          SmallFiles.write(fileSystem, PATH, content.toByteArray());
+          PATHS.forEach(path -> SmallFiles.write(fileSystem, path, content.toByteArray()));
           return latestGenerations;
         },
         writtenGenerations -> {
           savedGenerations = writtenGenerations;
           isWriting = false;
+          onSaved.run();
+          saveChanges();
         },
         failure -> {
-          LOG.debug("Cannot write the file {}; the next check retries", PATH, failure);
+          LOG.debug("Cannot write the files {}; the next check retries", PATHS, failure);
           isWriting = false;
         });
   }

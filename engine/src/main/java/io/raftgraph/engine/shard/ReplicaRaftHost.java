@@ -12,9 +12,17 @@ import io.raftgraph.raft.StoredState;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Connects a replica's {@link RaftNode} to its loop, its log and its state. */
 final class ReplicaRaftHost implements RaftHost {
+  /**
+   * Above this much committed log that is only in memory and the WAL, the disk counts as stalled.
+   */
+  private static final long MAX_UNWRITTEN_BYTES = 8 << 20;
+
+  private static final long BACKLOG_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final Replica replica;
   private final Replicas replicas;
   private final EngineLoop loop;
@@ -24,6 +32,7 @@ final class ReplicaRaftHost implements RaftHost {
   private final ElectionSpaceCheck spaceCheck;
   private long writtenPosition;
   private long durablePosition;
+  private boolean isBacklogPollScheduled;
 
   /** The entry whose commit latency is being measured, or 0. */
   private long sampledIndex;
@@ -69,11 +78,32 @@ final class ReplicaRaftHost implements RaftHost {
     return log.isCurrent() ? HardState.decode(encoded) : HardState.decode(encoded).toRecovering();
   }
 
+  /**
+   * Reports {@code position} to Raft once the segments keep up with the WAL. Until then the replica
+   * neither acknowledges nor applies more, so Raft's flow control bounds its memory and its WAL.
+   */
   void onDurable(long position) {
-    if (writtenPosition > durablePosition) {
-      durablePosition = position;
-      replica.getRaft().onDurable(position);
+    if (writtenPosition <= durablePosition || isBacklogPollScheduled || replica.isClosed()) {
+      return;
     }
+    if (hasSegmentBacklog()) {
+      isBacklogPollScheduled = true;
+      loop.schedule(
+          BACKLOG_POLL_INTERVAL_NS,
+          () -> {
+            isBacklogPollScheduled = false;
+            onDurable(replicas.getSyncedPosition());
+          });
+    } else {
+      durablePosition = Math.max(durablePosition, position);
+      replica.getRaft().onDurable(durablePosition);
+    }
+  }
+
+  /** A repair bypasses the WAL, and limits its own backlog. */
+  private boolean hasSegmentBacklog() {
+    return replica.getLog().getUnwrittenBytes() > MAX_UNWRITTEN_BYTES
+        && !replica.getRaft().isRepairing();
   }
 
   @Override
@@ -131,7 +161,7 @@ final class ReplicaRaftHost implements RaftHost {
 
   @Override
   public long getSyncedPosition() {
-    return replicas.getSyncedPosition();
+    return isBacklogPollScheduled ? durablePosition : replicas.getSyncedPosition();
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class Replicas implements Topology.Listener {
   private final Platform platform;
   private final LoopStorage storage;
   private final RaftMessageCodec codec;
+  private final RaftInbox inbox;
   private final RemovalCheck removalCheck;
   private final ReplicaDeletion deletion;
   private final @Nullable Replica[] replicasByShard;
@@ -64,9 +65,11 @@ public final class Replicas implements Topology.Listener {
   Replicas(
       EngineLoop loop,
       LoopStorage storage,
-      PeerGenerations peerGenerations,
+      PeerGenerationFile generationFile,
       List<Replicas> replicasByLoop) {
     this.replicasByLoop = replicasByLoop;
+    this.inbox = new RaftInbox(generationFile);
+    PeerGenerations peerGenerations = generationFile.getGenerations();
     this.codec =
         new RaftMessageCodec(peerGenerations::getGeneration, peerGenerations::recordGeneration);
     this.loop = loop;
@@ -82,7 +85,8 @@ public final class Replicas implements Topology.Listener {
             (_, _, shard, body) -> {
               Replica replica = get(shard);
               if (replica != null) {
-                replica.getRaft().receive(codec.decode(body));
+                int sizeBytes = body.remaining();
+                inbox.receiveMessage(replica, codec.decode(body), sizeBytes);
               }
             });
   }
@@ -220,6 +224,10 @@ public final class Replicas implements Topology.Listener {
         envelope,
         sender.getRaft().configuration(),
         loop.getMessenger().sendToShard(nodeId, sender.getShard(), RAFT_MESSAGE));
+  }
+
+  void onGenerationsSaved() {
+    inbox.onGenerationsSaved();
   }
 
   long getSyncedPosition() {

@@ -43,7 +43,6 @@ final class WitnessCheck implements SenderCheck {
   void install() {
     node.getLoops().forEach(loop -> loop.getMessenger().setSenderCheck(this));
     EngineLoop firstLoop = node.getLoops().getFirst();
-    new PeerGenerationFile(firstLoop, storage.getPeerGenerations()).start();
     firstLoop
         .getMessenger()
         .register(

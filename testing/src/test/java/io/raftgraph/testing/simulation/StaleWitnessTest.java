@@ -61,6 +61,7 @@ class StaleWitnessTest {
     shard.stopNode(rebooted);
     rebooted.witnessDisk.wipe();
     rebooted.disk.delete("generations");
+    rebooted.disk.delete("generations.copy");
     shard.stopNode(leader);
     restoreFirstMachine.run();
     shard.startNode(moved);
@@ -98,6 +99,57 @@ class StaleWitnessTest {
     for (Machine peer : peers) {
       shard.stopNode(peer);
       peer.witnessDisk.wipe();
+    }
+    restoreFirstMachine.run();
+    shard.startNode(peers.getFirst());
+    shard.startNode(moved);
+    shard.scheduler.runFor(3 * SECOND_NS);
+
+    assertThat(shard.getReplica(moved).isCurrent()).isFalse();
+    shard.healAndCheck();
+  }
+
+  @Test
+  void recoveryWaitsUntilThePeersHaveStoredItsGeneration() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    Machine moved = shard.cluster.getOtherMachines(shard.findLeader()).getLast();
+    List<Machine> peers = shard.cluster.getOtherMachines(moved);
+    shard.stopNode(moved);
+    moved.witnessDisk.wipe();
+    peers.forEach(peer -> peer.stallsBackgroundTasks = true);
+
+    shard.startNode(moved);
+    shard.scheduler.runFor(2 * SECOND_NS);
+
+    assertThat(shard.getReplica(moved).getRaft().getAwaitedVoters()).hasSize(2);
+    peers.forEach(peer -> peer.stallsBackgroundTasks = false);
+    shard.healAndCheck();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersRefuseTheEarlierMachineAfterAPowerLossAtTheEndOfItsRecovery(boolean isFileDamaged) {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    Machine moved = shard.cluster.getOtherMachines(shard.findLeader()).getLast();
+    List<Machine> peers = shard.cluster.getOtherMachines(moved);
+    Runnable restoreFirstMachine = stopAndCapture(shard, moved);
+    moved.witnessDisk.wipe();
+    shard.startNode(moved);
+    for (int stepCount = 0;
+        stepCount < 10_000 && !shard.getReplica(moved).isCurrent();
+        stepCount++) {
+      shard.scheduler.runFor(Scheduler.MILLISECOND_NS);
+    }
+    assertThat(shard.getReplica(moved).isCurrent()).isTrue();
+
+    shard.stopNode(moved);
+    for (Machine peer : peers) {
+      shard.stopNode(peer);
+      peer.disk.losePower(shard.scheduler.getRandom());
+      peer.witnessDisk.wipe();
+    }
+    if (isFileDamaged) {
+      peers.getFirst().disk.flipBit("generations", 9);
     }
     restoreFirstMachine.run();
     shard.startNode(peers.getFirst());
