@@ -2,6 +2,7 @@ package io.raftgraph.engine.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -9,11 +10,14 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,8 +34,12 @@ final class DeletionTask {
   private final EngineLoop loop;
   private final String key;
   private final Deletion deletion;
-  private final SelectedEdgeCursor cursor;
   private final Mirrors mirrors;
+
+  /** The version received from each unflushed source shard when the scan began. */
+  private final Map<Integer, Long> unflushedVersions = new HashMap<>();
+
+  private SelectedEdgeCursor cursor;
   private boolean isScanComplete;
   private boolean hasFailedCall;
   private int pendingCallCount;
@@ -43,7 +51,10 @@ final class DeletionTask {
     this.loop = leader.getLoop();
     this.key = key;
     deletion = Deletion.decode(requireNonNull(leader.getState().getSystemValue(key)).bytes());
-    cursor = new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
+    deletion
+        .getUnflushedShards()
+        .forEach(shard -> unflushedVersions.put(shard, getReceivedVersion(shard)));
+    cursor = createCursor();
   }
 
   void runStep() {
@@ -52,11 +63,39 @@ final class DeletionTask {
     }
     if (hasFailedCall) {
       failAttempt();
+    } else if (isScanComplete && hasLateMirrors()) {
+      mirrors.getInboundFlush(leader).awaitMirrors(InboundFlush.TIMEOUT_NS, this::restartScan);
     } else if (isScanComplete) {
       finishDeletion();
     } else if (!Deletions.createGuard(leader).runStep(this::deleteNextEdges)) {
       failAttempt();
     }
+  }
+
+  private SelectedEdgeCursor createCursor() {
+    return new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
+  }
+
+  /** A late mirror may have changed an edge that the scan has passed or could not delete. */
+  private boolean hasLateMirrors() {
+    return unflushedVersions.entrySet().stream()
+        .anyMatch(entry -> entry.getValue() != getReceivedVersion(entry.getKey()));
+  }
+
+  private void restartScan(BitSet unflushedShards) {
+    if (queue.isClosed()) {
+      return;
+    }
+    unflushedVersions.keySet().removeIf(shard -> !unflushedShards.get(shard));
+    unflushedVersions.replaceAll((shard, _) -> getReceivedVersion(shard));
+    isScanComplete = false;
+    hasFailedCall = !Deletions.createGuard(leader).runStep(() -> cursor = createCursor());
+    runStep();
+  }
+
+  private long getReceivedVersion(int sourceShard) {
+    MirrorLink link = leader.getState().findLink(sourceShard);
+    return link == null ? 0 : link.getReceivedVersion();
   }
 
   private void deleteNextEdges() {

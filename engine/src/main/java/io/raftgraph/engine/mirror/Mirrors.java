@@ -1,6 +1,7 @@
 package io.raftgraph.engine.mirror;
 
 import io.micrometer.core.instrument.Tags;
+import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.BookmarkPositions;
@@ -8,7 +9,10 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.protocol.wire.WireReader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,10 +25,17 @@ public final class Mirrors {
    */
   static final MessageType MIRROR_BATCH = new MessageType(60);
 
+  /**
+   * Request: a target shard, and whether to wait for it. Reply: whether it has saved the present
+   * outbox.
+   */
+  static final MessageType FLUSH_MIRRORS = new MessageType(64);
+
   private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LeaderScope<MirrorSender> senders;
   private final LeaderScope<MirrorReceiver> receivers;
+  private final LeaderScope<InboundFlush> flushes;
 
   public Mirrors(EngineLoop loop, Replicas replicas) {
     AtomicLong outboxBytes = new AtomicLong();
@@ -36,6 +47,8 @@ public final class Mirrors {
         replicas,
         MIRROR_BATCH,
         (leader, caller, request) -> receivers.get(leader).receiveBatch(caller, request));
+    flushes = new LeaderScope<>(replicas, InboundFlush::new, _ -> {});
+    replicas.registerCallHandler(FLUSH_MIRRORS, this::flushOutbox);
     loop.scheduleRepeating(
         MAINTENANCE_INTERVAL_NS,
         () -> {
@@ -48,5 +61,36 @@ public final class Mirrors {
   /** Returns the sender of {@code leader}, which must lead its shard. */
   public MirrorSender getSender(Replica leader) {
     return senders.get(leader);
+  }
+
+  /** Returns the flush of {@code leader}, which must lead its shard. */
+  public InboundFlush getInboundFlush(Replica leader) {
+    return flushes.get(leader);
+  }
+
+  private void flushOutbox(Replica replica, Caller caller, WireReader request) {
+    int targetShard = request.readVarint32();
+    boolean awaitsBacklog = request.readBoolean();
+    replica.awaitLeaderRead(
+        Waiter.of(
+            () -> answerFlush(replica, caller, targetShard, awaitsBacklog), caller::redirect));
+  }
+
+  private void answerFlush(Replica replica, Caller caller, int targetShard, boolean awaitsBacklog) {
+    if (!replica.isLeader()) {
+      caller.redirect();
+    } else if (replica.getState().findLink(targetShard) == null) {
+      caller.reply().writeBoolean(true);
+    } else if (awaitsBacklog) {
+      BitSet targets = new BitSet();
+      targets.set(targetShard);
+      getSender(replica)
+          .awaitSaved(
+              targets,
+              replica.getLoop().getNowNs() + InboundFlush.BACKLOG_TIMEOUT_NS,
+              Waiter.of(() -> caller.reply().writeBoolean(true), caller::redirect));
+    } else {
+      caller.reply().writeBoolean(getSender(replica).getBacklogBytes(targetShard) == 0);
+    }
   }
 }

@@ -186,7 +186,10 @@ final class Expansion {
     }
   }
 
-  /** Expands {@code vertices} with only the conditions that the shards evaluate. */
+  /**
+   * Expands {@code vertices} with only the conditions that the shards evaluate. With a {@code
+   * min_share}, the records are those of {@link ShareFilter#extendParameters}.
+   */
   void fetchEdges(QueryExecution execution, SliceTable vertices, Consumer<Hop> onComplete) {
     long vertexCost = LocalRead.ITEM_COST + Math.min(fetchLimit, MAX_EXPECTED_DEGREE);
     if (vertices.size() == 0) {
@@ -198,7 +201,9 @@ final class Expansion {
               execution,
               vertices,
               input == Input.RANKED_VERTICES,
-              parameters,
+              step.hasMinShare()
+                  ? ShareFilter.extendParameters(parameters, step.getMinShare())
+                  : parameters,
               new HopBuilder(vertices, onComplete))
           .start(Scatter.SHARD_OF_ITEM);
     }

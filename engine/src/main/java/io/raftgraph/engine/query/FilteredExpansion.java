@@ -76,7 +76,7 @@ final class FilteredExpansion {
 
     private void examineEdge(int neighborId) {
       if (!neighborFilter.acceptsNeighbor(neighborId)
-          || (shareFilter != null && !shareFilter.acceptsEdge(vertexIndex, edge))
+          || (shareFilter != null && !shareFilter.acceptsEdge(candidateIndex, edge))
           || ++matchCount > expansion.getLimit()) {
         return;
       }
@@ -178,16 +178,20 @@ final class FilteredExpansion {
               expansion.getFetchLimit(), NodeScatter.MAX_ITEM_COUNT / Math.max(1, vertices.size()));
       expansion = expansion.withFetchLimit(Math.min(candidateCount, maxCandidateCount));
     }
-    if (expansion.getStep().hasMinShare()) {
-      shareFilter = new ShareFilter(expansion.getStep().getMinShare(), vertices);
-      shareFilter.readTotals(execution, () -> startRound(vertices));
-    } else {
-      startRound(vertices);
-    }
+    startRound(vertices);
   }
 
   private void startRound(SliceTable roundVertices) {
-    expansion.fetchEdges(execution, roundVertices, this::filterCandidates);
+    expansion.fetchEdges(execution, roundVertices, this::onCandidatesFetched);
+  }
+
+  private void onCandidatesFetched(Hop candidates) {
+    if (expansion.getStep().hasMinShare()) {
+      shareFilter = new ShareFilter(expansion.getStep().getMinShare(), candidates);
+      shareFilter.takeTotals(execution, () -> filterCandidates(candidates));
+    } else {
+      filterCandidates(candidates);
+    }
   }
 
   private void filterCandidates(Hop candidates) {

@@ -1,6 +1,6 @@
 package io.raftgraph.engine.query;
 
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.Message;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -22,13 +22,13 @@ final class PageToken {
   private PageToken() {}
 
   /** Appends the {@code next_page_token} field to {@code response}. */
-  static void writeField(MessageLite query, WireWriter position, WireWriter response) {
+  static void writeField(Message query, WireWriter position, WireWriter response) {
     byte[] positionBytes = position.toByteArray();
     WireWriter token =
         new WireWriter()
             .writeByte(FORMAT_VERSION)
             .writeBytes(positionBytes)
-            .writeInt(computeChecksum(query, positionBytes));
+            .writeInt(computeChecksum(query.toByteArray(), positionBytes));
     response
         .writeDelimitedTag(TraverseResponse.NEXT_PAGE_TOKEN_FIELD_NUMBER)
         .writeBytes(Base64.getUrlEncoder().withoutPadding().encode(token.toByteArray()));
@@ -39,12 +39,15 @@ final class PageToken {
    *
    * @param readPosition throws {@link MalformedDataException} for an invalid position
    */
-  static <T> T decode(String text, MessageLite query, Function<WireReader, T> readPosition) {
+  static <T> T decode(String text, Message query, Function<WireReader, T> readPosition) {
     try {
       WireReader token = new WireReader(Base64.getUrlDecoder().decode(text));
       int version = token.readByte();
       byte[] position = token.readBytes();
-      if (version != FORMAT_VERSION || token.readInt() != computeChecksum(query, position)) {
+      int checksum = token.readInt();
+      if (version != FORMAT_VERSION
+          || (checksum != computeChecksum(query.toByteArray(), position)
+              && checksum != computeChecksum(LegacyQueryEncoding.encodeMessage(query), position))) {
         throw new MalformedDataException("wrong format version or checksum");
       }
       return readPosition.apply(new WireReader(position));
@@ -66,7 +69,7 @@ final class PageToken {
     }
   }
 
-  private static int computeChecksum(MessageLite query, byte[] position) {
-    return (int) new Slice().wrap(new WireWriter().writeMessage(query).writeRaw(position)).hash64();
+  private static int computeChecksum(byte[] query, byte[] position) {
+    return (int) new Slice().wrap(new WireWriter().writeBytes(query).writeRaw(position)).hash64();
   }
 }

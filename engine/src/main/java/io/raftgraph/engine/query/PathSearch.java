@@ -60,16 +60,14 @@ final class PathSearch {
             ? start
             : request.hasTarget() ? Slice.of(request.getTarget().toByteArray()) : null;
 
+    this.isUndirectedCycle = plan.isCycle && request.getStep().getDirection() == Direction.BOTH;
     // An undirected cycle must not return over its first edge, so its continuations depend on it.
-    this.isUndirectedCycle =
-        plan.isCycle
-            && request.getStep().getDirection() == Direction.BOTH
-            && !TimeOrders.isStrict(order);
+    // A strict order lets that edge continue a path only if it changed during the search.
     this.prunesPaths =
         request.getMaxPaths() <= 1
             && request.getMinHops() <= 1
             && !request.hasMaxDurationMs()
-            && !isUndirectedCycle;
+            && (!isUndirectedCycle || TimeOrders.isStrict(order));
   }
 
   void startHop() {
@@ -176,7 +174,7 @@ final class PathSearch {
 
   private void finishHop(Hop hop) {
     hop.releaseBuffers(execution.getBudget());
-    if (request.hasUntil() && hopCount >= request.getMinHops()) {
+    if (request.hasUntil()) {
       collectEnds(
           ends ->
               new VertexLookup(request.getUntil(), List.of())
@@ -186,7 +184,7 @@ final class PathSearch {
     }
   }
 
-  /** Returns the paths whose end satisfies {@code until}, and continues with the others. */
+  /** Ends the paths whose end satisfies {@code until}, and continues with the others. */
   private void endPaths(SliceTable ends, Records filterResults) {
     List<PathTree.Node> candidates = takePaths();
     execution.forEachIndex(
@@ -195,7 +193,7 @@ final class PathSearch {
           PathTree.Node path = candidates.get(index);
           if (filterResults.get(ends.indexOf(getEnd(path))).isEmpty()) {
             paths.add(path);
-          } else if (!hasFoundEnough()) {
+          } else if (hopCount >= request.getMinHops() && !hasFoundEnough()) {
             writePath(path);
           }
         },

@@ -34,6 +34,11 @@ final class Records {
     return view.wrap(arrays[itemIndex], ranges[2 * itemIndex], ranges[2 * itemIndex + 1]);
   }
 
+  /** Shortens a record. Its original size stays charged. */
+  void truncate(int itemIndex, int length) {
+    ranges[2 * itemIndex + 1] = length;
+  }
+
   boolean contains(int itemIndex) {
     return arrays[itemIndex] != null;
   }

@@ -6,26 +6,29 @@ import io.raftgraph.graph.traversal.AggregateRecords;
 import io.raftgraph.graph.traversal.Aggregator;
 import io.raftgraph.graph.traversal.EdgeListReader;
 import io.raftgraph.graph.traversal.ExpandOutput;
+import io.raftgraph.graph.traversal.ExpandParameters;
+import io.raftgraph.graph.traversal.ExpandWithTotalOperator;
 import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Share;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Evaluates a step's {@code min_share} for one hop. */
+/** Evaluates a step's {@code min_share} for the candidate edges of one round. */
 final class ShareFilter {
   private final Share share;
   private final Slice propertyName;
-  private final SliceTable vertices;
+  private final Hop candidates;
   private final PropertyReader reader = new PropertyReader();
 
   /** By vertex: the value that the property of an edge must exceed. */
   private final double[] thresholds;
 
-  ShareFilter(Share share, SliceTable vertices) {
+  ShareFilter(Share share, Hop candidates) {
     this.share = share;
     this.propertyName = Slice.of(share.getProperty());
-    this.vertices = vertices;
-    this.thresholds = new double[vertices.size()];
+    this.candidates = candidates;
+    this.thresholds = new double[candidates.vertices().size()];
   }
 
   /** Returns an output that also has the property that {@code share} compares. */
@@ -38,24 +41,33 @@ final class ShareFilter {
             Stream.concat(names.stream(), Stream.of(share.getProperty())).toList());
   }
 
-  /** Lets the shards compute the total of each vertex, and then runs {@code next}. */
-  void readTotals(QueryExecution execution, Runnable next) {
-    AggregateRequest sum = AggregateRequest.newBuilder().addSum(share.getProperty()).build();
-    Aggregator aggregator = Aggregator.create(sum, "edge");
-    Expansion.of(share.getOf(), new ExpandOutput.PartialAggregates(sum), Expansion.Input.VERTICES)
-        .selectEdges(
-            execution,
-            vertices,
-            hop -> {
-              hop.reportStatuses(execution, true);
-              execution.forEachIndex(
-                  vertices.size(),
-                  index -> setThreshold(index, hop.edgeLists().get(index), aggregator),
-                  () -> {
-                    hop.releaseEdges(execution.getBudget());
-                    next.run();
-                  });
-            });
+  /** Returns an operator that also computes each vertex's total, at the instant of its edges. */
+  static byte[] extendParameters(byte[] parameters, Share share) {
+    WireWriter total = new WireWriter();
+    ExpandParameters.write(
+        share.getOf(),
+        Steps.getLimit(share.getOf()),
+        null,
+        new ExpandOutput.PartialAggregates(createSumRequest(share)),
+        total);
+    return ExpandWithTotalOperator.encodeParameters(parameters, total.toByteArray());
+  }
+
+  /** Removes the totals from the records of the candidates, and then runs {@code next}. */
+  void takeTotals(QueryExecution execution, Runnable next) {
+    Aggregator aggregator = Aggregator.create(createSumRequest(share), "edge");
+    execution.forEachIndex(
+        thresholds.length,
+        index -> {
+          Slice record = candidates.edgeLists().get(index);
+          Slice total = ExpandWithTotalOperator.getTotalRecord(record);
+          if (EdgeListReader.getStatus(total) != EdgeListReader.COMPLETE) {
+            execution.markTruncated();
+          }
+          setThreshold(index, total, aggregator);
+          candidates.edgeLists().truncate(index, ExpandWithTotalOperator.getStepLength(record));
+        },
+        next);
   }
 
   boolean acceptsEdge(int vertexIndex, EdgeListReader edge) {
@@ -65,6 +77,10 @@ final class ShareFilter {
           case DOUBLE_VALUE -> reader.doubleValue() > thresholds[vertexIndex];
           default -> false;
         };
+  }
+
+  private static AggregateRequest createSumRequest(Share share) {
+    return AggregateRequest.newBuilder().addSum(share.getProperty()).build();
   }
 
   private void setThreshold(int vertexIndex, Slice record, Aggregator aggregator) {

@@ -3,10 +3,12 @@ package io.raftgraph.engine.write;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.Deletions;
+import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
@@ -17,6 +19,7 @@ import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,33 @@ final class ShardWriteHandler {
   }
 
   void handleCall(Replica leader, Caller caller, WireReader request) {
+    handlePart(leader, caller, request, false);
+  }
+
+  /** A deletion must see the in halves of all writes that other shards saved before it began. */
+  private void handleAfterFlush(
+      Replica leader, Caller caller, WireReader request, long deadlineNs) {
+    mirrors
+        .getInboundFlush(leader)
+        .awaitMirrors(
+            Math.min(InboundFlush.TIMEOUT_NS, (deadlineNs - loop.getNowNs()) / 2),
+            unflushedShards ->
+                LeaderCalls.dispatchCall(
+                    (_, _, copy) -> {
+                      if (loop.getNowNs() - deadlineNs > 0) {
+                        caller.redirect();
+                        return;
+                      }
+                      leader.getEvaluator().setUnflushedShards(unflushedShards);
+                      handlePart(leader, caller, copy, true);
+                    },
+                    leader,
+                    caller,
+                    request));
+  }
+
+  private void handlePart(Replica leader, Caller caller, WireReader request, boolean isFlushed) {
+    int requestOffset = request.position();
     if (!clock.isSynchronized()) {
       caller.redirect();
       return;
@@ -76,6 +106,11 @@ final class ShardWriteHandler {
       window.resetFutureTimes(leader);
       window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
       admission.checkCapacity(leader, sender, summary);
+      if (summary.deletesInEdges() && !isFlushed) {
+        byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
+        handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs);
+        return;
+      }
       outcome = evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {

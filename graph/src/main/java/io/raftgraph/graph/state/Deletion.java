@@ -8,6 +8,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class Deletion {
   public static final String KEY_PREFIX = "deletion/";
 
+  /** Marks a source shard that did not answer at the start of an erasure. */
+  static final long UNKNOWN_VERSION = Long.MAX_VALUE;
+
   private final DeleteEdges selector;
   private final boolean includesVertex;
 
-  /** By source shard: the last version of that shard's edges that this shard had at the start. */
+  /**
+   * By source shard: the last version of that shard's edges that this shard had at the start, or
+   * {@link #UNKNOWN_VERSION}.
+   */
   private final long[] lastVersions;
 
   private final @Nullable RequestKey versionKey;
@@ -66,6 +73,12 @@ public final class Deletion {
   /** Returns whether an edge from {@code sourceShard} had {@code version} at the start. */
   public boolean includesVersion(int sourceShard, long version) {
     return version <= lastVersions[sourceShard];
+  }
+
+  /** Returns the source shards whose mirrors of earlier writes may arrive after the start. */
+  public IntStream getUnflushedShards() {
+    return IntStream.range(0, lastVersions.length)
+        .filter(shard -> lastVersions[shard] == UNKNOWN_VERSION);
   }
 
   public Cause getEdgeCause() {

@@ -7,6 +7,7 @@ import io.raftgraph.graph.mutation.Rejection;
 import io.raftgraph.graph.mutation.Rejection.RejectedException;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
@@ -14,8 +15,11 @@ import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -29,6 +33,11 @@ final class DeletionEvaluator {
   private final Set<Slice> verticesBeingDeleted = new HashSet<>();
   private final Set<Slice> stagedVertices = new HashSet<>();
   private final List<byte[]> stagedDeletions = new ArrayList<>();
+
+  /** The running deletions with {@code erase}, by vertex and key. */
+  private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
+
+  private BitSet unflushedShards = new BitSet();
   private int stagedBytes;
   private long runningBytes;
 
@@ -36,13 +45,21 @@ final class DeletionEvaluator {
     this.state = state;
     this.evaluator = evaluator;
     this.graph = graph;
-    for (SystemValue value : state.listSystemValues(Deletion.KEY_PREFIX).values()) {
-      runningBytes += value.bytes().length;
-      Deletion deletion = Deletion.decode(value.bytes());
-      if (deletion.includesVertex()) {
-        verticesBeingDeleted.add(deletion.getVertex());
-      }
-    }
+    state
+        .listSystemValues(Deletion.KEY_PREFIX)
+        .forEach((key, value) -> addRunning(key, value.bytes()));
+  }
+
+  /** See {@link Evaluator#setUnflushedShards}. */
+  void setUnflushedShards(BitSet shards) {
+    unflushedShards = shards;
+  }
+
+  /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
+  boolean isBeingErased(MutationView identity, PendingGraph.Element edge) {
+    return !erasures.isEmpty()
+        && (isBeingErased(identity.vertex, EdgeDirection.OUT, identity.label, edge)
+            || isBeingErased(identity.target, EdgeDirection.IN, identity.label, edge));
   }
 
   /**
@@ -73,6 +90,9 @@ final class DeletionEvaluator {
     }
     long[] lastVersions = new long[state.getShardCount()];
     Arrays.setAll(lastVersions, evaluator::getReceivedVersion);
+    if (selector.getErase() && selector.getDirection() != DeleteEdges.Direction.OUT) {
+      unflushedShards.stream().forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
+    }
     lastVersions[state.getShard()] = evaluator.getNextSequence() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
     stagedBytes += stagedDeletions.getLast().length;
@@ -104,13 +124,12 @@ final class DeletionEvaluator {
       byte[] deletion =
           Deletion.appendVersionKey(
               stagedDeletions.get(index), DeletionVersions.getKey(request, index));
-      runningBytes += deletion.length;
       // A deletion can outlast its request's outcome, and the request id may then be used again.
       while (!evaluator.compareAndSetSystemValue(prefix + suffix, 0, deletion)) {
         suffix++;
       }
+      addRunning(prefix + suffix, deletion);
     }
-    verticesBeingDeleted.addAll(stagedVertices);
     discardStaged();
   }
 
@@ -124,6 +143,12 @@ final class DeletionEvaluator {
     byte[] encoded = requireNonNull(evaluator.getSystemValue(key), key).bytes();
     Deletion deletion = Deletion.decode(encoded);
     runningBytes -= encoded.length;
+    erasures.computeIfPresent(
+        deletion.getVertex(),
+        (_, erasuresByKey) -> {
+          erasuresByKey.remove(key);
+          return erasuresByKey.isEmpty() ? null : erasuresByKey;
+        });
     evaluator.setSystemValue(key, null);
     long version =
         deletion.includesVertex() ? deleteVertex(deletion) : evaluator.getNextSequence() - 1;
@@ -131,6 +156,27 @@ final class DeletionEvaluator {
     if (versionKey != null) {
       evaluator.logOutcome(DeletionVersions.createOutcome(versionKey, version));
     }
+  }
+
+  private void addRunning(String key, byte[] encoded) {
+    runningBytes += encoded.length;
+    Deletion deletion = Deletion.decode(encoded);
+    if (deletion.includesVertex()) {
+      verticesBeingDeleted.add(deletion.getVertex());
+    }
+    if (deletion.getSelector().getErase()) {
+      erasures.computeIfAbsent(deletion.getVertex(), _ -> new HashMap<>()).put(key, deletion);
+    }
+  }
+
+  private boolean isBeingErased(
+      Slice vertex, EdgeDirection direction, Slice label, PendingGraph.Element edge) {
+    return erasures.getOrDefault(vertex, Map.of()).values().stream()
+        .anyMatch(
+            erasure ->
+                erasure.includesVersion(state.getShard(), edge.version)
+                    && SelectedEdgeCursor.selectsEdge(
+                        erasure.getSelector(), direction, label, edge.timestampMs));
   }
 
   /** Returns the sequence of the delete. */

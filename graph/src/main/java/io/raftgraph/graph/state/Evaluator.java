@@ -14,6 +14,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -222,6 +223,11 @@ public final class Evaluator {
       rollBack(startSize, startSequence);
       throw e;
     }
+  }
+
+  /** Tells the next erasures which shards may still hold mirrors of saved writes for this one. */
+  public void setUnflushedShards(BitSet shards) {
+    deletions.setUnflushedShards(shards);
   }
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */

@@ -11,6 +11,7 @@ import io.raftgraph.graph.state.PendingGraph.Element;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.traversal.PropertyFilter;
+import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.Change.Operation;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.MutationResult.Outcome;
@@ -141,7 +142,8 @@ final class MutationEvaluator {
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
     edgeChange.edgeVersion = entry.nextSequence();
-    PendingGraph.setImages(edgeChange, before, after, mutation.cause);
+    boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
+    PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);
     if (state.getShardOf(mutation.target) == state.getShard()) {
       graph.appendMirror(edgeChange);

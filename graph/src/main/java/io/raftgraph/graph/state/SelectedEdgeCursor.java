@@ -30,7 +30,7 @@ public final class SelectedEdgeCursor {
     VertexCursor vertices = new VertexCursor();
     vertices.find(graph, vertex);
     for (EdgeList list : vertices.edgeLists()) {
-      if (selectsList(list.direction(), list.label())) {
+      if (selectsList(selector, list.direction(), list.label())) {
         lists.add(list);
       }
     }
@@ -42,7 +42,7 @@ public final class SelectedEdgeCursor {
         return false;
       }
       listIndex++;
-      edges.open(graph, vertex, direction(), label(), getFromMs(), getToMs());
+      edges.open(graph, vertex, direction(), label(), getFromMs(selector), getToMs(selector));
     }
     return true;
   }
@@ -67,12 +67,18 @@ public final class SelectedEdgeCursor {
   /** Returns whether the selector matches the edge half that {@code change} puts. */
   boolean selects(ChangeView change) {
     return change.getOwner().equals(vertex)
-        && change.timestampMs >= getFromMs()
-        && change.timestampMs < getToMs()
-        && selectsList(change.getDirection(), change.label);
+        && selectsEdge(selector, change.getDirection(), change.label, change.timestampMs);
   }
 
-  private boolean selectsList(EdgeDirection direction, Slice label) {
+  /** Returns whether {@code selector} matches an edge half of its vertex. */
+  static boolean selectsEdge(
+      DeleteEdges selector, EdgeDirection direction, Slice label, long timestampMs) {
+    return timestampMs >= getFromMs(selector)
+        && timestampMs < getToMs(selector)
+        && selectsList(selector, direction, label);
+  }
+
+  private static boolean selectsList(DeleteEdges selector, EdgeDirection direction, Slice label) {
     DeleteEdges.Direction excluded =
         direction == EdgeDirection.OUT ? DeleteEdges.Direction.IN : DeleteEdges.Direction.OUT;
     return selector.getDirection() != excluded
@@ -80,11 +86,11 @@ public final class SelectedEdgeCursor {
             || selector.getLabelsList().contains(label.toUtf8String()));
   }
 
-  private long getFromMs() {
+  private static long getFromMs(DeleteEdges selector) {
     return selector.hasFromMs() ? selector.getFromMs() : Long.MIN_VALUE;
   }
 
-  private long getToMs() {
+  private static long getToMs(DeleteEdges selector) {
     return selector.hasToMs() ? selector.getToMs() : Long.MAX_VALUE;
   }
 }

@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.AggregateRequest;
 import io.raftgraph.protocol.v1.Aggregates;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Property;
+import io.raftgraph.protocol.v1.Value;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -20,7 +21,8 @@ import java.util.Locale;
  * Accumulates the edge count, sums, minima and maxima of densely numbered groups.
  *
  * <p>A group is a range of {@link #state}: the edge count, then {@link #SUM_SLOTS} per sum, then
- * {@link #EXTREME_SLOTS} per minimum and maximum.
+ * {@link #EXTREME_SLOTS} per minimum and maximum, then 0 or the name index and the kind of a value
+ * that is not a number.
  */
 public final class Aggregator {
   private static final int SUM_SLOTS = ExactSums.SLOT_COUNT;
@@ -74,7 +76,7 @@ public final class Aggregator {
     sumNames.read(parameters);
     minNames.read(parameters);
     maxNames.read(parameters);
-    groupSlots = 1 + SUM_SLOTS * sumNames.size() + EXTREME_SLOTS * getExtremeCount();
+    groupSlots = 2 + SUM_SLOTS * sumNames.size() + EXTREME_SLOTS * getExtremeCount();
     clear();
   }
 
@@ -90,11 +92,19 @@ public final class Aggregator {
     return (long) state.length * Long.BYTES + sums.getMemoryBytes();
   }
 
+  /** Adds {@code edge}, or throws INVALID_ARGUMENT if an aggregated property is not a number. */
   public void addEdge(int group, PropertySource edge) {
+    addPartialEdge(group, edge);
+    checkNumbers(state[getFirstSlot(group) + groupSlots - 1]);
+  }
+
+  /** Adds {@code edge}, and leaves the error to {@link #mergePartial}, which may skip the group. */
+  void addPartialEdge(int group, PropertySource edge) {
     int slot = getFirstSlot(group);
+    int errorSlot = slot + groupSlots - 1;
     state[slot++]++;
     for (int index = 0; index < sumNames.size(); index++, slot += SUM_SLOTS) {
-      if (!findNumber(edge, sumNames.get(index))) {
+      if (!findNumber(edge, index, errorSlot)) {
         continue;
       }
       if (Numbers.isDouble(reader)) {
@@ -104,7 +114,7 @@ public final class Aggregator {
       }
     }
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
-      if (findNumber(edge, getExtremeName(index))) {
+      if (findNumber(edge, sumNames.size() + index, errorSlot)) {
         long kind = Numbers.isDouble(reader) ? KIND_DOUBLE : KIND_INTEGER;
         addExtreme(slot, index, kind, Numbers.getBits(reader));
       }
@@ -150,6 +160,7 @@ public final class Aggregator {
     for (int index = 0; index < getExtremeCount(); index++, slot += EXTREME_SLOTS) {
       addExtreme(slot, index, partial.readVarint(), partial.readVarint());
     }
+    checkNumbers(partial.readVarint());
   }
 
   /** Appends {@code group} as fields of an {@link Aggregates} message. */
@@ -201,22 +212,34 @@ public final class Aggregator {
     return index < minNames.size() ? minNames.get(index) : maxNames.get(index - minNames.size());
   }
 
-  private boolean findNumber(PropertySource edge, Slice name) {
-    if (!edge.findProperty(name, reader)) {
+  private Slice getName(int index) {
+    return index < sumNames.size() ? sumNames.get(index) : getExtremeName(index - sumNames.size());
+  }
+
+  private boolean findNumber(PropertySource edge, int nameIndex, int errorSlot) {
+    if (!edge.findProperty(getName(nameIndex), reader)) {
       return false;
     }
     if (!Numbers.isNumber(reader.kind())) {
+      state[errorSlot] = ((long) nameIndex << Integer.SIZE) | reader.kind().getNumber();
+      return false;
+    }
+    return true;
+  }
+
+  private void checkNumbers(long error) {
+    if (error != 0) {
+      String kind = Value.KindCase.forNumber((int) error).name();
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           "aggregates: property '"
-              + name.toUtf8String()
+              + getName((int) (error >>> Integer.SIZE)).toUtf8String()
               + "' of a selected "
               + elementName
               + " is a "
-              + reader.kind().name().toLowerCase(Locale.ROOT).replace("_value", "")
+              + kind.toLowerCase(Locale.ROOT).replace("_value", "")
               + "; sum, min and max need numbers");
     }
-    return true;
   }
 
   private void addExtreme(int slot, int extremeIndex, long kind, long bits) {

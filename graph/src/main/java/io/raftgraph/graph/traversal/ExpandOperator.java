@@ -40,7 +40,7 @@ final class ExpandOperator implements LocalOperator {
   /** The degree if every edge matches, which saves reading one edge beyond the result; else -1. */
   private long knownMatchCount;
 
-  /** The last examined edge; null unless a record is incomplete. */
+  /** The last examined edge; null unless the record is incomplete and was not suspended since. */
   private @Nullable EdgeRow lastRow;
 
   /** Present once the current record has been suspended. */
@@ -140,8 +140,8 @@ final class ExpandOperator implements LocalOperator {
     return parameters;
   }
 
-  /** Prepares for changes of {@code store} before the next edge is examined. */
-  void suspend(GraphStore store) {
+  @Override
+  public void suspend(GraphStore store) {
     if (lastRow == null) {
       return;
     }
@@ -152,22 +152,25 @@ final class ExpandOperator implements LocalOperator {
     } else {
       isolation.suspendAfter(lastRow);
     }
+    lastRow = null;
   }
 
-  void resume() {
+  @Override
+  public void resume() {
     if (isolation != null) {
       isolation.resume();
     }
   }
 
-  long getMemoryBytes() {
+  @Override
+  public long getMemoryBytes() {
     return (isolation == null ? 0 : isolation.getMemoryBytes())
         + distinctNeighbors.getMemoryBytes()
         + parameters.aggregator.getMemoryBytes();
   }
 
-  /** Releases what the current record holds, whether it is complete or not. */
-  void closeRecord() {
+  @Override
+  public void closeRecord() {
     lastRow = null;
     if (distinctNeighbors.size() > 0) {
       distinctNeighbors.clear();
@@ -215,7 +218,8 @@ final class ExpandOperator implements LocalOperator {
     if (parameters.aggregatesEdges) {
       int neighborIndex =
           parameters.listsNeighbors ? distinctNeighbors.intern(row.neighbor(), output) : 0;
-      parameters.aggregator.addEdge(parameters.aggregatesPerNeighbor ? neighborIndex : 0, row);
+      parameters.aggregator.addPartialEdge(
+          parameters.aggregatesPerNeighbor ? neighborIndex : 0, row);
     } else if (parameters.onlyNeighbor.isEmpty()
         || parameters.onlyNeighbor.equals(row.neighbor())) {
       if (parameters.returnsEdges) {

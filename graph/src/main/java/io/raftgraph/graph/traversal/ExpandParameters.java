@@ -181,7 +181,7 @@ public final class ExpandParameters {
 
   /** Returns the exclusive end of an item's window. */
   long getToMs(long minRank) {
-    return fallsInTime && minRank != TimeOrders.UNBOUNDED ? Math.min(toMs, ~minRank + 1) : toMs;
+    return fallsInTime ? Math.min(toMs, ~minRank) : toMs;
   }
 
   /** Returns whether only a count of the window's edges tells if {@code max_degree} applies. */

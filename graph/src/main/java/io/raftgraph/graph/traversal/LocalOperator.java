@@ -13,6 +13,7 @@ interface LocalOperator {
   int GET_VERTEX = 2;
   int GET_EDGE = 3;
   int SCAN_VERTICES = 4;
+  int EXPAND_WITH_TOTAL = 5;
 
   /** Reads the parameters, whose bytes stay unchanged until the last record is complete. */
   void configure(WireReader parameters);
@@ -36,4 +37,16 @@ interface LocalOperator {
   default int examineRun(long maxCount, WireWriter output) {
     return 0;
   }
+
+  /** Prepares for changes of {@code store} before the next edge is examined. */
+  default void suspend(GraphStore store) {}
+
+  default void resume() {}
+
+  default long getMemoryBytes() {
+    return 0;
+  }
+
+  /** Releases what the current record holds, whether it is complete or not. */
+  default void closeRecord() {}
 }

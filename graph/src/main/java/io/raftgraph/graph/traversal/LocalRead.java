@@ -87,6 +87,7 @@ public final class LocalRead {
     operator =
         switch (operatorId) {
           case LocalOperator.EXPAND -> expand;
+          case LocalOperator.EXPAND_WITH_TOTAL -> new ExpandWithTotalOperator(expand);
           case LocalOperator.GET_VERTEX -> getVertex;
           case LocalOperator.GET_EDGE -> getEdge;
           case LocalOperator.SCAN_VERTICES -> scanVertices;
@@ -162,7 +163,7 @@ public final class LocalRead {
       }
       return -1;
     } finally {
-      expand.closeRecord();
+      operator.closeRecord();
     }
   }
 
@@ -173,12 +174,12 @@ public final class LocalRead {
    * @return whether the read has ended
    */
   public boolean runSlice(GraphStore store, int maxCost) {
-    expand.resume();
+    operator.resume();
     long sliceEndBytes = output.size() + (long) maxCost * OUTPUT_BYTES_PER_COST_UNIT;
     int cost = 0;
     while (isRecordOpen || request.hasRemaining()) {
       if (cost >= maxCost || output.size() > sliceEndBytes) {
-        expand.suspend(store);
+        operator.suspend(store);
         return false;
       }
       if (!isRecordOpen) {
@@ -225,12 +226,12 @@ public final class LocalRead {
   }
 
   public long getMemoryBytes() {
-    return CURSOR_BYTES + output.size() + expand.getMemoryBytes();
+    return CURSOR_BYTES + output.size() + operator.getMemoryBytes();
   }
 
   /** Ends the read, finished or not, and discards its output. */
   public void close() {
-    expand.closeRecord();
+    operator.closeRecord();
     if (output.clear().array().length > MAX_RETAINED_OUTPUT_BYTES) {
       output = new WireWriter();
     }

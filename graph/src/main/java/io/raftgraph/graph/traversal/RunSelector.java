@@ -81,7 +81,8 @@ final class RunSelector {
     for (; count < limit && findMatch(); count++) {
       int neighborIndex =
           parameters.listsNeighbors ? distinctNeighbors.intern(run.getNeighbor(), output) : 0;
-      parameters.aggregator.addEdge(parameters.aggregatesPerNeighbor ? neighborIndex : 0, run);
+      parameters.aggregator.addPartialEdge(
+          parameters.aggregatesPerNeighbor ? neighborIndex : 0, run);
     }
     return count;
   }

@@ -4,8 +4,9 @@ import io.raftgraph.protocol.v1.TimeOrder;
 
 /**
  * Reduces every {@link TimeOrder} to a rising one. The <em>rank</em> of a timestamp is the
- * timestamp itself, or its bitwise complement if the order falls, so ranks never fall along a path.
- * The argument of {@link ExpandOperator} is the lowest rank that continues a path.
+ * timestamp itself, or its bitwise complement minus 1 if the order falls, so ranks never fall along
+ * a path. No timestamp, and so no rank, is {@link Long#MAX_VALUE}. The argument of {@link
+ * ExpandOperator} is the lowest rank that continues a path.
  */
 public final class TimeOrders {
   /** The lowest rank that continues a path without a timestamp to compare with. */
@@ -22,7 +23,7 @@ public final class TimeOrders {
   }
 
   public static long getRank(TimeOrder order, long timestampMs) {
-    return isFalling(order) ? ~timestampMs : timestampMs;
+    return isFalling(order) ? ~timestampMs - 1 : timestampMs;
   }
 
   /** Returns the lowest rank of an edge that may follow one with {@code timestampMs}. */
@@ -31,6 +32,6 @@ public final class TimeOrders {
       return UNBOUNDED;
     }
     long rank = getRank(order, timestampMs);
-    return isStrict(order) && rank != Long.MAX_VALUE ? rank + 1 : rank;
+    return isStrict(order) ? rank + 1 : rank;
   }
 }

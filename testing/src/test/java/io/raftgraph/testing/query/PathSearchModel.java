@@ -34,7 +34,7 @@ final class PathSearchModel {
                 : end.equals(target);
         if (isGoal && hop >= request.getMinHops()) {
           found.add(path);
-        } else if (isSimple && !end.equals(target)) {
+        } else if (isSimple && !isGoal) {
           open.add(path);
         }
       }

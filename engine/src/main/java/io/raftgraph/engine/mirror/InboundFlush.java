@@ -1,0 +1,114 @@
+package io.raftgraph.engine.mirror;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.Replica;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Waits, during one term of leadership, until a shard has saved the mirrors that the other shards
+ * hold for it. Concurrent waits share their calls.
+ */
+public final class InboundFlush {
+  /** Outlasts an election. A shard without a majority must not block the others. */
+  public static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The wait for an outbox whose shard has answered. Outlasts the retransmission of a batch. */
+  static final long BACKLOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
+
+  private record Wait(long number, Consumer<BitSet> onEnded) {}
+
+  private final EngineLoop loop;
+  private final int shard;
+
+  /** By source shard: the last wait that began before an answered call. */
+  private final long[] flushedNumbers;
+
+  private final BitSet callingSources = new BitSet();
+  private final BitSet backloggedSources = new BitSet();
+  private final SequencedSet<Wait> waits = new LinkedHashSet<>();
+  private long lastNumber;
+
+  InboundFlush(Replica leader) {
+    loop = leader.getLoop();
+    shard = leader.getShard();
+    flushedNumbers = new long[leader.getState().getShardCount()];
+    flushedNumbers[shard] = Long.MAX_VALUE;
+  }
+
+  /**
+   * Passes to {@code onEnded} the source shards that did not confirm that the mirrors of all their
+   * saved changes are saved here. A source must answer within {@code timeoutNs}. The term may have
+   * ended by then.
+   */
+  public void awaitMirrors(long timeoutNs, Consumer<BitSet> onEnded) {
+    Wait wait = new Wait(++lastNumber, onEnded);
+    waits.add(wait);
+    loop.schedule(flushedNumbers.length == 1 ? 0 : timeoutNs, () -> expireWait(wait));
+    for (int source = 0; source < flushedNumbers.length; source++) {
+      callSource(source);
+    }
+  }
+
+  private void callSource(int source) {
+    long number = lastNumber;
+    if (waits.isEmpty() || callingSources.get(source) || flushedNumbers[source] >= number) {
+      return;
+    }
+    callingSources.set(source);
+    sendCall(source, number, false);
+  }
+
+  private void sendCall(int source, long number, boolean awaitsBacklog) {
+    backloggedSources.set(source, awaitsBacklog);
+    ShardCall call =
+        ShardCall.of(
+            request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
+            reply -> {
+              if (reply.readBoolean()) {
+                onCallEnded(source, number);
+              } else {
+                sendCall(source, number, true);
+              }
+            },
+            _ -> onCallEnded(source, flushedNumbers[source]));
+    long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
+    loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
+  }
+
+  private void onCallEnded(int source, long flushedNumber) {
+    callingSources.clear(source);
+    backloggedSources.clear(source);
+    flushedNumbers[source] = flushedNumber;
+    while (!waits.isEmpty() && findUnflushedSources(waits.getFirst()).isEmpty()) {
+      endWait(waits.getFirst());
+    }
+    callSource(source);
+  }
+
+  private void expireWait(Wait wait) {
+    if (waits.contains(wait) && findUnflushedSources(wait).intersects(backloggedSources)) {
+      loop.schedule(TIMEOUT_NS, () -> expireWait(wait));
+    } else {
+      endWait(wait);
+    }
+  }
+
+  private void endWait(Wait wait) {
+    if (waits.remove(wait)) {
+      wait.onEnded.accept(findUnflushedSources(wait));
+    }
+  }
+
+  private BitSet findUnflushedSources(Wait wait) {
+    BitSet sources = new BitSet();
+    for (int source = 0; source < flushedNumbers.length; source++) {
+      sources.set(source, flushedNumbers[source] < wait.number);
+    }
+    return sources;
+  }
+}

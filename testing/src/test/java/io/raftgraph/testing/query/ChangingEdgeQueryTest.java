@@ -1,0 +1,109 @@
+package io.raftgraph.testing.query;
+
+import static io.raftgraph.testing.query.TestRequests.createAccount;
+import static io.raftgraph.testing.query.TestRequests.parseJson;
+import static io.raftgraph.testing.query.TestRequests.parseTraversal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.FindPathsRequest;
+import io.raftgraph.protocol.v1.FindPathsResponse;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads a vertex's edges while they are written. */
+final class ChangingEdgeQueryTest {
+  private static final VertexId START = createAccount(0);
+
+  @AutoClose
+  private final BlockingCluster cluster = new BlockingCluster(1, Map.of("query.slice_edges", "64"));
+
+  @Test
+  void edgeWhoseTimestampRisesIsNoCycle() throws Exception {
+    FindPathsRequest search =
+        parseJson(
+                "{'start': @, 'cycle': true, 'max_hops': 3, 'rising_timestamps': true,"
+                    + " 'step': {'direction': 'BOTH'}}",
+                FindPathsRequest.newBuilder())
+            .build();
+    IntFunction<List<Mutation>> createWrite =
+        round ->
+            IntStream.rangeClosed(1, 5)
+                .mapToObj(
+                    payer ->
+                        Mutations.putEdge(createAccount(payer), "paid", START, "", round, Map.of()))
+                .toList();
+    for (byte[] response : readDuringWrites(search, createWrite)) {
+      assertThat(FindPathsResponse.parseFrom(response).getPathsList()).isEmpty();
+    }
+  }
+
+  /** The larger count makes the shard suspend both scans. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 300})
+  void minShareComparesEdgesWithTheirOwnTotal(int edgeCount) throws Exception {
+    TraverseRequest traversal =
+        parseTraversal(
+            "'result': 'EDGES', 'steps': [{'min_share':"
+                + " {'property': 'amount', 'fraction': 0.8, 'of': {'labels': ['paid']}}}]");
+    IntFunction<List<Mutation>> createWrite =
+        round ->
+            IntStream.rangeClosed(1, edgeCount)
+                .mapToObj(payee -> createPayment(payee, round, round % 2 == 0 ? 1 : 1_000_000))
+                .toList();
+    for (byte[] response : readDuringWrites(traversal, createWrite)) {
+      assertThat(TraverseResponse.parseFrom(response).getEdgesList()).isEmpty();
+    }
+    cluster.write(List.of(createPayment(1, 0, 1_000_000_000_000L)));
+    assertThat(cluster.traverse(traversal).getEdgesList()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("a page token is a position in timestamp order")
+  void pagesIncludeAnEdgeWhoseTimestampRises() {
+    cluster.write(List.of(createPayment(1, 1, 1), createPayment(2, 2, 1)));
+    TraverseRequest firstPage = parseTraversal("'result': 'EDGES', 'steps': [{}], 'page_size': 1");
+    String token = cluster.traverse(firstPage).getNextPageToken();
+    cluster.write(List.of(createPayment(1, 3, 1)));
+    assertThat(cluster.traverse(firstPage.toBuilder().setPageToken(token).build()).getEdgesList())
+        .hasSize(1);
+  }
+
+  private List<byte[]> readDuringWrites(MessageLite read, IntFunction<List<Mutation>> createWrite) {
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      CompletableFuture<byte[]> write =
+          cluster.send(
+              1, WriteRequest.newBuilder().addAllMutations(createWrite.apply(round)).build());
+      while (!write.isDone()) {
+        responses.add(cluster.send(1 + responses.size() % BlockingCluster.NODE_COUNT, read));
+        cluster.runFor(Duration.ofNanos(200_000));
+      }
+      assertThat(write).isCompleted();
+      cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+    }
+    return responses.stream().map(CompletableFuture::resultNow).toList();
+  }
+
+  private static Mutation createPayment(int payee, long timestampMs, long amount) {
+    return Mutations.putEdge(
+        START, "paid", createAccount(payee), "", timestampMs, Map.of("amount", amount));
+  }
+}

@@ -1,0 +1,114 @@
+package io.raftgraph.testing.write;
+
+import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.Step;
+import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks which edges an erasure covers. Each shard has one replica, so that it can fail alone. */
+final class ErasureCoverageTest {
+  @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, 1, Map.of());
+  private final int targetNodeId = cluster.findLeader(0).orElseThrow();
+  private final int sourceShard =
+      IntStream.range(1, BlockingCluster.SHARD_COUNT)
+          .filter(shard -> cluster.findLeader(shard).orElseThrow() != targetNodeId)
+          .findFirst()
+          .orElseThrow();
+  private final int sourceNodeId = cluster.findLeader(sourceShard).orElseThrow();
+  private final VertexId payee = findVertex("payee", 0);
+  private final VertexId payer = findVertex("payer", sourceShard);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void erasureCoversAnEdgeWhoseMirrorIsLate(boolean isUpdate) {
+    saveEdgeWithoutMirror(isUpdate);
+    cluster.healNetwork();
+    finishErasure(startErasure());
+  }
+
+  @Test
+  void erasureCoversAnUpdateInAnUnreachableShard() {
+    saveEdgeWithoutMirror(true);
+    CompletableFuture<byte[]> erasure = startErasure();
+    cluster.runFor(Duration.ofSeconds(3));
+    finishErasure(erasure);
+  }
+
+  @Test
+  @ExpectedFailure("an erasure does not wait for an unreachable shard without a known edge")
+  void erasureCoversANewEdgeInAnUnreachableShard() {
+    saveEdgeWithoutMirror(false);
+    CompletableFuture<byte[]> erasure = startErasure();
+    cluster.runFor(Duration.ofSeconds(3));
+    finishErasure(erasure);
+  }
+
+  @Test
+  void laterDeletionStreamsAnErasedEdgeAsErased() {
+    VertexId device = findVertex("device", 0);
+    for (int batch = 0; batch < 2; batch++) {
+      cluster.write(
+          IntStream.range(1000 * batch, 1000 * batch + 1000)
+              .mapToObj(key -> Mutations.putEdge(payee, "paid", payer, "k" + key, 1, Map.of()))
+              .toList());
+    }
+    cluster.write(List.of(Mutations.putEdge(payee, "used", device, "", 1, Map.of("email", "a"))));
+    cluster.write(
+        List.of(
+            Mutations.withErasure(Mutations.deleteVertex(payee)), Mutations.deleteVertex(device)));
+    assertThat(cluster.getChanges(0))
+        .filteredOn(change -> change.getOperation().name().matches("DELETE_.*_EDGE"))
+        .hasSize(2002)
+        .allMatch(change -> change.getCause() == Change.Cause.ERASURE && !change.hasBefore());
+  }
+
+  private void saveEdgeWithoutMirror(boolean isUpdate) {
+    cluster.write(List.of(isUpdate ? createPayment(1) : Mutations.putVertex(payee, Map.of())));
+    cluster.isolateNode(sourceNodeId);
+    int changeCount = cluster.getChanges(sourceShard).size();
+    CompletableFuture<byte[]> write =
+        cluster.send(sourceNodeId, Mutations.createRequest(createPayment(2)));
+    cluster.runUntil(() -> cluster.getChanges(sourceShard).size() > changeCount);
+    assertThat(write).isNotDone();
+  }
+
+  private CompletableFuture<byte[]> startErasure() {
+    return cluster.send(
+        targetNodeId,
+        Mutations.createRequest(Mutations.withErasure(Mutations.deleteVertex(payee))).toBuilder()
+            .setTimeoutMs(30_000)
+            .build());
+  }
+
+  private void finishErasure(CompletableFuture<byte[]> erasure) {
+    cluster.healNetwork();
+    cluster.runUntil(erasure::isDone);
+    assertThat(erasure).isCompleted();
+    cluster.runFor(Duration.ofSeconds(10));
+    TraverseRequest traversal =
+        TraverseRequest.newBuilder().addStart(payer).addSteps(Step.getDefaultInstance()).build();
+    assertThat(cluster.traverse(traversal).getVerticesList()).isEmpty();
+    assertThat(cluster.getChanges(0).getLast().getOperation())
+        .isEqualTo(Change.Operation.DELETE_VERTEX);
+  }
+
+  private Mutation createPayment(long amount) {
+    return Mutations.putEdge(payer, "paid", payee, "", 1, Map.of("amount", amount));
+  }
+}
