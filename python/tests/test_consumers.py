@@ -12,7 +12,7 @@ from local_cluster import (
     write_vertices,
 )
 
-from raftgraph import AsyncClient, RaftGraphError, put_vertex
+from raftgraph import AsyncClient, RaftGraphError, _subscription, put_vertex
 
 
 @pytest.mark.parametrize("options", [{}, {"group": "latest"}])
@@ -45,6 +45,16 @@ def test_stalled_consumer_buffers_one_window_per_shard_and_then_catches_up(clien
         deliveries = consumer._session._queue._deliveries.copy()
         assert sum(len(item.encoded_batch) for item in deliveries) < SHARD_COUNT * 700_000
         assert list_keys(read_batches(consumer, len(keys))) == keys
+
+
+def test_consumer_returns_the_credit_of_fields_with_default_values(client, monkeypatch):
+    # Each batch has at least 2 such bytes, so 300 batches of one shard exceed this window.
+    monkeypatch.setattr(_subscription, "_WINDOW_BYTES", 512)
+    with ThreadPoolExecutor() as executor, client.start_consumer(start="LATEST") as consumer:
+        for count in range(300):
+            keys = write_vertices(client, "credit", [0], count=count)
+            batches = executor.submit(read_batches, consumer, 1).result(TIMEOUT_MS / 1000)
+            assert list_keys(batches) == keys
 
 
 def test_members_hand_over_shards_without_repeats(client):

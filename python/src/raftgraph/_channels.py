@@ -64,7 +64,12 @@ class Channels:
         return grpc.aio.insecure_channel(target, _CHANNEL_OPTIONS)
 
     def start_call(
-        self, channel: grpc.aio.Channel, method_name: str, *request: Any, **options: Any
+        self,
+        channel: grpc.aio.Channel,
+        method_name: str,
+        *request: Any,
+        response_class: Any = None,
+        **options: Any,
     ) -> Any:
         """Starts a unary call with `request`, or a bidirectional stream without."""
         method = _schema.METHODS[method_name]
@@ -72,7 +77,7 @@ class Channels:
         stub = create_stub(
             f"/{_schema.PACKAGE}.{method_name}",
             message_factory.GetMessageClass(method.input_type).SerializeToString,
-            message_factory.GetMessageClass(method.output_type).FromString,
+            (response_class or message_factory.GetMessageClass(method.output_type)).FromString,
         )
         return stub(*request, metadata=tuple(self._metadata), **options)
 

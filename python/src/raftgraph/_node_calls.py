@@ -12,6 +12,7 @@ from typing import Any
 
 from raftgraph import _schema
 from raftgraph._channels import Channels, TransportError
+from raftgraph._delivery import StreamBatch
 from raftgraph._errors import RaftGraphError
 from raftgraph._routing import Router
 from raftgraph._stream import NodeStream
@@ -59,6 +60,9 @@ class _SilenceHistory:
 class NodeCall(NodeStream):
     """Carries a consumer's subscriptions on one node, and ends with the last of them."""
 
+    # A node charges the received size of a batch, and encoding it again drops default values.
+    _response_class = _schema.create_shallow_class("SubscribeManyResponse")
+
     def __init__(self, channels: Channels, address: str, history: _SilenceHistory) -> None:
         super().__init__(channels, address)
         self._history = history
@@ -71,7 +75,9 @@ class NodeCall(NodeStream):
     def open_subscription(
         self, request: Any, credit_bytes: int
     ) -> Iterator[tuple[int, asyncio.Queue[Any]]]:
-        """Yields the subscription's id, and a queue of its batches and of the call's error."""
+        """Yields the subscription's id, and a queue of the call's error and of its batches, each
+        paired with its encoding.
+        """
         subscription_id = next(self._subscription_ids)
         self._queues[subscription_id] = asyncio.Queue()
         self.send_command(subscription_id, open=request, credit_bytes=credit_bytes)
@@ -95,9 +101,10 @@ class NodeCall(NodeStream):
 
     def _handle_response(self, response: Any) -> None:
         self._next_response_ms = response.next_response_ms
-        for batch in response.batches:
+        for encoded_batch in response.batches:
+            batch = StreamBatch.FromString(encoded_batch)
             if queue := self._queues.get(batch.subscription_id):
-                queue.put_nowait(batch)
+                queue.put_nowait((batch, encoded_batch))
 
     def _handle_tick(self) -> None:
         if self._silence_ms > self._next_response_ms + self._history.get_grace_period_ms():

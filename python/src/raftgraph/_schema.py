@@ -26,6 +26,18 @@ def get_message_class(name: str) -> Any:
     return message_factory.GetMessageClass(_POOL.FindMessageTypeByName(f"{PACKAGE}.{name}"))
 
 
+def create_shallow_class(name: str) -> Any:
+    """Returns a class that parses the message `name`, but leaves its message fields encoded."""
+    definition = descriptor_pb2.DescriptorProto()
+    get_message_class(name).DESCRIPTOR.CopyToProto(definition)
+    for field in definition.field:
+        if field.type == field.TYPE_MESSAGE:
+            field.type = field.TYPE_BYTES
+            field.ClearField("type_name")
+    file = descriptor_pb2.FileDescriptorProto(name=name, syntax="proto3", message_type=[definition])
+    return message_factory.GetMessages([file])[name]
+
+
 def get_enum_name(message: Any, field_name: str) -> str:
     """Returns the name of an enum field's value, or its number if only a newer server knows it."""
     number = getattr(message, field_name)

@@ -17,6 +17,9 @@ TICK_MS = 50
 class NodeStream(ABC):
     """One bidirectional call, on a connection of its own that closes with it."""
 
+    _response_class: Any = None
+    """Replaces the method's response type."""
+
     def __init__(self, channels: Channels, address: str) -> None:
         self.address = address
         self.is_closed = False
@@ -32,7 +35,9 @@ class NodeStream(ABC):
         """Runs the call until it fails or this task is cancelled."""
         error: RaftGraphError = TransportError("UNAVAILABLE", "the client is closed")
         try:
-            call = self._channels.start_call(self._channel, method_name)
+            call = self._channels.start_call(
+                self._channel, method_name, response_class=self._response_class
+            )
             self._tasks.start_task(self._read_responses(call))
             self._tasks.start_task(self._write_requests(call))
             self._tasks.start_task(self._run_ticks())

@@ -117,12 +117,13 @@ class Subscription:
         with call.open_subscription(request, self._credit_bytes) as (subscription_id, batches):
             self._send_command = partial(call.send_command, subscription_id)
             while True:
-                batch = await batches.get()
-                if isinstance(batch, RaftGraphError):
-                    raise batch
+                item = await batches.get()
+                if isinstance(item, RaftGraphError):
+                    raise item
+                batch, encoded_batch = item
                 if batch.type == StreamBatch.ERROR:
                     raise decode_error(batch.error)
-                self._accept_batch(batch)
+                self._accept_batch(batch, encoded_batch)
                 if batch.type == StreamBatch.END:
                     return 0
                 if batch.preferred_nodes and (target := self._select_move(node, batch)):
@@ -144,12 +145,10 @@ class Subscription:
                     return target
         return 0
 
-    def _accept_batch(self, batch: Any) -> None:
+    def _accept_batch(self, batch: Any, encoded_batch: bytes) -> None:
         self._verify_sequences(batch)
         self._position = {"token": batch.token}
         self._failure_count = 0
-        # A batch would keep its whole response in memory, which the credit does not cover.
-        encoded_batch = batch.SerializeToString()
         self._unhandled_bytes += len(encoded_batch)
         self._credit_bytes -= len(encoded_batch)
         on_handled = partial(
