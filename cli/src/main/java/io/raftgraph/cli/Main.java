@@ -15,6 +15,7 @@ import io.raftgraph.cli.bulk.ImportCommand;
 import io.raftgraph.cli.cluster.ClusterCommand;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
+import io.raftgraph.cli.common.StandardOutput;
 import io.raftgraph.cli.maintenance.VerifyCommand;
 import io.raftgraph.cli.request.CallCommand;
 import io.raftgraph.cli.request.FindPathsCommand;
@@ -43,6 +44,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -92,7 +94,7 @@ public final class Main {
     if (arguments.length > 0 && arguments[0].equals("server")) {
       LibraryPreloader.startThreads();
     }
-    System.exit(execute(openWriter(FileDescriptor.out), openWriter(FileDescriptor.err), arguments));
+    System.exit(execute(new StandardOutput(), openWriter(FileDescriptor.err), arguments));
   }
 
   /** Runs one command, and returns its exit code. */
@@ -182,6 +184,8 @@ public final class Main {
       case UncheckedIOException error ->
           errorOutput.println(
               "error: " + FileErrors.describeFailure(Objects.requireNonNull(error.getCause())));
+      case CompletionException _ when failure.getCause() instanceof Exception cause ->
+          reportFailure(cause, command, parseResult);
       default -> failure.printStackTrace(errorOutput);
     }
     return CommandLine.ExitCode.SOFTWARE;

@@ -3,6 +3,7 @@ package io.raftgraph.cli.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.cli.common.DurableOutput;
 import io.raftgraph.client.stream.ChangeEvent;
 import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.protocol.v1.SnapshotRow;
@@ -12,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -34,6 +36,13 @@ final class LinePrinter implements ChangeHandler {
   /** Returns a live, thread-safe view of each shard's last printed position. */
   Map<Integer, String> getPrintedTokens() {
     return printedTokens;
+  }
+
+  @Override
+  public CompletableFuture<?> flushOutput() {
+    return output instanceof DurableOutput durableOutput
+        ? durableOutput.syncOutput()
+        : CompletableFuture.completedFuture(null);
   }
 
   @Override

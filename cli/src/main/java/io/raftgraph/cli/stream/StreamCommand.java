@@ -103,12 +103,18 @@ public final class StreamCommand implements Callable<Integer> {
       shards = List.of(shards.isEmpty() ? ResumeToken.decode(token).shard() : shards.getFirst());
       tokens = Map.of(shards.getFirst(), token);
     }
-    LinePrinter printer = new LinePrinter(output.getWriter(), printsHeartbeats, tokens);
-    // An unwritable token file fails here, before anything is printed.
-    saveTokens(printer);
-    try (RaftGraphClient client = connection.connect();
-        ChangeConsumer consumer = createBuilder(client).setTokens(tokens).start(printer)) {
-      runConsumer(consumer, printer);
+    try (RaftGraphClient client = connection.connect()) {
+      ConsumerBuilder builder = createBuilder(client).setTokens(tokens);
+      if (tokenFile != null) {
+        // Before anything is printed: a second run from latest would skip the changes of a shard
+        // without a token.
+        tokens = builder.resolveStartTokens();
+        TokenFile.saveTokens(tokenFile, tokens);
+      }
+      LinePrinter printer = new LinePrinter(output.getWriter(), printsHeartbeats, tokens);
+      try (ChangeConsumer consumer = builder.setTokens(tokens).start(printer)) {
+        runConsumer(consumer, printer);
+      }
     }
     return 0;
   }
@@ -164,13 +170,6 @@ public final class StreamCommand implements Callable<Integer> {
                       .join();
                 }));
     try {
-      // Until the first tokens are saved, a second run from latest would skip changes.
-      consumer
-          .getStarted()
-          .handle((_, _) -> true)
-          .completeOnTimeout(false, SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
-      saveTokens(printer);
       boolean hasStopped;
       do {
         hasStopped = stopped.await(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -184,7 +183,9 @@ public final class StreamCommand implements Callable<Integer> {
 
   private void saveTokens(LinePrinter printer) throws IOException {
     if (tokenFile != null) {
-      TokenFile.saveTokens(tokenFile, printer.getPrintedTokens());
+      Map<Integer, String> tokens = Map.copyOf(printer.getPrintedTokens());
+      printer.flushOutput().join();
+      TokenFile.saveTokens(tokenFile, tokens);
     }
   }
 }

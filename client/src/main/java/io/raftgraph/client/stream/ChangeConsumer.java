@@ -81,7 +81,7 @@ public final class ChangeConsumer implements AutoCloseable {
    * Reads the end of each shard that has no token. A separate consumer does that, because the
    * application's handler may need a lock or a thread that the caller holds.
    */
-  private static ConsumerOptions addLatestTokens(RaftGraphClient client, ConsumerOptions options) {
+  static ConsumerOptions addLatestTokens(RaftGraphClient client, ConsumerOptions options) {
     Map<Integer, String> tokens = new HashMap<>(options.tokens());
     Set<Integer> shards = options.listShards(client.getTopology().getShardCount());
     shards.removeAll(tokens.keySet());

@@ -1,6 +1,8 @@
 package io.raftgraph.client.stream;
 
 import io.raftgraph.protocol.v1.SnapshotRow;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /**
  * Receives a consumer's events. The calls for one shard are sequential and in commit order. An
@@ -16,6 +18,15 @@ public interface ChangeHandler {
    * so a handler may buffer events and save them here.
    */
   default void onToken(int shard, String token) throws Exception {}
+
+  /**
+   * Returns a stage that completes once the effects of all finished {@link #onToken} calls are
+   * durable. A group waits for it before each acknowledgement, and stops if it fails. Called on the
+   * client's I/O thread, concurrently with the other methods, so it must not block.
+   */
+  default CompletionStage<?> flushOutput() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   default void onSnapshotBegin(int shard, String token) throws Exception {}
 

@@ -93,6 +93,21 @@ public final class ConsumerBuilder {
   }
 
   /**
+   * Returns the tokens of {@link #setTokens}, and with {@link StartPosition#latest} the present end
+   * of each other shard. An application that stores tokens saves these before it starts; otherwise
+   * a restart skips changes of the shards that had no batch yet.
+   *
+   * @throws io.raftgraph.protocol.RaftGraphException if that fails or takes more than 30 s
+   */
+  public Map<Integer, String> resolveStartTokens() {
+    ConsumerOptions options =
+        new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null);
+    return options.startsAtLatest() && !options.hasGroup()
+        ? Map.copyOf(ChangeConsumer.addLatestTokens(client, options).tokens())
+        : tokens;
+  }
+
+  /**
    * Starts a consumer. With {@link StartPosition#latest}, this blocks until the position is fixed,
    * so that every later write is delivered.
    *

@@ -111,6 +111,21 @@ final class OwnedShard {
       onDone.run();
       return;
     }
+    CompletableFuture.completedFuture(context.options().handler())
+        .thenCompose(ChangeHandler::flushOutput)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure == null) {
+                sendAcknowledgement(token, attemptCount, onDone);
+              } else {
+                context.onFailure().accept(failure);
+                onDone.run();
+              }
+            },
+            context.getIoExecutor());
+  }
+
+  private void sendAcknowledgement(String token, int attemptCount, Runnable onDone) {
     AcknowledgeRequest request =
         AcknowledgeRequest.newBuilder()
             .setGroup(context.options().template().getGroup())
