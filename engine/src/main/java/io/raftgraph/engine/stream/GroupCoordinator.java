@@ -88,25 +88,37 @@ final class GroupCoordinator {
         () -> coordinator.expireSessions(replicas.get(loop.getTopology().getMetadataShard())));
   }
 
-  /** Replies nothing if the caller must repeat the request with the tokens of a new group. */
+  /**
+   * Replies true and the response; or false and a start, if the caller must resolve that on every
+   * shard and repeat the request with that start and its tokens appended.
+   */
   private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
     JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
     SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
+    String tokensKey = START_TOKENS_KEY_PREFIX + request.getGroup();
     GroupState state = findGroup(replica, request.getGroup());
+    boolean needsTokens;
     if (state == null) {
-      state = createGroup(replica, start);
-      if (StartResolver.dependsOnCallTime(start)) {
-        if (!input.hasRemaining()) {
-          return;
-        }
-        replica
-            .getEvaluator()
-            .setSystemValue(START_TOKENS_KEY_PREFIX + request.getGroup(), input.readBytes());
-      }
+      state = createGroup(replica, request, start);
+      needsTokens = StartResolver.dependsOnCallTime(start);
     } else if (state.mustReleaseFormerShards(
         request.getMemberId(), request.getAppliedGeneration())) {
+      reply.writeBoolean(true);
       reply.writeRaw(createJoinResponse(state, request.getMemberId(), true).toByteArray());
       return;
+    } else {
+      // Release 0.1.0 stored no start tokens. A time gives the same position later.
+      needsTokens =
+          state.getStart().getFrom() == SubscribeRequest.From.LATEST
+              && replica.getEvaluator().getSystemValue(tokensKey) == null;
+    }
+    if (needsTokens) {
+      if (!input.hasRemaining()
+          || !input.readMessage(SubscribeRequest.parser()).equals(state.getStart())) {
+        reply.writeBoolean(false).writeMessage(state.getStart());
+        return;
+      }
+      replica.getEvaluator().setSystemValue(tokensKey, input.readBytes());
     }
     long previousGeneration = state.getGeneration();
     state.addMember(request.getMemberId(), request.getAppliedGeneration());
@@ -121,6 +133,7 @@ final class GroupCoordinator {
         .computeIfAbsent(request.getGroup(), _ -> new TreeMap<>())
         .put(request.getMemberId(), loop.getNowNs());
     clearSilence(replica, request.getGroup(), request.getMemberId());
+    reply.writeBoolean(true);
     reply.writeRaw(
         createJoinResponse(state, request.getMemberId(), state.isRebalancing()).toByteArray());
   }
@@ -140,7 +153,16 @@ final class GroupCoordinator {
         .build();
   }
 
-  private GroupState createGroup(Replica replica, SubscribeRequest start) {
+  private GroupState createGroup(
+      Replica replica, JoinGroupRequest request, SubscribeRequest start) {
+    // A late heartbeat, or that of a removed member, would undo the delete.
+    if (request.getAppliedGeneration() != 0) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT,
+          "group "
+              + request.getGroup()
+              + " was deleted; to create it again, join with a new member_id and applied_generation 0");
+    }
     if (StreamErrors.countStartFields(start) == 0) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -199,7 +221,7 @@ final class GroupCoordinator {
 
   private void deleteGroup(Replica replica, String group, long fencedGeneration) {
     GroupState state = findGroup(replica, group);
-    if (state == null) {
+    if (state == null || state.getCreatedGeneration() >= fencedGeneration) {
       return;
     }
     if (state.getGeneration() != fencedGeneration) {

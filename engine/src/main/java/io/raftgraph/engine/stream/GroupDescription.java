@@ -9,7 +9,6 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.function.Consumer;
 
@@ -73,14 +72,7 @@ final class GroupDescription {
             counter.succeed();
           };
       new GroupPositionCalls(loop, group, shard, 0, onFailure)
-          .send(
-              GroupPositions.Command.READ,
-              SubscribeRequest.getDefaultInstance(),
-              stored -> {
-                boolean isStored = StreamErrors.countStartFields(stored) > 0;
-                SubscribeRequest start = isStored ? stored : definition.getStart(row.getShard());
-                measureLag(row.setToken(start.getToken()), onFailure);
-              });
+          .readPosition(definition, start -> measureLag(row.setToken(start.getToken()), onFailure));
     }
   }
 

@@ -78,27 +78,34 @@ final class GroupEndpoints {
     StreamErrors.checkName("member_id", request.getMemberId());
     SubscribeRequest start =
         createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
-    Consumer<SortedMap<Integer, ResumeToken>> createGroup =
-        tokens ->
-            forwardToCoordinator(
-                StreamCalls.JOIN_GROUP,
-                output ->
-                    output
-                        .writeMessage(request)
-                        .writeMessage(start)
-                        .writeBytes(GroupDefinition.encodeTokens(tokens.values())),
-                context);
+    sendJoin(output -> output.writeMessage(request).writeMessage(start), _ -> {}, context);
+  }
+
+  private void sendJoin(
+      Consumer<WireWriter> request, Consumer<WireWriter> startTokens, RequestContext context) {
     StreamCalls.callLeader(
         loop,
         loop.getTopology().getMetadataShard(),
         StreamCalls.JOIN_GROUP,
-        output -> output.writeMessage(request).writeMessage(start),
+        request.andThen(startTokens),
         reply -> {
-          if (reply.hasRemaining()) {
+          if (reply.readBoolean()) {
             context.respond(reply.array(), reply.position(), reply.remaining());
-          } else {
-            resolveTokens(listAllShards(), start, createGroup, context);
+            return;
           }
+          SubscribeRequest start = reply.readMessage(SubscribeRequest.parser());
+          resolveTokens(
+              listAllShards(),
+              start,
+              tokens ->
+                  sendJoin(
+                      request,
+                      output ->
+                          output
+                              .writeMessage(start)
+                              .writeBytes(GroupDefinition.encodeTokens(tokens.values())),
+                      context),
+              context);
         },
         context::fail);
   }
@@ -164,7 +171,10 @@ final class GroupEndpoints {
                 Command.RESET,
                 starts,
                 () -> context.respond(EMPTY_RESPONSE, 0, 0),
-                context);
+                error ->
+                    context.fail(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "some shards may be unchanged; repeat the request: " + error.getMessage()));
     if (StartResolver.dependsOnCallTime(start)) {
       resolveTokens(
           shards,
@@ -202,25 +212,31 @@ final class GroupEndpoints {
     }
   }
 
+  /** Deletes the group before its positions, so that a refused delete changes no token. */
   private void deleteGroup(DeleteGroupRequest request, RequestContext context) {
     String group = request.getGroup();
-    Map<Integer, SubscribeRequest> arguments = new TreeMap<>();
-    listAllShards().forEach(shard -> arguments.put(shard, SubscribeRequest.getDefaultInstance()));
     callCoordinator(
         loop,
         StreamCalls.FENCE_GROUP,
         group,
         definition -> {
           long epoch = definition.state().getGeneration();
-          Runnable deleteState =
-              () ->
-                  forwardToCoordinator(
-                      StreamCalls.DELETE_GROUP,
-                      output -> output.writeString(group).writeVarint(epoch),
-                      context);
-          updateShards(group, epoch, Command.DELETE, arguments, deleteState, context);
+          StreamCalls.callLeader(
+              loop,
+              loop.getTopology().getMetadataShard(),
+              StreamCalls.DELETE_GROUP,
+              output -> output.writeString(group).writeVarint(epoch),
+              _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
+              context::fail);
         },
         context::fail);
+  }
+
+  /** Ignores failures, because no later group uses a position that remains. */
+  private void deletePositions(String group, long epoch, Runnable onDone) {
+    Map<Integer, SubscribeRequest> arguments = new TreeMap<>();
+    listAllShards().forEach(shard -> arguments.put(shard, SubscribeRequest.getDefaultInstance()));
+    updateShards(group, epoch, Command.DELETE, arguments, onDone, _ -> onDone.run());
   }
 
   private void updateShards(
@@ -229,15 +245,8 @@ final class GroupEndpoints {
       Command command,
       Map<Integer, SubscribeRequest> argumentsByShard,
       Runnable onDone,
-      RequestContext context) {
-    CompletionCounter counter =
-        new CompletionCounter(
-            argumentsByShard.size(),
-            onDone,
-            error ->
-                context.fail(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "some shards may be unchanged; repeat the request: " + error.getMessage()));
+      Consumer<ErrorDetail> onFailure) {
+    CompletionCounter counter = new CompletionCounter(argumentsByShard.size(), onDone, onFailure);
     argumentsByShard.forEach(
         (shard, argument) ->
             new GroupPositionCalls(loop, group, shard, epoch, counter::fail)

@@ -14,6 +14,42 @@ record GroupPositionCalls(
       GroupPositions.Command command,
       SubscribeRequest argument,
       Consumer<SubscribeRequest> onDone) {
+    send(command, 0, argument, onDone);
+  }
+
+  /** Takes ownership, and passes the group's position to {@code onDone}. */
+  void claimPosition(GroupDefinition definition, Consumer<SubscribeRequest> onDone) {
+    send(
+        GroupPositions.Command.CLAIM,
+        definition.state().getCreatedGeneration(),
+        definition.getStart(shard),
+        onDone);
+  }
+
+  /** Passes the group's position to {@code onDone}. */
+  void readPosition(GroupDefinition definition, Consumer<SubscribeRequest> onDone) {
+    send(
+        GroupPositions.Command.READ,
+        definition.state().getCreatedGeneration(),
+        SubscribeRequest.getDefaultInstance(),
+        stored ->
+            onDone.accept(
+                StreamErrors.countStartFields(stored) > 0 ? stored : definition.getStart(shard)));
+  }
+
+  /** Stores {@code token} unless the position has one, and passes on the stored token. */
+  void initializePosition(ResumeToken token, Consumer<ResumeToken> onDone) {
+    send(
+        GroupPositions.Command.INITIALIZE,
+        SubscribeRequest.newBuilder().setToken(token.encode()).build(),
+        stored -> onDone.accept(ResumeToken.decode(stored.getToken())));
+  }
+
+  private void send(
+      GroupPositions.Command command,
+      long createdGeneration,
+      SubscribeRequest argument,
+      Consumer<SubscribeRequest> onDone) {
     StreamCalls.callLeader(
         loop,
         shard,
@@ -23,6 +59,7 @@ record GroupPositionCalls(
                 .writeString(command.name())
                 .writeString(group)
                 .writeVarint(epoch)
+                .writeVarint(createdGeneration)
                 .writeMessage(argument),
         reply -> onDone.accept(reply.readMessage(SubscribeRequest.parser())),
         onFailure);

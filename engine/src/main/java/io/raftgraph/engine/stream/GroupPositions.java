@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores each consumer group's position in the shard's own log, as a system value that holds the
  * owner's epoch and a {@link SubscribeRequest} with one start field.
+ *
+ * <p>A position can outlive its group: a late claim can follow the delete. READ and CLAIM therefore
+ * ignore one whose epoch is at most {@link GroupState#getCreatedGeneration}.
  */
 final class GroupPositions {
   enum Command {
@@ -22,9 +25,12 @@ final class GroupPositions {
     READ,
     /** Takes ownership. The argument is used if the group has no position yet. */
     CLAIM,
+    /** Stores the current owner's token only if the position has none. */
+    INITIALIZE,
     /** Advances the position of the current owner. */
     ACKNOWLEDGE,
     RESET,
+    /** Frees the position of a deleted group. */
     DELETE
   }
 
@@ -46,11 +52,21 @@ final class GroupPositions {
   static void install(Replicas replicas) {
     LeaderCommand.register(
         replicas, StreamCalls.UPDATE_GROUP_POSITION, GroupPositions::executeCommand);
+    replicas.registerCallHandler(
+        StreamCalls.GET_GROUP_EPOCH,
+        (replica, caller, request) -> {
+          long epoch = getAppliedEpoch(replica, request.readString());
+          caller.reply().writeVarint(epoch);
+        });
   }
 
   /** Returns whether {@code replica} has applied a claim with an epoch above {@code epoch}. */
   static boolean isFenced(Replica replica, String group, long epoch) {
-    return decodeEpoch(replica.getState().getSystemValue(KEY_PREFIX + group)) > epoch;
+    return getAppliedEpoch(replica, group) > epoch;
+  }
+
+  private static long getAppliedEpoch(Replica replica, String group) {
+    return decodeEpoch(replica.getState().getSystemValue(KEY_PREFIX + group));
   }
 
   static long decodeEpoch(@Nullable SystemValue position) {
@@ -61,23 +77,34 @@ final class GroupPositions {
     Command command = Command.valueOf(request.readString());
     String key = KEY_PREFIX + request.readString();
     long epoch = request.readVarint();
+    long createdGeneration = request.readVarint();
     SubscribeRequest argument = request.readMessage(SubscribeRequest.parser());
     StoredPosition stored = decodePosition(replica.getEvaluator().getSystemValue(key));
+    if (stored.epoch() <= createdGeneration) {
+      stored = decodePosition(null);
+    }
     if (command == Command.READ) {
       reply.writeMessage(stored.start());
       return;
     }
-    if (command == Command.ACKNOWLEDGE
-        ? epoch != stored.epoch() || epoch == 0
-        : epoch < stored.epoch()) {
+    boolean requiresClaim = command == Command.INITIALIZE || command == Command.ACKNOWLEDGE;
+    if (requiresClaim ? epoch != stored.epoch() || epoch == 0 : epoch < stored.epoch()) {
       throw new RaftGraphException(StreamErrors.createFencedError(replica.getShard(), epoch));
     }
-    if (command == Command.ACKNOWLEDGE) {
+    if (requiresClaim) {
       StreamErrors.checkHistory(replica, ResumeToken.decode(argument.getToken()));
     }
     boolean keepsPosition =
-        (command == Command.CLAIM && stored.epoch() != 0)
-            || (command == Command.ACKNOWLEDGE && isBefore(argument, stored.start()));
+        switch (command) {
+          // Only release 0.1.0 stored LATEST, which would skip the changes since the join.
+          case CLAIM ->
+              stored.epoch() != 0
+                  && (stored.start().getFrom() != SubscribeRequest.From.LATEST
+                      || argument.getToken().isEmpty());
+          case INITIALIZE -> !stored.start().getToken().isEmpty();
+          case ACKNOWLEDGE -> isBefore(argument, stored.start());
+          case READ, RESET, DELETE -> false;
+        };
     SubscribeRequest start = keepsPosition ? stored.start() : argument;
     byte[] encoded =
         new WireWriter()

@@ -22,7 +22,7 @@ import java.util.function.IntPredicate;
  * has released it or left, and as few shards move as an even assignment allows.
  */
 final class GroupState {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String NO_OWNER = "";
 
   private final SubscribeRequest start;
@@ -35,10 +35,14 @@ final class GroupState {
   /** The first generation that no longer assigns the shard to its owner; otherwise 0. */
   private final long[] revokedGenerations;
 
+  /** Below every epoch of this group, and at least every epoch of a deleted group of its name. */
+  private long createdGeneration;
+
   private long generation;
 
   GroupState(int shardCount, SubscribeRequest start, long generation) {
     this.start = start;
+    this.createdGeneration = generation;
     this.generation = generation;
     this.owners = new String[shardCount];
     this.epochs = new long[shardCount];
@@ -54,6 +58,10 @@ final class GroupState {
   /** Returns a number that rises with every modification. */
   long getGeneration() {
     return generation;
+  }
+
+  long getCreatedGeneration() {
+    return createdGeneration;
   }
 
   Set<String> getMembers() {
@@ -168,13 +176,13 @@ final class GroupState {
       output.writeVarint(Collections.binarySearch(sortedMembers, owners[shard]) + 1L);
       output.writeVarint(epochs[shard]).writeVarint(revokedGenerations[shard]);
     }
-    return output.toByteArray();
+    return output.writeVarint(createdGeneration).toByteArray();
   }
 
   static GroupState decode(byte[] encoded) {
     WireReader input = new WireReader(encoded);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException("unsupported group format version " + version);
     }
     GroupState state =
@@ -190,6 +198,7 @@ final class GroupState {
       state.epochs[shard] = input.readVarint();
       state.revokedGenerations[shard] = input.readVarint();
     }
+    state.createdGeneration = version == 1 ? 0 : input.readVarint();
     return state;
   }
 }

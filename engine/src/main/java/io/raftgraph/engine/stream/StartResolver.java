@@ -13,7 +13,18 @@ import java.util.function.Consumer;
 
 /** Turns the start fields of a {@link SubscribeRequest} into a position in one shard. */
 record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
+  /** With a group, also fences earlier owners. */
   void resolveStart(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
+    if (start.getGroup().isEmpty()) {
+      resolveStartField(start, onResolved);
+    } else if (StreamErrors.countStartFields(start) == 0) {
+      claimShard(start, position -> resolveGroupPosition(start, position, onResolved));
+    } else {
+      claimShardIfNeeded(start, () -> resolveStartField(start, onResolved));
+    }
+  }
+
+  private void resolveStartField(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
     if (!start.getToken().isEmpty()) {
       resolveToken(start, onResolved);
     } else if (start.hasFromTimeMs()) {
@@ -24,7 +35,7 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
         case EARLIEST -> findOnAnyReplica(StreamCalls.FIND_EARLIEST, _ -> {}, onResolved);
         case LATEST -> findLatest(onResolved);
         case SNAPSHOT -> openSnapshot(start.hasFollow() && !start.getFollow(), onResolved);
-        default -> claimShard(start.getGroup(), start.getEpoch(), onResolved);
+        default -> throw new IllegalArgumentException("start has no start field");
       }
     }
   }
@@ -55,7 +66,12 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
 
   private void findOnAnyReplica(
       MessageType type, Consumer<WireWriter> request, Consumer<ResumeToken> onResolved) {
-    ShardCall call = ShardCall.of(request, readToken(onResolved), onFailure);
+    callAnyReplica(type, request, readToken(onResolved));
+  }
+
+  private void callAnyReplica(
+      MessageType type, Consumer<WireWriter> request, Consumer<WireReader> onReply) {
+    ShardCall call = ShardCall.of(request, onReply, onFailure);
     loop.getCalls().callAnyReplica(shard, type, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
   }
 
@@ -77,29 +93,55 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
         onFailure);
   }
 
-  /** Fences earlier owners. A group's first position is saved before any change is delivered. */
-  private void claimShard(String group, long epoch, Consumer<ResumeToken> onResolved) {
-    GroupPositionCalls positions = new GroupPositionCalls(loop, group, shard, epoch, onFailure);
-    Consumer<SubscribeRequest> onClaimed =
-        start ->
-            resolveStart(
-                start,
-                start.getToken().isEmpty()
-                    ? token -> positions.acknowledge(token, () -> onResolved.accept(token))
-                    : onResolved);
+  /**
+   * A group's first position is saved before any change is delivered. Another subscription with the
+   * same epoch may have saved one meanwhile, which then applies.
+   */
+  private void resolveGroupPosition(
+      SubscribeRequest claim, SubscribeRequest position, Consumer<ResumeToken> onResolved) {
+    resolveStartField(
+        position,
+        position.getToken().isEmpty()
+            ? token -> createPositionCalls(claim).initializePosition(token, onResolved)
+            : onResolved);
+  }
+
+  /** An owner that only reconnects must not depend on the metadata group. */
+  private void claimShardIfNeeded(SubscribeRequest claim, Runnable onClaimed) {
+    callAnyReplica(
+        StreamCalls.GET_GROUP_EPOCH,
+        output -> output.writeString(claim.getGroup()),
+        reply -> {
+          long storedEpoch = reply.readVarint();
+          if (storedEpoch == claim.getEpoch()) {
+            onClaimed.run();
+          } else if (storedEpoch > claim.getEpoch()) {
+            onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
+          } else {
+            claimShard(claim, _ -> onClaimed.run());
+          }
+        });
+  }
+
+  /** Fences earlier owners, and passes the group's position to {@code onClaimed}. */
+  private void claimShard(SubscribeRequest claim, Consumer<SubscribeRequest> onClaimed) {
     GroupEndpoints.callCoordinator(
         loop,
         StreamCalls.GET_GROUP,
-        group,
+        claim.getGroup(),
         definition -> {
           GroupState state = definition.state();
-          if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != epoch) {
-            onFailure.accept(StreamErrors.createFencedError(shard, epoch));
+          if (state.getOwner(shard).isEmpty() || state.getEpoch(shard) != claim.getEpoch()) {
+            onFailure.accept(StreamErrors.createFencedError(shard, claim.getEpoch()));
           } else {
-            positions.send(GroupPositions.Command.CLAIM, definition.getStart(shard), onClaimed);
+            createPositionCalls(claim).claimPosition(definition, onClaimed);
           }
         },
         onFailure);
+  }
+
+  private GroupPositionCalls createPositionCalls(SubscribeRequest claim) {
+    return new GroupPositionCalls(loop, claim.getGroup(), shard, claim.getEpoch(), onFailure);
   }
 
   private static Consumer<WireReader> readToken(Consumer<ResumeToken> onResolved) {

@@ -25,6 +25,7 @@ final class StreamCalls {
   static final MessageType UPDATE_GROUP_POSITION = new MessageType(111);
   static final MessageType CREATE_PIN = new MessageType(112);
   static final MessageType FIND_EARLIEST = new MessageType(113);
+  static final MessageType GET_GROUP_EPOCH = new MessageType(114);
 
   static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
