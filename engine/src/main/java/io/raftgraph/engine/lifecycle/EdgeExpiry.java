@@ -2,14 +2,16 @@ package io.raftgraph.engine.lifecycle;
 
 import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.metadata.DeletionPolicy;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.shard.LeaderScope;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
-import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.mutation.FieldChecks;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.Slice;
@@ -17,16 +19,14 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,13 +43,16 @@ public final class EdgeExpiry {
   private static final Logger LOG = LoggerFactory.getLogger(EdgeExpiry.class);
   private static final String KEY_PREFIX = "edge-ttl/";
   private static final long MIN_TTL_MS = 1000;
-  private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final MessageType INVALIDATE_TTLS = new MessageType(171);
 
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final MetadataStore metadata;
+  private final DeletionPolicy policy;
 
-  private EdgeExpiry(EngineLoop loop, ClusterClock clock, MetadataStore metadata) {
+  private EdgeExpiry(
+      EngineLoop loop, Replicas replicas, ClusterClock clock, MetadataStore metadata) {
+    policy = new DeletionPolicy(loop, replicas, metadata, KEY_PREFIX, INVALIDATE_TTLS);
     this.loop = loop;
     this.clock = clock;
     this.metadata = metadata;
@@ -61,7 +64,7 @@ public final class EdgeExpiry {
       ClusterClock clock,
       MetadataStore metadata,
       Mirrors mirrors) {
-    EdgeExpiry expiry = new EdgeExpiry(loop, clock, metadata);
+    EdgeExpiry expiry = new EdgeExpiry(loop, replicas, clock, metadata);
     ExpiryPacer pacer = new ExpiryPacer(loop);
     var _ =
         new LeaderScope<>(
@@ -79,20 +82,16 @@ public final class EdgeExpiry {
     return decodeTtls(metadata.list(KEY_PREFIX));
   }
 
-  /** Reads the policies linearizably. */
-  void readTtls(Consumer<List<EdgeTtl>> onTtls, Consumer<ErrorDetail> onFailure) {
-    SystemValueCalls.list(
-        loop,
-        loop.getTopology().getMetadataShard(),
-        KEY_PREFIX,
-        loop.getNowNs() + TIMEOUT_NS,
-        values -> onTtls.accept(decodeTtls(values)),
-        onFailure);
+  /** See {@link DeletionPolicy#confirmValues}. */
+  void confirmTtls(Replica leader, Consumer<List<EdgeTtl>> onConfirmed, Runnable onUnconfirmed) {
+    policy.confirmValues(leader, values -> onConfirmed.accept(decodeTtls(values)), onUnconfirmed);
   }
 
   private void listTtls(RequestContext context) {
-    readTtls(
-        ttls -> context.respond(ListEdgeTtlsResponse.newBuilder().addAllTtls(ttls).build()),
+    policy.readValues(
+        values ->
+            context.respond(
+                ListEdgeTtlsResponse.newBuilder().addAllTtls(decodeTtls(values)).build()),
         context::fail);
   }
 
@@ -101,30 +100,27 @@ public final class EdgeExpiry {
     if (ttl.getTtlMs() != 0 && ttl.getTtlMs() < MIN_TTL_MS) {
       throw FieldChecks.createInvalidError("ttl_ms", "must be 0 or at least " + MIN_TTL_MS);
     }
-    if (ttl.getTtlMs() == 0 || ttl.getConfirmDeletes()) {
-      storeTtl(ttl, context);
-      return;
-    }
-    readTtls(
-        ttls -> {
-          if (ttls.stream()
-              .anyMatch(
-                  stored ->
-                      stored.getLabel().equals(ttl.getLabel())
-                          && stored.getTtlMs() <= ttl.getTtlMs())) {
-            storeTtl(ttl, context);
+    policy.readValues(
+        values -> {
+          SystemValue previous = values.get(KEY_PREFIX + ttl.getLabel());
+          long previousTtlMs = decodeTtlMs(previous);
+          if (ttl.getTtlMs() == 0
+              || ttl.getConfirmDeletes()
+              || (previousTtlMs != 0 && previousTtlMs <= ttl.getTtlMs())) {
+            storeTtl(previous, ttl, context);
           } else {
-            storeTtlUnlessEdgesExceedIt(clock.getTimeMs(), ttl, context);
+            storeTtlUnlessEdgesExceedIt(previous, ttl, context);
           }
         },
         context::fail);
   }
 
-  private void storeTtlUnlessEdgesExceedIt(long nowMs, EdgeTtl ttl, RequestContext context) {
+  private void storeTtlUnlessEdgesExceedIt(
+      @Nullable SystemValue previous, EdgeTtl ttl, RequestContext context) {
     ExpiredEdgeCount.Listener listener =
         (edgeCount, isExact) -> {
           if (edgeCount == 0) {
-            storeTtl(ttl, context);
+            storeTtl(previous, ttl, context);
             return;
           }
           context.fail(
@@ -138,39 +134,41 @@ public final class EdgeExpiry {
                           edgeCount,
                           edgeCount == 1 ? "edge" : "edges")));
         };
-    new ExpiredEdgeCount(loop, ttl, nowMs, context, listener).start();
+    new ExpiredEdgeCount(loop, ttl, clock.getTimeMs(), context, listener).start();
   }
 
-  private void storeTtl(EdgeTtl ttl, RequestContext context) {
+  /** A removal is stored as a TTL of 0, so that the version of a key never repeats. */
+  private void storeTtl(@Nullable SystemValue previous, EdgeTtl ttl, RequestContext context) {
     Runnable onCommitted =
-        () -> {
-          LOG.info(
-              "Set the TTL of edge label '{}': ttl_ms={}, confirm_deletes={}, principal='{}'",
-              TextFormat.escapeBytes(ttl.getLabelBytes()),
-              ttl.getTtlMs(),
-              ttl.getConfirmDeletes(),
-              context.getPrincipal());
-          context.respond(ttl.toBuilder().clearConfirmDeletes().build());
-        };
-    byte[] value =
-        ttl.getTtlMs() == 0 ? null : new WireWriter().writeLong(ttl.getTtlMs()).toByteArray();
-    metadata.compareAndSet(
+        () ->
+            LOG.info(
+                "Set the TTL of edge label '{}': ttl_ms={}, confirm_deletes={}, principal='{}'",
+                TextFormat.escapeBytes(ttl.getLabelBytes()),
+                ttl.getTtlMs(),
+                ttl.getConfirmDeletes(),
+                context.getPrincipal());
+    policy.storeValue(
         KEY_PREFIX + ttl.getLabel(),
-        SystemValueCalls.ANY_VERSION,
-        value,
+        previous,
+        new WireWriter().writeLong(ttl.getTtlMs()).toByteArray(),
         onCommitted,
+        () -> context.respond(ttl.toBuilder().clearConfirmDeletes().build()),
         context::fail);
   }
 
   private static List<EdgeTtl> decodeTtls(SortedMap<String, SystemValue> values) {
-    List<EdgeTtl> ttls = new ArrayList<>();
-    values.forEach(
-        (key, value) ->
-            ttls.add(
+    return values.entrySet().stream()
+        .map(
+            entry ->
                 EdgeTtl.newBuilder()
-                    .setLabel(key.substring(KEY_PREFIX.length()))
-                    .setTtlMs(new WireReader(value.bytes()).readLong())
-                    .build()));
-    return ttls;
+                    .setLabel(entry.getKey().substring(KEY_PREFIX.length()))
+                    .setTtlMs(decodeTtlMs(entry.getValue()))
+                    .build())
+        .filter(ttl -> ttl.getTtlMs() != 0)
+        .toList();
+  }
+
+  private static long decodeTtlMs(@Nullable SystemValue value) {
+    return value == null ? 0 : new WireReader(value.bytes()).readLong();
   }
 }

@@ -67,8 +67,7 @@ final class ExpirySweep {
     if (ttls.isEmpty() || !isDue) {
       schedulePoll();
     } else {
-      // A delete is irreversible, and the cache of a restarted node may hold a removed policy.
-      expiry.readTtls(this::startPass, _ -> schedulePoll());
+      expiry.confirmTtls(leader, this::startPass, this::schedulePoll);
     }
   }
 
@@ -86,11 +85,28 @@ final class ExpirySweep {
   }
 
   private void runSlice(ExpiryScan scan) {
-    if (isClosed || scan.isComplete() || !scan.getTtls().equals(expiry.getCachedTtls())) {
-      lastPassTtls = scan.isComplete() ? scan.getTtls() : List.of();
-      schedulePoll();
+    if (isClosed || scan.isComplete()) {
+      endPass(scan);
       return;
     }
+    expiry.confirmTtls(
+        leader,
+        ttls -> {
+          if (!isClosed && ttls.equals(scan.getTtls())) {
+            runConfirmedSlice(scan);
+          } else {
+            endPass(scan);
+          }
+        },
+        () -> endPass(scan));
+  }
+
+  private void endPass(ExpiryScan scan) {
+    lastPassTtls = scan.isComplete() ? scan.getTtls() : List.of();
+    schedulePoll();
+  }
+
+  private void runConfirmedSlice(ExpiryScan scan) {
     sliceEdgeCount = 0;
     if (leader.isWritable()
         && !new TaskGuard(leader, "the expiry")

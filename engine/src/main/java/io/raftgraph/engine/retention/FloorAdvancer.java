@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
@@ -25,12 +26,14 @@ final class FloorAdvancer {
 
   private final Replica replica;
   private final SegmentLog log;
+  private final RetentionPolicies policies;
   private boolean isSearching;
   private long lastSearchNs;
   private long sampledOffset;
   private long sampledSequence;
 
-  FloorAdvancer(Replica replica) {
+  FloorAdvancer(Replica replica, RetentionPolicies policies) {
+    this.policies = policies;
     this.replica = replica;
     this.log = replica.getLog();
     takeWrittenBytes();
@@ -60,10 +63,12 @@ final class FloorAdvancer {
   }
 
   /**
-   * Expires the entries that are older than {@code retentionMs} at the expiry time {@code timeMs},
-   * or not in the last {@code sizeBytes}.
+   * Expires the entries that are older than the time of {@code policy} at the expiry time {@code
+   * timeMs}, or not in the last {@code sizeBytes}, provided that the metadata group confirms {@code
+   * policy}.
    */
-  void advanceFloor(long timeMs, long nowMs, long retentionMs, long sizeBytes) {
+  void advanceFloor(long timeMs, long nowMs, RetentionPolicy policy, long sizeBytes) {
+    long retentionMs = policy.getTimeMs();
     if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) {
       return;
     }
@@ -83,14 +88,25 @@ final class FloorAdvancer {
                       || end.offset() - position.offset() >= sizeBytes);
         },
         floor -> {
-          isSearching = false;
-          if (replica.isWritable()
-              && floor.index() <= getPinnedIndex(timeMs)
-              && isWorthLogging(floor)) {
-            replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
+          if (!canLogFloor(floor, timeMs)) {
+            isSearching = false;
+            return;
           }
+          policies.confirmPolicy(
+              replica,
+              confirmedPolicy -> {
+                isSearching = false;
+                if (confirmedPolicy.equals(policy) && canLogFloor(floor, timeMs)) {
+                  replica.getEvaluator().setSystemValue(RetentionFloor.KEY, floor.encode());
+                }
+              },
+              () -> isSearching = false);
         },
         _ -> isSearching = false);
+  }
+
+  private boolean canLogFloor(RetentionFloor floor, long timeMs) {
+    return replica.isWritable() && floor.index() <= getPinnedIndex(timeMs) && isWorthLogging(floor);
   }
 
   /**

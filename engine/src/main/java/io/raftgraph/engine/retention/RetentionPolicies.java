@@ -1,38 +1,50 @@
 package io.raftgraph.engine.retention;
 
+import io.raftgraph.engine.metadata.DeletionPolicy;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.Settings;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.SystemValue;
-import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's view of the cluster's retention policy: the node settings and their live override. */
 public final class RetentionPolicies {
   private static final String KEY = "retention/policy";
+  private static final MessageType INVALIDATE_POLICY = new MessageType(172);
 
   private final Settings settings;
   private final MetadataStore metadata;
+  private final DeletionPolicy storedPolicy;
 
-  RetentionPolicies(EngineLoop loop, MetadataStore metadata) {
+  RetentionPolicies(EngineLoop loop, Replicas replicas, MetadataStore metadata) {
+    storedPolicy = new DeletionPolicy(loop, replicas, metadata, KEY, INVALIDATE_POLICY);
     settings = loop.getSettings();
     this.metadata = metadata;
     loop.getEndpoints().register(UpdateRetentionRequest.class, this::update);
   }
 
+  /** Returns the policy in this node's cache, which may lag. */
   public RetentionPolicy getPolicy() {
     return applyOverride(decode(metadata.get(KEY)));
   }
 
-  /** Returns false while an override, which may be longer than the settings, could be unknown. */
-  boolean isLoaded() {
-    return metadata.isLoaded();
+  /** See {@link DeletionPolicy#confirmValues}. */
+  void confirmPolicy(
+      Replica leader, Consumer<RetentionPolicy> onConfirmed, Runnable onUnconfirmed) {
+    storedPolicy.confirmValues(
+        leader,
+        values -> onConfirmed.accept(applyOverride(decode(values.get(KEY)))),
+        onUnconfirmed);
   }
 
   private RetentionPolicy applyOverride(RetentionPolicy override) {
@@ -54,25 +66,26 @@ public final class RetentionPolicies {
       context.fail(ErrorCode.INVALID_ARGUMENT, "time_ms and size_bytes must be less than 2^63");
       return;
     }
+    storedPolicy.readValues(
+        values -> replaceOverride(values.get(KEY), request, context), context::fail);
+  }
+
+  private void replaceOverride(
+      @Nullable SystemValue stored, UpdateRetentionRequest request, RequestContext context) {
     if (!request.getReset() && request.getPolicy().equals(RetentionPolicy.getDefaultInstance())) {
-      context.respond(getPolicy());
+      context.respond(applyOverride(decode(stored)));
       return;
     }
-    SystemValue stored = metadata.get(KEY);
     RetentionPolicy override =
         decode(request.getReset() ? null : stored).toBuilder()
             .mergeFrom(request.getPolicy())
             .build();
-    metadata.compareAndSet(
+    storedPolicy.storeValue(
         KEY,
-        stored == null ? 0 : stored.version(),
+        stored,
         new WireWriter().writeMessage(override).toByteArray(),
+        () -> {},
         () -> context.respond(applyOverride(override)),
-        error ->
-            context.fail(
-                error.getCode() == ErrorCode.CONDITION_FAILED
-                    ? Errors.createDetail(
-                        ErrorCode.UNAVAILABLE, "the policy changed concurrently; retry")
-                    : error));
+        context::fail);
   }
 }

@@ -63,7 +63,8 @@ public final class RetentionService implements ReplicaListener {
     for (EngineLoop loop : node.getLoops()) {
       ClusterCapacity capacity = new ClusterCapacity(loop, diskSpace, capacitiesByLoop);
       capacitiesByLoop.add(capacity);
-      RetentionPolicies policies = new RetentionPolicies(loop, controlPlane.getStore(loop));
+      RetentionPolicies policies =
+          new RetentionPolicies(loop, replicas.get(loop), controlPlane.getStore(loop));
       RetentionService service =
           new RetentionService(loop, diskSpace, transferPins, clock, capacity, policies);
       servicesByLoop.add(service);
@@ -86,7 +87,10 @@ public final class RetentionService implements ReplicaListener {
     retentionByShard.put(
         replica.getShard(),
         new ReplicaRetention(
-            replica, new FloorAdvancer(replica), new SegmentCleaner(replica), new AutoSizeLimit()));
+            replica,
+            new FloorAdvancer(replica, policies),
+            new SegmentCleaner(replica),
+            new AutoSizeLimit()));
   }
 
   @Override
@@ -114,10 +118,10 @@ public final class RetentionService implements ReplicaListener {
           retention
               .autoSize()
               .updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
-      if (replica.isLeader() && policies.isLoaded()) {
+      if (replica.isLeader()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
-        retention.advancer().advanceFloor(timeMs, clock.getTimeMs(), policy.getTimeMs(), sizeBytes);
+        retention.advancer().advanceFloor(timeMs, clock.getTimeMs(), policy, sizeBytes);
       }
       retention
           .cleaner()

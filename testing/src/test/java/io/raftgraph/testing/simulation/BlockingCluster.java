@@ -79,7 +79,7 @@ public final class BlockingCluster implements AutoCloseable {
   }
 
   private final Scheduler scheduler;
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
   private final Map<Integer, Object> removedDictionaries = new HashMap<>();
   private final List<Runnable> linkRepairs = new ArrayList<>();
 
@@ -88,10 +88,14 @@ public final class BlockingCluster implements AutoCloseable {
   }
 
   public BlockingCluster(long seed, int replicaCount, Map<String, String> settings) {
+    this(seed, NODE_COUNT, replicaCount, settings);
+  }
+
+  BlockingCluster(long seed, int nodeCount, int replicaCount, Map<String, String> settings) {
     scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
         new Profile(
-            NODE_COUNT, SHARD_COUNT, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
+            nodeCount, SHARD_COUNT, replicaCount, 0, 0, STEP_NS, STEP_NS, 0, List.of(), settings);
     cluster = new SimulatedCluster(scheduler, profile, new Coverage());
     runUntil(
         () -> IntStream.range(0, SHARD_COUNT).allMatch(shard -> findLeader(shard).isPresent()));
