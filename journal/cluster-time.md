@@ -25,5 +25,5 @@ expiry time expired them at once. A leader now also keeps each outcome until it 
 wall clock. The price is up to twice the outcomes' memory for one window after a leader's restart.
 
 A segment's time index stays monotonic, because that protects the log when logged time is reset to a clock that is behind. While the index ends in the
-future, retention and `from_time_ms` also search the entries' own times (`LoggedTimeSearch`).
+future, `from_time_ms` scans the entries' own times (`LoggedTimeSearch`), and retention uses the monotonic clock (`EntryAges`).
 `ClockErrorTest` has the cases.

@@ -6,10 +6,27 @@ import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Derives clock errors from a cluster's status. */
 public final class ClockProblems {
+  private static final long MAX_DELETION_LAG_MS = TimeUnit.HOURS.toMillis(1);
+
   private ClockProblems() {}
+
+  /** Reports a deletion limit that is far behind cluster time. */
+  static List<Problem> findDeletionLag(int nodeId, ClusterClock clock) {
+    long limitMs = clock.getDeletionLimitMs();
+    long lagMs = clock.getTimeMs() - limitMs;
+    if (limitMs == 0 || lagMs <= MAX_DELETION_LAG_MS) {
+      return List.of();
+    }
+    return List.of(
+        createWarning(
+            "Node %d applies TTLs %s late, because all nodes were down or most clocks jumped ahead."
+                .formatted(nodeId, formatSeconds(lagMs)),
+            "Check the clocks. The lag falls by 6 minutes per hour; docs/operating/clocks.md describes how to end it."));
+  }
 
   public static List<Problem> findProblems(StatusResponse status) {
     List<Problem> problems = new ArrayList<>();

@@ -12,7 +12,8 @@ record ClockSample(
     long wallOffsetMs,
     boolean isEstablished,
     long clusterOffsetMs,
-    long expiryOffsetMs) {
+    long expiryOffsetMs,
+    long deletionLimitOffsetMs) {
   /** Returns the possible offset of the peer's wall clock that is nearest to {@code offsetMs}. */
   long getWallOffsetNear(long offsetMs) {
     return Math.clamp(offsetMs, wallOffsetMs, wallOffsetMs + roundTripMs);

@@ -6,29 +6,23 @@ import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Samples the clocks of a few random peers for a {@link ClusterClock}, and stores its expiry time.
- */
+/** Samples the clocks of all peers for a {@link ClusterClock}, and stores its expiry time. */
 final class ClockSampler {
   /** Holds the sender's monotonic time. */
   private static final MessageType TIME_REQUEST = MessageType.createUnprobed(78);
 
   /**
-   * Holds the request's time, wall time, whether cluster time is established, cluster time and
-   * expiry time.
+   * Holds the request's time, wall time, whether cluster time is established, cluster time, expiry
+   * time and the limit of deletion time.
    */
   private static final MessageType TIME_REPLY = MessageType.createUnprobed(79);
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockSampler.class);
-  private static final int PEER_COUNT = 4;
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FIRST_SAMPLE_RETRY_NS = SAMPLE_INTERVAL_NS / 20;
   private static final long FIRST_SAMPLE_TIMEOUT_NS = SAMPLE_INTERVAL_NS;
@@ -81,14 +75,11 @@ final class ClockSampler {
     } else if (hasNoPeer) {
       clock.acceptWallTime();
     }
-    List<Integer> peers = new ArrayList<>();
     for (NodeInfo node : topology.getClusterMap().getNodesList()) {
       if (node.getId() != loop.getNodeId() && topology.isConnected(node.getId())) {
-        peers.add(node.getId());
+        sendRequest(node.getId());
       }
     }
-    Collections.shuffle(peers, loop.getRandom());
-    peers.subList(0, Math.min(PEER_COUNT, peers.size())).forEach(this::sendRequest);
   }
 
   private void sendRequest(int nodeId) {
@@ -102,7 +93,8 @@ final class ClockSampler {
         .writeLong(loop.getNode().getPlatform().getWallTimeMs())
         .writeBoolean(clock.isEstablished())
         .writeLong(clock.getTimeMs())
-        .writeLong(clock.getExpiryTimeMs());
+        .writeLong(clock.getExpiryTimeMs())
+        .writeLong(clock.getDeletionLimitMs());
   }
 
   private void handleReply(int nodeId, WireReader reply) {
@@ -119,7 +111,8 @@ final class ClockSampler {
               reply.readLong() - receiptMs,
               reply.readBoolean(),
               reply.readLong() - receiptMs,
-              reply.readLong() - receiptMs));
+              reply.readLong() - receiptMs,
+              ClusterClock.convertLimitToOffset(reply.readLong(), receiptMs)));
     }
   }
 
@@ -128,7 +121,10 @@ final class ClockSampler {
         () -> loop.scheduleAligned(STORE_INTERVAL_NS, this::storeExpiryTime);
     loop.runInBackground(
         Platform.Pool.MAINTENANCE,
-        Executors.callable(() -> file.writeTimeMs(clock.getExpiryTimeMs())),
+        Executors.callable(
+            () ->
+                file.writeTimes(
+                    new ExpiryTimeFile.Times(clock.getExpiryTimeMs(), clock.getDeletionLimitMs()))),
         _ -> scheduleNextStore.run(),
         failure -> {
           LOG.debug("The expiry time was not stored", failure);

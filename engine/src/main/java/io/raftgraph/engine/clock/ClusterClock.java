@@ -1,5 +1,6 @@
 package io.raftgraph.engine.clock;
 
+import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.Platform;
 import java.util.Arrays;
@@ -7,19 +8,24 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's cluster time and expiry time. Both advance with the monotonic clock.
+ * A node's cluster time, expiry time and deletion time. All advance with the monotonic clock.
  *
  * <p><b>Cluster time</b> is inherited from running peers, and slews toward the median of the wall
  * clocks. It steps to that median only after they have differed for {@link #STEP_DELAY_MS}.
  *
- * <p><b>Expiry time</b> decides what is old enough to be deleted, and never exceeds cluster time.
- * It follows a forward step, or the downtime of all nodes, only after {@link #EXPIRY_DELAY_MS}.
+ * <p><b>Expiry time</b> decides when leases and outcomes end, and never exceeds cluster time. It
+ * follows a forward step, or the downtime of all nodes, only after a majority of all nodes has
+ * supported cluster time for {@link #EXPIRY_DELAY_MS}.
+ *
+ * <p><b>Deletion time</b> decides which edges and changes are old enough to be deleted. It is
+ * expiry time, capped by a limit that never steps and only slews toward expiry time.
  *
  * <p>Any thread may call the public methods; loop 0 calls the others.
  */
@@ -38,10 +44,30 @@ public final class ClusterClock {
   /** Cluster time slews by 1 ms per interval. */
   private static final long SLEW_INTERVAL_MS = 100;
 
+  /** The deletion limit slews by 1 ms per interval. */
+  private static final long DELETION_SLEW_INTERVAL_MS = 10;
+
   private static final long NEVER = -1;
 
-  /** The two middle offsets of the wall clocks, which are equal if their number is odd. */
-  private record Median(long lowerMs, long upperMs, boolean hasMajority) {
+  /** The offset of a deletion limit that neither the file nor a peer has supplied. */
+  static final long UNKNOWN_OFFSET = Long.MIN_VALUE;
+
+  /**
+   * The bounds of the median offset of all nodes' wall clocks, whatever the clocks without a sample
+   * show. They enclose the true time if a majority of all clocks is correct.
+   *
+   * @param hasQuorum whether a majority was sampled; otherwise the bounds are the extreme samples
+   */
+  private record Median(long lowerMs, long upperMs, boolean hasQuorum) {
+    boolean isDetermined() {
+      return hasQuorum && isWithinTolerance(lowerMs, upperMs);
+    }
+
+    /** Returns whether a majority of all clocks has reached {@code offsetMs}. */
+    boolean hasReached(long offsetMs) {
+      return hasQuorum && offsetMs <= lowerMs + TOLERANCE_MS;
+    }
+
     long clampOffset(long offsetMs) {
       return Math.clamp(offsetMs, lowerMs, upperMs);
     }
@@ -53,6 +79,7 @@ public final class ClusterClock {
 
   private final LongSupplier wallClockMs;
   private final LongSupplier monotonicClockNs;
+  private final IntSupplier nodeCount;
   private final boolean isNewCluster;
   private final Map<Integer, ClockSample> samplesByNode = new TreeMap<>();
 
@@ -60,40 +87,52 @@ public final class ClusterClock {
   private volatile long clusterOffsetMs;
   private volatile long expiryOffsetMs;
   private volatile long medianOffsetMs;
+  private volatile long deletionLimitOffsetMs;
 
   private volatile long backwardStepMs;
   private volatile boolean isSynchronized;
   private volatile boolean isConfirmed;
+  private volatile boolean isPublishable;
   private boolean isEstablished;
 
   // Monotonic times.
   private long lastUpdateMs = NEVER;
   private long lastAgreementMs;
-  private long lastStepMs;
+  private long firstUpdateMs;
+  private long supportedSinceMs;
 
-  /** {@code storedExpiryTimeMs} is an expiry time of the node's previous process, or 0. */
+  /** {@code nodeCount} returns the number of nodes in the cluster map. */
   ClusterClock(
       LongSupplier wallClockMs,
       LongSupplier monotonicClockNs,
-      long storedExpiryTimeMs,
+      IntSupplier nodeCount,
+      ExpiryTimeFile.Times storedTimes,
       boolean isNewCluster) {
     this.wallClockMs = wallClockMs;
     this.monotonicClockNs = monotonicClockNs;
+    this.nodeCount = nodeCount;
     this.isNewCluster = isNewCluster;
     long nowMs = getMonotonicTimeMs();
     clusterOffsetMs = wallClockMs.getAsLong() - nowMs;
     medianOffsetMs = clusterOffsetMs;
-    expiryOffsetMs = storedExpiryTimeMs - nowMs;
+    expiryOffsetMs = storedTimes.expiryTimeMs() - nowMs;
+    deletionLimitOffsetMs = convertLimitToOffset(storedTimes.deletionLimitMs(), nowMs);
   }
 
   /** Adds the clock to the services of all loops of {@code node}. Blocks. */
   public static ClusterClock install(Node node, boolean isNewCluster) {
     Platform platform = node.getPlatform();
     ExpiryTimeFile file = new ExpiryTimeFile(platform.getFileSystem());
+    EngineLoop loop = node.getLoops().getFirst();
     ClusterClock clock =
         new ClusterClock(
-            platform::getWallTimeMs, platform::getMonotonicTimeNs, file.readTimeMs(), isNewCluster);
-    new ClockSampler(node.getLoops().getFirst(), clock, file).start();
+            platform::getWallTimeMs,
+            platform::getMonotonicTimeNs,
+            () -> loop.getTopology().getClusterMap().getNodesCount(),
+            file.readTimes(),
+            isNewCluster);
+    new ClockSampler(loop, clock, file).start();
+    node.addProblemSource(() -> ClockProblems.findDeletionLag(loop.getNodeId(), clock));
     return clock;
   }
 
@@ -103,8 +142,31 @@ public final class ClusterClock {
   }
 
   /** Returns cluster time, or 0 until the clock {@link #isSynchronized}. */
-  public long getSynchronizedTimeMs() {
+  public long getTimeForLogMs() {
     return isSynchronized ? getTimeMs() : 0;
+  }
+
+  /**
+   * Returns cluster time for clients, or 0 unless a majority of all nodes took part in choosing it.
+   * A client stamps its writes to every node with this time.
+   */
+  public long getSynchronizedTimeMs() {
+    return isPublishable ? getTimeMs() : 0;
+  }
+
+  /** Returns cluster time, or the median of the wall clocks if that is earlier. */
+  public long getMedianCappedTimeMs() {
+    return getMonotonicTimeMs() + Math.min(clusterOffsetMs, medianOffsetMs);
+  }
+
+  public long getDeletionTimeMs() {
+    long limitMs = getDeletionLimitMs();
+    return limitMs == 0 ? getExpiryTimeMs() : Math.min(getExpiryTimeMs(), limitMs);
+  }
+
+  /** Returns whether cluster time has stepped back recently, so that it may be too early. */
+  public boolean mayBeBehind() {
+    return deletionLimitOffsetMs > clusterOffsetMs + TOLERANCE_MS;
   }
 
   public long getExpiryTimeMs() {
@@ -116,7 +178,7 @@ public final class ClusterClock {
     return isSynchronized;
   }
 
-  /** Returns whether cluster time derives from a majority of wall clocks that agreed. */
+  /** Returns whether cluster time derives from a majority of all nodes' wall clocks. */
   public boolean isConfirmed() {
     return isConfirmed;
   }
@@ -139,6 +201,17 @@ public final class ClusterClock {
     return isEstablished;
   }
 
+  /** Returns the limit of deletion time, or 0 if it is unknown. */
+  long getDeletionLimitMs() {
+    long offsetMs = deletionLimitOffsetMs;
+    return offsetMs == UNKNOWN_OFFSET ? 0 : getMonotonicTimeMs() + offsetMs;
+  }
+
+  /** Reverses {@link #getDeletionLimitMs} at the monotonic time {@code nowMs}. */
+  static long convertLimitToOffset(long limitMs, long nowMs) {
+    return limitMs == 0 ? UNKNOWN_OFFSET : limitMs - nowMs;
+  }
+
   long getMonotonicTimeMs() {
     return TimeUnit.NANOSECONDS.toMillis(monotonicClockNs.getAsLong());
   }
@@ -159,26 +232,53 @@ public final class ClusterClock {
     long wallOffsetMs = wallClockMs.getAsLong() - nowMs;
     samplesByNode.values().removeIf(sample -> nowMs - sample.receiptMs() > SAMPLE_LIFETIME_MS);
     if (lastUpdateMs == NEVER) {
-      lastStepMs = nowMs;
-    }
-    if (!isEstablished || nowMs - lastUpdateMs > SAMPLE_LIFETIME_MS) {
-      // A period without samples does not count toward STEP_DELAY_MS.
-      lastAgreementMs = nowMs;
+      firstUpdateMs = nowMs;
     }
     Median median = computeMedian(wallOffsetMs);
-    if (isEstablished) {
-      followMedian(median, nowMs);
-    } else {
+    // A period without a majority of samples counts toward neither delay.
+    if (lastUpdateMs == NEVER || !median.hasQuorum || nowMs - lastUpdateMs > SAMPLE_LIFETIME_MS) {
+      lastAgreementMs = nowMs;
+      supportedSinceMs = nowMs;
+      lastUpdateMs = nowMs;
+    }
+    if (!isEstablished) {
+      lastAgreementMs = nowMs;
       establishTime(median, wallOffsetMs, nowMs);
+    } else if (median.hasQuorum) {
+      followMedian(median, nowMs);
     }
     medianOffsetMs = median.clampOffset(clusterOffsetMs);
+    if (!median.hasReached(clusterOffsetMs)) {
+      supportedSinceMs = nowMs;
+    }
+    boolean isSupported = nowMs - supportedSinceMs >= EXPIRY_DELAY_MS;
     expiryOffsetMs =
-        nowMs - lastStepMs >= EXPIRY_DELAY_MS
-            ? clusterOffsetMs
-            : Math.min(clusterOffsetMs, findLatestExpiryOffset());
+        isSupported ? clusterOffsetMs : Math.min(clusterOffsetMs, findLatestExpiryOffset());
+    updateDeletionLimit(isSupported && isEstablished, nowMs);
     lastUpdateMs = nowMs;
-    isConfirmed = isEstablished || median.hasMajority;
+    isConfirmed = isEstablished || median.isDetermined();
+    isPublishable =
+        isConfirmed || (median.hasQuorum && nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS);
     isSynchronized = true;
+  }
+
+  private void updateDeletionLimit(boolean isExpiryTimeSupported, long nowMs) {
+    long offsetMs = deletionLimitOffsetMs;
+    if (offsetMs != UNKNOWN_OFFSET) {
+      long maxSlewMs = nowMs / DELETION_SLEW_INTERVAL_MS - lastUpdateMs / DELETION_SLEW_INTERVAL_MS;
+      // After a restart, expiry time is too early until it is supported.
+      offsetMs +=
+          Math.clamp(Math.min(0, clusterOffsetMs - offsetMs), -maxSlewMs, 0)
+              + Math.clamp(expiryOffsetMs - offsetMs, 0, maxSlewMs);
+    }
+    for (ClockSample sample : samplesByNode.values()) {
+      // Without the tolerance, old samples would undo a slew back.
+      if (sample.deletionLimitOffsetMs() > offsetMs + TOLERANCE_MS) {
+        offsetMs = sample.deletionLimitOffsetMs();
+      }
+    }
+    deletionLimitOffsetMs =
+        offsetMs == UNKNOWN_OFFSET && isExpiryTimeSupported ? expiryOffsetMs : offsetMs;
   }
 
   private void establishTime(Median median, long wallOffsetMs, long nowMs) {
@@ -188,16 +288,17 @@ public final class ClusterClock {
       isEstablished = true;
       return;
     }
-    // Of two middle clocks, one that is before an earlier expiry time is behind.
-    clusterOffsetMs = median.lowerMs >= findLatestExpiryOffset() ? median.lowerMs : median.upperMs;
-
+    // Of two possible medians, one that is before an earlier expiry time is behind.
+    clusterOffsetMs =
+        median.lowerMs + TOLERANCE_MS >= findLatestExpiryOffset() ? median.lowerMs : median.upperMs;
     isEstablished =
-        median.hasMajority
+        median.isDetermined()
             && (isNewCluster
                 || samplesByNode.isEmpty()
-                || nowMs - lastStepMs >= SAMPLE_LIFETIME_MS);
+                || nowMs - firstUpdateMs >= SAMPLE_LIFETIME_MS);
     if (isNewCluster && isEstablished) {
       expiryOffsetMs = clusterOffsetMs;
+      deletionLimitOffsetMs = clusterOffsetMs;
     }
   }
 
@@ -226,7 +327,7 @@ public final class ClusterClock {
     backwardStepMs = Math.max(0, clusterOffsetMs - offsetMs);
     clusterOffsetMs = offsetMs;
     lastAgreementMs = nowMs;
-    lastStepMs = nowMs;
+    supportedSinceMs = nowMs;
   }
 
   private Median computeMedian(long wallOffsetMs) {
@@ -237,10 +338,10 @@ public final class ClusterClock {
                     .mapToLong(sample -> sample.getWallOffsetNear(wallOffsetMs)))
             .sorted()
             .toArray();
-    long lowerMs = offsets[(offsets.length - 1) / 2];
-    long agreeingCount =
-        Arrays.stream(offsets).filter(offset -> isWithinTolerance(offset, lowerMs)).count();
-    return new Median(lowerMs, offsets[offsets.length / 2], 2 * agreeingCount > offsets.length);
+    int quorumSize = Math.max(nodeCount.getAsInt(), offsets.length) / 2 + 1;
+    int usedCount = Math.min(quorumSize, offsets.length);
+    return new Median(
+        offsets[offsets.length - usedCount], offsets[usedCount - 1], usedCount == quorumSize);
   }
 
   private long[] listEstablishedOffsets(long nearOffsetMs) {

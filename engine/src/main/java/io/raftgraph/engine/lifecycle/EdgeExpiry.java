@@ -153,7 +153,7 @@ public final class EdgeExpiry {
         new WireWriter().writeLong(ttl.getTtlMs()).toByteArray(),
         onCommitted,
         () -> context.respond(ttl.toBuilder().clearConfirmDeletes().build()),
-        context::fail);
+        context);
   }
 
   private static List<EdgeTtl> decodeTtls(SortedMap<String, SystemValue> values) {

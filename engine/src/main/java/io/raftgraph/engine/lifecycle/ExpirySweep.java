@@ -127,7 +127,7 @@ final class ExpirySweep {
     EdgeDeleteBatch batch = new EdgeDeleteBatch(Change.Cause.EXPIRY);
     int edgeCount =
         scan.scanSlice(
-            clock.getExpiryTimeMs(),
+            clock.getDeletionTimeMs(),
             target ->
                 sender.getBacklogBytes(leader.getState().getShardOf(target)) < MAX_BACKLOG_BYTES,
             batch);

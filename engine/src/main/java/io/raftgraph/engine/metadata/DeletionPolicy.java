@@ -3,6 +3,7 @@ package io.raftgraph.engine.metadata;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
@@ -110,6 +111,9 @@ public final class DeletionPolicy {
   /**
    * Replaces {@code previous}, the value of {@code key}, and runs {@code onEffective} once every
    * shard's leader has confirmed the change.
+   *
+   * <p>{@code previous} was read while the client of {@code context} still waited, so the change
+   * cannot replace one that the client made after it gave up.
    */
   public void storeValue(
       String key,
@@ -117,17 +121,21 @@ public final class DeletionPolicy {
       byte[] value,
       Runnable onCommitted,
       Runnable onEffective,
-      Consumer<ErrorDetail> onFailure) {
+      RequestContext context) {
+    if (context.isCancelled()) {
+      context.fail(ErrorCode.UNAVAILABLE, "the request was cancelled");
+      return;
+    }
     metadata.compareAndSet(
         key,
         previous == null ? 0 : previous.version(),
         value,
         () -> {
           onCommitted.run();
-          new Invalidation(onEffective, onFailure).callLeaders();
+          new Invalidation(onEffective, context::fail).callLeaders();
         },
         error ->
-            onFailure.accept(
+            context.fail(
                 error.getCode() == ErrorCode.CONDITION_FAILED
                     ? Errors.createDetail(
                         ErrorCode.UNAVAILABLE, "the policy changed concurrently; retry")

@@ -1,11 +1,14 @@
 package io.raftgraph.engine.retention;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The value of {@code log.retention.size: auto} for one replica: a third of the space that is
  * available to its log.
  *
- * <p>Only new changes lower the retained size, so another program that fills the disk causes {@code
- * STORAGE_FULL} but expires no token.
+ * <p>Only a leader's new changes lower the limit, so another program that fills the disk causes
+ * {@code STORAGE_FULL} but expires no token. The limit falls to the log's size at once only if the
+ * shortage has lasted {@link #SHORTAGE_DELAY_NS}.
  */
 final class AutoSizeLimit {
   private static final int AVAILABLE_BYTES_PER_LOG_BYTE = 3;
@@ -13,19 +16,35 @@ final class AutoSizeLimit {
   /** Above its target, the retained size falls by this many bytes for each new byte. */
   private static final int SHRINK_FACTOR = 2;
 
-  private long retainedBytes = Long.MAX_VALUE;
+  static final long SHORTAGE_DELAY_NS = TimeUnit.MINUTES.toNanos(10);
+
+  private long limitBytes;
+  private boolean isLimiting;
+  private long lastSufficientNs;
 
   /**
    * Returns the new limit.
    *
    * @param writtenBytes the growth of the log since the last call; 0 if it has no new change
    */
-  long updateLimit(long logBytes, long spareBytes, long writtenBytes) {
-    long limitBytes =
-        Math.max(
-            (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE,
-            Math.min(retainedBytes, logBytes) - SHRINK_FACTOR * writtenBytes);
-    retainedBytes = limitBytes >= logBytes ? Long.MAX_VALUE : limitBytes;
+  long updateLimit(long nowNs, long logBytes, long spareBytes, long writtenBytes) {
+    long targetBytes = (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
+    if (targetBytes >= logBytes) {
+      lastSufficientNs = nowNs;
+    }
+    long baseBytes = isLimiting ? limitBytes : Math.max(limitBytes, logBytes);
+    if (nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS) {
+      baseBytes = Math.min(baseBytes, logBytes);
+    }
+    limitBytes = Math.max(targetBytes, baseBytes - SHRINK_FACTOR * writtenBytes);
+    isLimiting = limitBytes < logBytes;
     return limitBytes;
+  }
+
+  /** Like {@link #updateLimit}, but no growth of the log counts, and the limit expires nothing. */
+  long suspendLimit(long nowNs, long logBytes, long spareBytes) {
+    isLimiting = false;
+    updateLimit(nowNs, logBytes, spareBytes, 0);
+    return Long.MAX_VALUE;
   }
 }

@@ -1,6 +1,6 @@
 package io.raftgraph.engine.retention;
 
-import io.raftgraph.engine.clock.LoggedTimeSearch;
+import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.log.EntryReader;
@@ -14,7 +14,6 @@ import io.raftgraph.storage.segment.SegmentLog;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
 final class FloorAdvancer {
@@ -27,12 +26,16 @@ final class FloorAdvancer {
   private final Replica replica;
   private final SegmentLog log;
   private final RetentionPolicies policies;
+  private final ClusterClock clock;
+  private EntryAges ages = new EntryAges();
+  private long agesHistoryId;
   private boolean isSearching;
   private long lastSearchNs;
   private long sampledOffset;
   private long sampledSequence;
 
-  FloorAdvancer(Replica replica, RetentionPolicies policies) {
+  FloorAdvancer(Replica replica, RetentionPolicies policies, ClusterClock clock) {
+    this.clock = clock;
     this.policies = policies;
     this.replica = replica;
     this.log = replica.getLog();
@@ -49,6 +52,17 @@ final class FloorAdvancer {
     return writtenBytes;
   }
 
+  /** Must be called periodically on every replica, and before {@link #advanceFloor}. */
+  void recordEntryAges(RetentionPolicy policy) {
+    if (agesHistoryId != replica.getHistoryId()) {
+      // Another history has other entries at the same indexes.
+      agesHistoryId = replica.getHistoryId();
+      ages = new EntryAges();
+    }
+    ages.recordEnd(
+        replica.getLoop().getNowNs(), log.getLastIndex(), !clock.mayBeBehind(), policy.getTimeMs());
+  }
+
   /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
   long getPinnedIndex(long timeMs) {
     long pinnedIndex = Long.MAX_VALUE;
@@ -63,11 +77,12 @@ final class FloorAdvancer {
   }
 
   /**
-   * Expires the entries that are older than the time of {@code policy} at the expiry time {@code
-   * timeMs}, or not in the last {@code sizeBytes}, provided that the metadata group confirms {@code
-   * policy}.
+   * Expires the entries that are older than the time of {@code policy}, or not in the last {@code
+   * sizeBytes}, provided that the metadata group confirms {@code policy}.
+   *
+   * @param timeMs expiry time, which decides whether a pin has expired
    */
-  void advanceFloor(long timeMs, long nowMs, RetentionPolicy policy, long sizeBytes) {
+  void advanceFloor(long timeMs, RetentionPolicy policy, long sizeBytes) {
     long retentionMs = policy.getTimeMs();
     if (isSearching || canPostponeSearch(retentionMs, sizeBytes)) {
       return;
@@ -76,17 +91,17 @@ final class FloorAdvancer {
     lastSearchNs = replica.getLoop().getNowNs();
     LogPosition end = log.getEnd();
     long indexLimit = getPinnedIndex(timeMs);
+    long deletionTimeMs = clock.getDeletionTimeMs();
+    long expiredIndex = ages.getExpiredIndex();
+    long reliableIndex = ages.findLastReliableIndex();
     searchFloor(
         replica,
-        () -> {
-          long lastOldIndex =
-              LoggedTimeSearch.findLastIndexBefore(log, timeMs - retentionMs, nowMs);
-          return position ->
-              position.index() < indexLimit
-                  && (timeMs - position.timeMs() >= retentionMs
-                      || position.index() <= lastOldIndex
-                      || end.offset() - position.offset() >= sizeBytes);
-        },
+        position ->
+            position.index() < indexLimit
+                && (position.index() <= expiredIndex
+                    || (position.index() <= reliableIndex
+                        && deletionTimeMs - position.timeMs() >= retentionMs)
+                    || end.offset() - position.offset() >= sizeBytes),
         floor -> {
           if (!canLogFloor(floor, timeMs)) {
             isSearching = false;
@@ -123,12 +138,11 @@ final class FloorAdvancer {
   }
 
   /**
-   * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired},
-   * which is obtained in the background.
+   * Finds the floor after the applied entries of {@code replica} that satisfy {@code isExpired}.
    */
   static void searchFloor(
       Replica replica,
-      Supplier<Predicate<LogPosition>> isExpired,
+      Predicate<LogPosition> isExpired,
       Consumer<RetentionFloor> onFound,
       Consumer<Exception> onFailure) {
     SegmentLog log = replica.getLog();
@@ -137,7 +151,7 @@ final class FloorAdvancer {
         new RetentionFloor(log.getLastIndex() + 1, replica.getState().getNextSequence());
     replica
         .getFileTasks()
-        .run(() -> findFloor(log, isExpired.get(), lowest, highest), onFound, onFailure);
+        .run(() -> findFloor(log, isExpired, lowest, highest), onFound, onFailure);
   }
 
   private static RetentionFloor findFloor(

@@ -42,7 +42,7 @@ public final class HistoryLosses {
     long configurationIndex = raft.configuration().index();
     FloorAdvancer.searchFloor(
         replica,
-        () -> position -> position.index() <= index,
+        position -> position.index() <= index,
         floor ->
             loop.getMessenger()
                 .sendToShard(leaderId, replica.getShard(), LOSS_REPORT)

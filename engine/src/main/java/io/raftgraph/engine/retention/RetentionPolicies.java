@@ -86,6 +86,6 @@ public final class RetentionPolicies {
         new WireWriter().writeMessage(override).toByteArray(),
         () -> {},
         () -> context.respond(applyOverride(override)),
-        context::fail);
+        context);
   }
 }

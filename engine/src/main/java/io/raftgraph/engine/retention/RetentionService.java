@@ -88,7 +88,7 @@ public final class RetentionService implements ReplicaListener {
         replica.getShard(),
         new ReplicaRetention(
             replica,
-            new FloorAdvancer(replica, policies),
+            new FloorAdvancer(replica, policies, clock),
             new SegmentCleaner(replica),
             new AutoSizeLimit()));
   }
@@ -103,7 +103,22 @@ public final class RetentionService implements ReplicaListener {
     ReplicaRetention retention = retentionByShard.get(replica.getShard());
     if (retention != null) {
       retention.cleaner().onRoleChanged();
+      retention.advancer().takeWrittenBytes();
     }
+  }
+
+  /**
+   * The log of a follower, or of a leader that still copies its history, also grows by old changes.
+   * Without spare space it grows only by deletes, which must not displace older changes.
+   */
+  private long updateAutoSize(ReplicaRetention retention, long logBytes, long spareBytes) {
+    Replica replica = retention.replica();
+    long writtenBytes = retention.advancer().takeWrittenBytes();
+    return replica.isLeader()
+            && spareBytes > 0
+            && replica.getLog().getFirstIndex() <= RetentionFloor.read(replica.getState()).index()
+        ? retention.autoSize().updateLimit(loop.getNowNs(), logBytes, spareBytes, writtenBytes)
+        : retention.autoSize().suspendLimit(loop.getNowNs(), logBytes, spareBytes);
   }
 
   private void applyPolicy() {
@@ -114,14 +129,12 @@ public final class RetentionService implements ReplicaListener {
       Replica replica = retention.replica();
       long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
       long spareBytes = capacity.getSpareBytes(replica.getShard());
-      long autoSizeBytes =
-          retention
-              .autoSize()
-              .updateLimit(logBytes, spareBytes, retention.advancer().takeWrittenBytes());
+      long autoSizeBytes = updateAutoSize(retention, logBytes, spareBytes);
+      retention.advancer().recordEntryAges(policy);
       if (replica.isLeader()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();
-        retention.advancer().advanceFloor(timeMs, clock.getTimeMs(), policy, sizeBytes);
+        retention.advancer().advanceFloor(timeMs, policy, sizeBytes);
       }
       retention
           .cleaner()

@@ -2,10 +2,21 @@ package io.raftgraph.engine.runtime;
 
 import com.google.protobuf.MessageLite;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.DeleteGroupRequest;
+import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
+import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.v1.RevokeCredentialRequest;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
 public final class Endpoints {
@@ -26,7 +37,30 @@ public final class Endpoints {
         byte[] bytes, int offset, int length, Decoder decoder, RequestContext context);
   }
 
+  /** The requests whose late copy can undo a later request, since they carry no precondition. */
+  private static final Set<Class<?>> UNCONDITIONAL_COMMANDS =
+      Set.of(
+          CreateCredentialRequest.class,
+          DeleteGroupRequest.class,
+          EdgeTtl.class,
+          ForceLeaderRequest.class,
+          LeaveGroupRequest.class,
+          MembershipChange.class,
+          ResetGroupRequest.class,
+          RevokeCredentialRequest.class,
+          UpdateRetentionRequest.class);
+
   private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
+  private final BooleanSupplier hasRecentStall;
+
+  /** Creates endpoints that belong to no loop. */
+  public Endpoints() {
+    this(() -> false);
+  }
+
+  Endpoints(BooleanSupplier hasRecentStall) {
+    this.hasRecentStall = hasRecentStall;
+  }
 
   /** Registers a handler that can avoid creating generated messages. */
   public void registerEncoded(Class<? extends MessageLite> requestType, EncodedHandler handler) {
@@ -65,6 +99,12 @@ public final class Endpoints {
     if (handler == null) {
       context.fail(
           ErrorCode.INVALID_ARGUMENT, "this node does not serve " + requestType.getSimpleName());
+      return;
+    }
+    if (hasRecentStall.getAsBoolean() && UNCONDITIONAL_COMMANDS.contains(requestType)) {
+      context.fail(
+          ErrorCode.UNAVAILABLE,
+          "this node was paused or stalled, so the request may be outdated and was not applied; retry");
       return;
     }
     try {

@@ -44,12 +44,18 @@ public final class EngineLoop implements Executor {
   private static final int MAX_LOCAL_ROUNDS_PER_CYCLE = 4;
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A loop that runs at all reads the clock at least once per {@link #MAX_IDLE_NS}. */
+  private static final long MIN_STALL_NS = 2 * MAX_IDLE_NS;
+
+  /** The time in which a loop reads the input that arrived during a stall. */
+  private static final long STALL_RECOVERY_NS = TimeUnit.SECONDS.toNanos(3);
+
   private final Node node;
   private final Platform platform;
   private final int index;
   private final Topology topology;
   private final RandomGenerator random;
-  private final Endpoints endpoints = new Endpoints();
+  private final Endpoints endpoints = new Endpoints(this::hasRecentStall);
   private final Timers timers = new Timers();
   private final Timers repeatingTimers = new Timers();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
@@ -61,6 +67,8 @@ public final class EngineLoop implements Executor {
   private final ShardCalls calls;
   private long nowNs;
   private long wallTimeMs;
+  private boolean hasRunCycle;
+  private long stallRecoveryEndNs = Long.MIN_VALUE;
   private long extraTaskTimeNs;
   private int backlogCycleCount;
 
@@ -133,8 +141,17 @@ public final class EngineLoop implements Executor {
    * Reads the clocks. The platform calls this before it passes a batch of requests to endpoints.
    */
   public void refreshClock() {
+    long previousNs = nowNs;
     nowNs = platform.getMonotonicTimeNs();
     wallTimeMs = platform.getWallTimeMs();
+    if (nowNs - previousNs > MIN_STALL_NS && hasRunCycle) {
+      stallRecoveryEndNs = nowNs + STALL_RECOVERY_NS;
+    }
+  }
+
+  /** Returns whether a request that is read now may have waited in its socket for any time. */
+  public boolean hasRecentStall() {
+    return nowNs < stallRecoveryEndNs;
   }
 
   /** Runs {@code task} on this loop. Thread-safe. */
@@ -253,6 +270,7 @@ public final class EngineLoop implements Executor {
   public void beginCycle() {
     try {
       refreshClock();
+      hasRunCycle = true;
       for (int count = nextCycleTasks.size(); count > 0; count--) {
         nextCycleTasks.remove().run();
       }

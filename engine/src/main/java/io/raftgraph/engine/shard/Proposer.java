@@ -48,8 +48,7 @@ final class Proposer {
     }
     if (evaluator == null && raft.isLeaderReady()) {
       evaluatorTerm = raft.term();
-      evaluator =
-          replica.getState().beginLeading(clock::getSynchronizedTimeMs, replica::requestFlush);
+      evaluator = replica.getState().beginLeading(clock::getTimeForLogMs, replica::requestFlush);
     }
     while (!raft.isLeader() && !writableWaiters.isEmpty()) {
       writableWaiters.remove().onAborted();

@@ -12,13 +12,15 @@ class ClusterClockTest {
 
   private long elapsedMs;
   private long wallErrorMs;
+  private int nodeCount = 3;
 
   @Test
   void restartedNodeInheritsBothTimesWhateverTheWallClocksShow() {
     wallErrorMs = HOUR_MS;
     ClusterClock clock = createClock(0, false);
     assertThat(clock.getSynchronizedTimeMs()).isZero();
-    clock.addSample(2, new ClockSample(0, 0, START_MS + HOUR_MS, true, START_MS, START_MS));
+    clock.addSample(
+        2, new ClockSample(0, 0, START_MS + HOUR_MS, true, START_MS, START_MS, START_MS));
     assertThat(clock.getSynchronizedTimeMs()).isEqualTo(START_MS);
     assertThat(clock.getExpiryTimeMs()).isEqualTo(START_MS);
     assertThat(clock.getWallClockErrorMs()).isEqualTo(HOUR_MS);
@@ -52,12 +54,13 @@ class ClusterClockTest {
     ClusterClock clock = createClock(0, true);
     clock.addSample(2, createStartingPeerSample(0));
     long laterMs = START_MS + HOUR_MS;
-    clock.addSample(2, new ClockSample(0, 0, laterMs, true, laterMs, laterMs));
+    clock.addSample(2, new ClockSample(0, 0, laterMs, true, laterMs, laterMs, laterMs));
     assertThat(clock.getTimeMs()).isEqualTo(laterMs);
   }
 
   @Test
   void smallErrorIsSlewed() {
+    nodeCount = 1;
     ClusterClock clock = createClock(0, true);
     clock.updateOffsets();
     wallErrorMs = 500;
@@ -69,6 +72,7 @@ class ClusterClockTest {
 
   @Test
   void lastingErrorMovesClusterTimeAndThenExpiryTime() {
+    nodeCount = 1;
     ClusterClock clock = createClock(0, true);
     clock.updateOffsets();
     wallErrorMs = HOUR_MS;
@@ -81,16 +85,65 @@ class ClusterClockTest {
     assertThat(clock.getExpiryTimeMs()).isEqualTo(clock.getTimeMs());
   }
 
+  @Test
+  void deletionTimeMakesUpADowntimeAtATenthOfTheElapsedTime() {
+    nodeCount = 1;
+    ClusterClock clock = createClock(START_MS - 2 * HOUR_MS, false);
+    clock.updateOffsets();
+    runAlone(clock, ClusterClock.EXPIRY_DELAY_MS - 1000);
+    assertThat(clock.getTimeMs() - clock.getDeletionTimeMs()).isEqualTo(2 * HOUR_MS);
+    assertThat(ClockProblems.findDeletionLag(1, clock)).hasSize(1);
+
+    runAlone(clock, 10 * HOUR_MS);
+    assertThat(clock.getTimeMs() - clock.getDeletionTimeMs()).isEqualTo(HOUR_MS);
+    runAlone(clock, 11 * HOUR_MS);
+    assertThat(clock.getDeletionTimeMs()).isEqualTo(clock.getTimeMs());
+    assertThat(ClockProblems.findDeletionLag(1, clock)).isEmpty();
+  }
+
+  @Test
+  void deletionTimeFollowsTheCorrectionOfClocksThatWereBehind() {
+    nodeCount = 1;
+    ClusterClock clock = createClock(0, true);
+    clock.updateOffsets();
+    wallErrorMs = -48 * HOUR_MS;
+    runAlone(clock, 120_000);
+    assertThat(clock.mayBeBehind()).isTrue();
+
+    wallErrorMs = 0;
+    runAlone(clock, 15 * 60_000);
+    assertThat(clock.mayBeBehind()).isFalse();
+    assertThat(clock.getDeletionTimeMs()).isEqualTo(START_MS + elapsedMs);
+  }
+
+  @Test
+  void nodeWithoutAStoredLimitFollowsExpiryTime() {
+    nodeCount = 1;
+    ClusterClock clock = createClock(0, false);
+    clock.updateOffsets();
+    runAlone(clock, ClusterClock.EXPIRY_DELAY_MS);
+
+    assertThat(clock.getDeletionLimitMs()).isEqualTo(START_MS + elapsedMs);
+  }
+
   private ClusterClock createClock(long storedExpiryTimeMs, boolean isNewCluster) {
     return new ClusterClock(
         () -> START_MS + elapsedMs + wallErrorMs,
         () -> elapsedMs * 1_000_000,
-        storedExpiryTimeMs,
+        () -> nodeCount,
+        new ExpiryTimeFile.Times(storedExpiryTimeMs, storedExpiryTimeMs),
         isNewCluster);
   }
 
   private ClockSample createStartingPeerSample(long errorMs) {
-    return new ClockSample(elapsedMs, 0, START_MS + errorMs, false, START_MS + errorMs, 0);
+    return new ClockSample(
+        elapsedMs,
+        0,
+        START_MS + errorMs,
+        false,
+        START_MS + errorMs,
+        0,
+        ClusterClock.UNKNOWN_OFFSET);
   }
 
   private void runAlone(ClusterClock clock, long durationMs) {

@@ -15,22 +15,30 @@ class AutoSizeLimitTest {
       logBytes += 100;
       long spareBytes = diskBytes - snapshotBytes - logBytes;
       assertThat(spareBytes).isPositive();
-      logBytes = Math.min(logBytes, limit.updateLimit(logBytes, spareBytes, 100));
+      logBytes = Math.min(logBytes, limit.updateLimit(0, logBytes, spareBytes, 100));
     }
   }
 
   @Test
   void diskFilledByAnotherProgramExpiresNothing() {
-    limit.updateLimit(5000, 100_000, 100);
+    limit.updateLimit(0, 5000, 100_000, 100);
 
-    assertThat(limit.updateLimit(5000, 0, 0)).isEqualTo(5000);
-    assertThat(limit.updateLimit(5010, 0, 0)).isEqualTo(5010);
+    assertThat(limit.updateLimit(AutoSizeLimit.SHORTAGE_DELAY_NS, 5000, 0, 0)).isEqualTo(5000);
+    assertThat(limit.updateLimit(AutoSizeLimit.SHORTAGE_DELAY_NS, 5010, 0, 0)).isEqualTo(5010);
+  }
+
+  @Test
+  void onlyALastingShortageLowersTheLimitToTheSizeOfTheLog() {
+    limit.updateLimit(0, 5000, 100_000, 100);
+
+    assertThat(limit.updateLimit(1, 5100, 10, 100)).isEqualTo(34_800);
+    assertThat(limit.updateLimit(AutoSizeLimit.SHORTAGE_DELAY_NS, 5200, 10, 100)).isEqualTo(5000);
   }
 
   @Test
   void oversizedLogShrinksInProportionToNewChanges() {
-    assertThat(limit.updateLimit(5000, 1000, 100)).isEqualTo(4800);
-    assertThat(limit.updateLimit(5100, 900, 100)).isEqualTo(4600);
-    assertThat(limit.updateLimit(5100, 900, 3000)).isEqualTo(2000);
+    assertThat(limit.updateLimit(0, 5000, 1000, 100)).isEqualTo(4800);
+    assertThat(limit.updateLimit(0, 5100, 900, 100)).isEqualTo(4600);
+    assertThat(limit.updateLimit(0, 5100, 900, 3000)).isEqualTo(2000);
   }
 }

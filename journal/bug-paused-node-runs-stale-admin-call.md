@@ -1,0 +1,15 @@
+# A paused node ran abandoned admin calls
+
+**Found by** an independent tester (model). `set_edge_ttl` and `reset_group` timed out at a paused node. It ran them 25 s later, which undid a later TTL,
+deleted 100 live edges and skipped 301 changes.
+
+**Cause.** These calls have no precondition, and a node cannot see how long a request waited in its socket.
+
+**Fix.** A loop that did not run for over 2 s refuses such calls for 3 s with `UNAVAILABLE` (`Endpoints`). A TTL or retention change also reads the
+stored version, then checks that its client still waits, and then compares that version.
+
+A request that the network delays, without its client's disconnect following it, is still taken as new. Only a precondition from the client could tell it apart.
+
+**Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`.
+
+**Cost.** Admin calls to a node need a retry for 3 s after a pause.

@@ -1,0 +1,191 @@
+package io.raftgraph.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
+import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Wrong clocks, a low disk and late calls delete no live edge and no retained change. */
+final class EarlyDeletionTest {
+  private static final VertexId PAYER = BlockingCluster.findVertex("account", 0);
+  private static final long RESERVE_BYTES = 8 << 20;
+
+  private final BlockingCluster cluster =
+      new BlockingCluster(1, Map.of("log.retention.size", "auto", "disk.reserve", "8MiB"));
+  private int edgeCount;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clocksThatAreAheadForLongDeleteNothing(boolean restartsAllNodes) {
+    cluster.call(createTtl(Duration.ofHours(1)), EdgeTtl.parser());
+    writeFor(15);
+    setClockErrors(Duration.ofDays(60));
+    if (restartsAllNodes) {
+      IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.crashNode(nodeId, Duration.ZERO));
+    }
+    cluster.runFor(Duration.ofMinutes(14));
+
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  void clocksThatAreAheadAndThenBehindExpireNoChange() {
+    writeFor(5);
+    setClockErrors(Duration.ofHours(1));
+    writeFor(65);
+    setClockErrors(Duration.ofDays(-2));
+    writeFor(200);
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofMinutes(13));
+
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "an edge whose default timestamp came from clocks that were behind expires early")
+  void edgeThatWasStampedWhileAllClocksWereBehindIsKept() {
+    cluster.call(createTtl(Duration.ofHours(1)), EdgeTtl.parser());
+    setClockErrors(Duration.ofDays(-2));
+    writeFor(70);
+    setClockErrors(Duration.ZERO);
+    cluster.runFor(Duration.ofMinutes(13));
+
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  void briefLackOfSpaceExpiresNoChange() {
+    writeFor(20);
+    setFreeBytes(3, RESERVE_BYTES + 8192);
+    writeFor(3);
+    setFreeBytes(3, 1 << 30);
+    writeFor(3);
+
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  void nodeThatCatchesUpOnALowDiskExpiresNoChange() {
+    cluster.runFor(Duration.ofSeconds(10));
+    int nodeId = cluster.findLeader(0).orElseThrow();
+    cluster.isolateNode(nodeId);
+    cluster.runFor(Duration.ofSeconds(5));
+    for (int count = 0; count < 100; count++) {
+      putEdge(nodeId % 3 + 1);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    setFreeBytes(nodeId, RESERVE_BYTES / 2);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(10));
+    setFreeBytes(nodeId, RESERVE_BYTES + 8192);
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.findLeader(0)).contains(nodeId);
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  void deletesOnAFullDiskExpireNoChange() {
+    writeFor(20);
+    setFreeBytes(3, RESERVE_BYTES / 2);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.call(createTtl(Duration.ofSeconds(1)), EdgeTtl.parser());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getChanges(0)).anyMatch(change -> change.getCause() == Change.Cause.EXPIRY);
+    assertThat(getFloorSequence()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl(boolean isCancelled) {
+    cluster.runFor(Duration.ofSeconds(10));
+    int pausedNodeId = cluster.findLeader(BlockingCluster.SHARD_COUNT).orElseThrow() % 3 + 1;
+    int otherNodeId = pausedNodeId % 3 + 1;
+    // Only the cancellation reveals a short pause.
+    Duration pause = Duration.ofMillis(isCancelled ? 900 : 20_000);
+    requireNonNull(cluster.cluster.getMachine(pausedNodeId).process).pause(pause.toNanos());
+    CompletableFuture<byte[]> abandoned =
+        cluster.send(pausedNodeId, createTtl(Duration.ofSeconds(1)));
+    if (isCancelled) {
+      abandoned.cancel(false);
+    }
+    cluster.call(otherNodeId, createTtl(Duration.ofDays(365)), EdgeTtl.parser());
+    cluster.runFor(pause.plusSeconds(5));
+
+    assertThat(
+            cluster
+                .call(ListEdgeTtlsRequest.getDefaultInstance(), ListEdgeTtlsResponse.parser())
+                .getTtls(0)
+                .getTtlMs())
+        .isEqualTo(Duration.ofDays(365).toMillis());
+  }
+
+  private static EdgeTtl createTtl(Duration ttl) {
+    return EdgeTtl.newBuilder()
+        .setLabel("paid")
+        .setTtlMs(ttl.toMillis())
+        .setConfirmDeletes(true)
+        .build();
+  }
+
+  private void setClockErrors(Duration error) {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.setClockError(nodeId, error));
+  }
+
+  private void setFreeBytes(int nodeId, long freeBytes) {
+    Machine machine = cluster.cluster.getMachine(nodeId);
+    machine.disk.setCapacityBytes(machine.disk.getUsedBytes() + freeBytes);
+  }
+
+  private void writeFor(int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      putEdge(1);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private void putEdge(int nodeId) {
+    cluster.call(
+        nodeId,
+        WriteRequest.newBuilder()
+            .addMutations(
+                Mutations.putEdge(
+                    PAYER, "paid", PAYER, "k" + edgeCount++, Map.of("memo", "m".repeat(100))))
+            .build(),
+        WriteResponse.parser());
+  }
+
+  private long getFloorSequence() {
+    int leaderId = cluster.findLeader(0).orElseThrow();
+    return RetentionFloor.read(cluster.getReplica(leaderId, 0).getState()).sequence();
+  }
+
+  private void assertNothingIsDeleted() {
+    assertThat(cluster.getChanges(0)).noneMatch(change -> change.getCause() == Change.Cause.EXPIRY);
+    assertThat(getFloorSequence()).isEqualTo(1);
+  }
+}
