@@ -28,6 +28,9 @@ public final class Limits {
   /** The changes, with before and after images, that one request produces in one shard. */
   public static final int MAX_CHANGE_BYTES_PER_SHARD = 16 << 20;
 
+  /** Bounds the time that a request takes in one shard, also if it changes nothing. */
+  public static final int MAX_READ_BYTES_PER_SHARD = 64 << 20;
+
   /** An upper bound of one encoded change, with both images. */
   public static final int MAX_CHANGE_BYTES = 2 * MAX_PROPERTIES_BYTES + (8 << 10);
 

@@ -29,6 +29,9 @@ import java.util.TreeMap;
 final class DeletionTask {
   private static final int MAX_STEP_EDGES = 512;
 
+  /** A step ends at this many consecutive lists without a match. */
+  private static final int MAX_SKIPPED_LISTS = 32;
+
   private final DeletionQueue queue;
   private final Replica leader;
   private final EngineLoop loop;
@@ -113,8 +116,8 @@ final class DeletionTask {
     for (int count = 0;
         count < MAX_STEP_EDGES && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES;
         count++) {
-      if (!cursor.next()) {
-        isScanComplete = true;
+      if (!cursor.nextWithin(MAX_SKIPPED_LISTS)) {
+        isScanComplete = cursor.isComplete();
         break;
       }
       EdgeCursor edge = cursor.edge();

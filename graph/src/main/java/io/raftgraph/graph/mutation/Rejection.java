@@ -36,7 +36,13 @@ public enum Rejection {
       6, ErrorCode.UNAVAILABLE, "a delete_vertex of a named vertex is in progress; retry later"),
   ELEMENT_MISSING(
       7, ErrorCode.CONDITION_FAILED, "if_exists is set, and the element does not exist"),
-  FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match");
+  FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match"),
+  READS_TOO_LARGE(
+      9,
+      ErrorCode.LIMIT_EXCEEDED,
+      "the stored properties and edge lists that the request reads in one shard exceed "
+          + Limits.MAX_READ_BYTES_PER_SHARD
+          + " bytes; split the request");
 
   /** Ends the evaluation of a request. */
   public static final class RejectedException extends RuntimeException {

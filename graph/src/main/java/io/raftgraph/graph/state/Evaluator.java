@@ -129,12 +129,16 @@ public final class Evaluator {
     callCount++;
     int startSize = entry.size();
     long startSequence = entry.nextSequence();
+    long startReadBytes = graph.readBytes;
     int mutationIndex = 0;
     results.begin();
     try {
       for (int prefetchedEnd = 0; input.hasRemaining(); mutationIndex++) {
         if (input.position() >= prefetchedEnd) {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
+        }
+        if (graph.readBytes - startReadBytes > Limits.MAX_READ_BYTES_PER_SHARD) {
+          throw new RejectedException(Rejection.READS_TOO_LARGE);
         }
         mutations.evaluate(mutation.decode(input));
         int byteCount = entry.size() - startSize + deletions.getStagedBytes();

@@ -165,9 +165,7 @@ final class MutationEvaluator {
       throw new RejectedException(Rejection.ELEMENT_MISSING);
     }
     if (!mutation.filter.isEmpty()
-        && !compileFilter(mutation.filter)
-            .matches(
-                (name, reader) -> element != null && reader.wrap(element.properties).find(name))) {
+        && !compileFilter(mutation.filter).matches(element == null ? (_, _) -> false : element)) {
       throw new RejectedException(Rejection.FILTER_MISMATCH);
     }
     return element;

@@ -5,6 +5,8 @@ import io.raftgraph.graph.log.EntryWriter;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphStore;
+import io.raftgraph.graph.store.PropertyReader;
+import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.Change.Cause;
@@ -15,18 +17,42 @@ import org.jspecify.annotations.Nullable;
 /** The graph as it will be once a leader's pending changes are applied. */
 final class PendingGraph {
   /** The result of a look-up, valid until the next look-up of the same kind of element. */
-  static final class Element {
+  final class Element implements SizedPropertySource {
     final Slice properties = new Slice();
     long version;
     long timestampMs;
+
+    @Override
+    public int getStoredPropertyBytes() {
+      return properties.length();
+    }
+
+    @Override
+    public Slice properties() {
+      return properties;
+    }
+
+    @Override
+    public boolean findProperty(Slice name, PropertyReader reader) {
+      return reader.wrap(properties).find(name);
+    }
 
     private Element set(long newVersion, long newTimestampMs, Slice newProperties) {
       version = newVersion;
       timestampMs = newTimestampMs;
       properties.wrap(newProperties);
+      readBytes += properties.length();
       return this;
     }
   }
+
+  /** Listing and opening an edge list takes about as long as merging this many property bytes. */
+  private static final int LIST_BYTES = 512;
+
+  /**
+   * The properties that all look-ups have returned, plus {@link #LIST_BYTES} per listed edge list.
+   */
+  long readBytes;
 
   private final GraphStore applied;
   private final EntryWriter entry;
@@ -81,6 +107,7 @@ final class PendingGraph {
   /** Returns whether {@code selector} matches an edge. The cost follows the pending changes. */
   boolean hasEdges(DeleteEdges selector) {
     SelectedEdgeCursor cursor = new SelectedEdgeCursor(applied, selector);
+    readBytes += (long) LIST_BYTES * cursor.getListCount();
     while (cursor.next()) {
       EdgeCursor edge = cursor.edge();
       if (!findPendingEdge(

@@ -9,6 +9,7 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,15 +22,17 @@ public final class SelectedEdgeCursor {
   private final Slice vertex;
   private final EdgeCursor edges = new EdgeCursor();
   private final List<EdgeList> lists = new ArrayList<>();
+  private final int candidateCount;
   private int listIndex = -1;
+  private boolean isComplete;
 
   public SelectedEdgeCursor(GraphView graph, DeleteEdges selector) {
     this.graph = graph;
     this.selector = selector;
     this.vertex = Slice.of(selector.getVertex().toByteArray());
-    VertexCursor vertices = new VertexCursor();
-    vertices.find(graph, vertex);
-    for (EdgeList list : vertices.edgeLists()) {
+    List<EdgeList> candidates = findCandidateLists();
+    candidateCount = candidates.size();
+    for (EdgeList list : candidates) {
       if (selectsList(selector, list.direction(), list.label())) {
         lists.add(list);
       }
@@ -37,14 +40,31 @@ public final class SelectedEdgeCursor {
   }
 
   public boolean next() {
-    while (listIndex < 0 || !edges.next()) {
-      if (listIndex + 1 == lists.size()) {
+    return nextWithin(Integer.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #next}, but also returns false after {@code maxListCount} lists without a match.
+   */
+  public boolean nextWithin(int maxListCount) {
+    for (int count = 0; listIndex < 0 || !edges.next(); count++) {
+      isComplete = listIndex + 1 == lists.size();
+      if (isComplete || count == maxListCount) {
         return false;
       }
       listIndex++;
       edges.open(graph, vertex, direction(), label(), getFromMs(selector), getToMs(selector));
     }
     return true;
+  }
+
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns the number of lists that the constructor examined. */
+  int getListCount() {
+    return candidateCount;
   }
 
   public Slice vertex() {
@@ -76,6 +96,20 @@ public final class SelectedEdgeCursor {
     return timestampMs >= getFromMs(selector)
         && timestampMs < getToMs(selector)
         && selectsList(selector, direction, label);
+  }
+
+  /** The list of a named label may be empty, and has the degree 0 here. */
+  private List<EdgeList> findCandidateLists() {
+    if (selector.getLabelsCount() == 0) {
+      VertexCursor vertices = new VertexCursor();
+      vertices.find(graph, vertex);
+      return vertices.edgeLists();
+    }
+    List<Slice> labels =
+        selector.getLabelsList().stream().map(Slice::of).distinct().sorted().toList();
+    return Arrays.stream(EdgeDirection.values())
+        .flatMap(direction -> labels.stream().map(label -> new EdgeList(direction, label, 0)))
+        .toList();
   }
 
   private static boolean selectsList(DeleteEdges selector, EdgeDirection direction, Slice label) {

@@ -166,6 +166,10 @@ public final class EdgeCursor {
     return properties.wrap(propertiesBuffer);
   }
 
+  public int getStoredPropertyBytes() {
+    return record.end - record.propertiesOffset();
+  }
+
   /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */
   public void writeProperties(@Nullable Predicate<Slice> nameFilter, WireWriter output) {
     PropertyCodec.expand(

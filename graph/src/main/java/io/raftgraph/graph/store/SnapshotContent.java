@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class SnapshotContent {
 
   final long sizeBytes;
   final int formatVersion;
+
+  /** By the offset of the first entry: the index of each large header that was searched. */
+  final Map<Long, HeaderIndex> headerIndexes = new ConcurrentHashMap<>();
 
   private final long address;
   private final long checksumsAddress;

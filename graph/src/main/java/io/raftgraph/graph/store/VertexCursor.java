@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * scan can resume on any replica. Accessors always show the current state of the view. Returned
  * slices are valid until the cursor moves. Not thread-safe.
  */
-public final class VertexCursor implements PropertySource {
+public final class VertexCursor implements SizedPropertySource {
   private final VertexScanner scanner = new VertexScanner();
   private final VertexHeader header = new VertexHeader();
   private final RowFinder row = new RowFinder();
@@ -82,6 +82,7 @@ public final class VertexCursor implements PropertySource {
   }
 
   /** Returns the encoded {@code PropertyMap}, which is empty if the row does not exist. */
+  @Override
   public Slice properties() {
     writeProperties(null, propertiesBuffer.clear());
     return properties.wrap(propertiesBuffer);
@@ -101,6 +102,7 @@ public final class VertexCursor implements PropertySource {
         stored.array(), stored.offset(), stored.end(), name, view.propertyPrefixes, reader);
   }
 
+  @Override
   public int getStoredPropertyBytes() {
     return readStoredProperties().length();
   }

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable reader of one vertex of a snapshot:
@@ -17,6 +18,9 @@ import io.raftgraph.protocol.wire.WireReader;
 final class VertexHeader {
   /** Covers the id, the list entries and a few properties of most vertices. */
   static final int FIRST_READ_BYTES = 96;
+
+  /** The longest part of a header that is copied at once. It holds any id and any entry. */
+  static final int PART_BYTES = 4096;
 
   final Slice id = new Slice();
   long version;
@@ -37,8 +41,20 @@ final class VertexHeader {
   private final WireReader input = new WireReader();
   private final VertexTable table = new VertexTable();
   private final SnapshotWindow window = new SnapshotWindow();
-  private int entriesOffset;
-  private int entriesBytes;
+
+  /** Holds the entries of a header above {@link #PART_BYTES}, so that {@link #id} stays valid. */
+  private @Nullable SnapshotWindow entryWindow;
+
+  private SnapshotContent content = SnapshotContent.EMPTY;
+  private boolean isLarge;
+
+  /** The index of the first entry in {@link #window}, and its offset in the snapshot. */
+  private int entriesIndex;
+
+  private long entriesOffset;
+
+  /** The offset in the snapshot at which {@link #input} ends. */
+  private long inputEndOffset;
 
   /** Reads the header of the vertex {@code vertexId}, if {@code snapshot} has one. */
   boolean find(Snapshot snapshot, Slice vertexId, int hash) {
@@ -52,20 +68,22 @@ final class VertexHeader {
   }
 
   VertexHeader load(Snapshot snapshot, long offset) {
-    SnapshotContent content = snapshot.content;
+    content = snapshot.content;
     int index =
         window.loadRange(
             content, offset, (int) Math.min(FIRST_READ_BYTES, content.sizeBytes - offset));
     int headerBytes = Varints.skipDelimited(window.array(), index) - index;
-    index = window.loadRange(content, offset, headerBytes);
-    input.wrap(window.array(), index, headerBytes).readVarint();
+    isLarge = headerBytes > PART_BYTES;
+    int partBytes = Math.min(headerBytes, PART_BYTES);
+    index = window.loadRange(content, offset, partBytes);
+    input.wrap(window.array(), index, partBytes).readVarint();
     id.readDelimited(input);
     version = input.readVarint();
     propertiesOffset = offset + headerBytes;
     endOffset = propertiesOffset + input.readVarint32();
     startOffset = offset - input.readVarint();
-    entriesOffset = input.position();
-    entriesBytes = input.remaining();
+    entriesIndex = input.position();
+    entriesOffset = offset + entriesIndex - index;
     return this;
   }
 
@@ -77,13 +95,13 @@ final class VertexHeader {
   }
 
   void rewindLists() {
-    input.wrap(window.array(), entriesOffset, entriesBytes);
-    listOffset = startOffset;
-    recordCount = 0;
-    recordBytes = 0;
+    seekEntry(entriesOffset, startOffset);
   }
 
   boolean nextList() {
+    if (inputEndOffset < propertiesOffset && input.remaining() < PART_BYTES / 2) {
+      loadEntries(getNextEntryOffset());
+    }
     if (!input.hasRemaining()) {
       return false;
     }
@@ -95,8 +113,13 @@ final class VertexHeader {
   }
 
   boolean findList(Slice key) {
-    rewindLists();
-    while (nextList()) {
+    if (isLarge) {
+      HeaderIndex.Sample sample = getIndex().findFloor(key);
+      seekEntry(sample.entryOffset(), sample.listOffset());
+    } else {
+      rewindLists();
+    }
+    while (nextList() && !(isLarge && listKey.compareTo(key) > 0)) {
       if (listKey.equals(key)) {
         return true;
       }
@@ -104,8 +127,38 @@ final class VertexHeader {
     return false;
   }
 
+  long getNextEntryOffset() {
+    return inputEndOffset - input.remaining();
+  }
+
   /** Returns the size of the current list, with its index. */
   long getListBytes() {
     return recordBytes + ListIndex.getSizeBytes(recordCount, recordBytes);
+  }
+
+  private HeaderIndex getIndex() {
+    return content.headerIndexes.computeIfAbsent(entriesOffset, _ -> new HeaderIndex(this));
+  }
+
+  private void seekEntry(long entryOffset, long entryListOffset) {
+    if (isLarge) {
+      loadEntries(entryOffset);
+    } else {
+      input.wrap(window.array(), entriesIndex, (int) (propertiesOffset - entriesOffset));
+      inputEndOffset = propertiesOffset;
+    }
+    listOffset = entryListOffset;
+    recordCount = 0;
+    recordBytes = 0;
+  }
+
+  private void loadEntries(long offset) {
+    if (entryWindow == null) {
+      entryWindow = new SnapshotWindow();
+    }
+    int length = (int) Math.min(PART_BYTES, propertiesOffset - offset);
+    int index = entryWindow.loadRange(content, offset, length);
+    input.wrap(entryWindow.array(), index, length);
+    inputEndOffset = offset + length;
   }
 }

@@ -42,6 +42,10 @@ final class EdgeMerge {
     cursors.get(listCount++).selectList(direction, label, expectedEdgeCount);
   }
 
+  int getListCount() {
+    return listCount;
+  }
+
   boolean containsList(EdgeDirection direction, Slice label) {
     return cursors.subList(0, listCount).stream()
         .anyMatch(cursor -> cursor.direction() == direction && cursor.label().equals(label));

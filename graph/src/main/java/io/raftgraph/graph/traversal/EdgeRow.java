@@ -1,12 +1,12 @@
 package io.raftgraph.graph.traversal;
 
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 
 /** One edge as seen from the vertex that is being expanded. */
-interface EdgeRow extends PropertySource {
+interface EdgeRow extends SizedPropertySource {
   long timestampMs();
 
   EdgeDirection direction();

@@ -93,6 +93,11 @@ final class ExpandOperator implements LocalOperator {
   }
 
   @Override
+  public int getBeginCost() {
+    return Math.max(0, merge.getListCount() - 1);
+  }
+
+  @Override
   public int examineEdge(WireWriter output) {
     if ((isolation == null && matchCount == Math.min(knownMatchCount, parameters.limit))
         || (matchCount > parameters.limit && !countsWindow)) {
@@ -106,6 +111,7 @@ final class ExpandOperator implements LocalOperator {
       return finishRecord(output);
     }
     lastRow = row;
+    int cost = parameters.edgeCost + row.getSearchCost();
     if (countsWindow && ++windowEdgeCount > parameters.maxDegree) {
       output.truncate(statusOffset);
       parameters.aggregator.clear();
@@ -113,14 +119,14 @@ final class ExpandOperator implements LocalOperator {
       return finishRecord(output.writeByte(EdgeListReader.SKIPPED));
     }
     if (!matches(row)) {
-      return parameters.edgeCost;
+      return cost;
     }
     if (matchCount++ >= parameters.limit) {
       output.array()[statusOffset] = EdgeListReader.LIMITED;
-      return countsWindow ? parameters.edgeCost : finishRecord(output);
+      return countsWindow ? cost : finishRecord(output);
     }
     selectEdge(row, output);
-    return parameters.edgeCost;
+    return cost;
   }
 
   @Override

@@ -72,6 +72,11 @@ public final class ExpandWithTotalOperator implements LocalOperator {
   }
 
   @Override
+  public int getBeginCost() {
+    return step.getBeginCost() + total.getBeginCost();
+  }
+
+  @Override
   public int examineEdge(WireWriter output) {
     int cost = isStepComplete ? 0 : step.examineEdge(output);
     if (cost > 0) {

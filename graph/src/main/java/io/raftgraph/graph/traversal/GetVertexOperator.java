@@ -25,6 +25,7 @@ public final class GetVertexOperator implements LocalOperator {
   private final Projection projection = new Projection();
   private final PropertyFilter filter = new PropertyFilter();
   private boolean includesDegrees;
+  private int beginCost;
 
   GetVertexOperator() {}
 
@@ -80,9 +81,15 @@ public final class GetVertexOperator implements LocalOperator {
   @Override
   public void beginRecord(GraphStore store, Slice vertex, long argument, WireWriter output) {
     storedRow.cursor.find(store, vertex);
+    beginCost = storedRow.getSearchCost();
     if (writeRow(storedRow, output) && includesDegrees) {
       writeDegrees(output);
     }
+  }
+
+  @Override
+  public int getBeginCost() {
+    return beginCost;
   }
 
   /** Returns whether {@link #writeRow} writes the whole record. */
@@ -103,6 +110,7 @@ public final class GetVertexOperator implements LocalOperator {
 
   private void writeDegrees(WireWriter output) {
     for (var list : storedRow.cursor.edgeLists()) {
+      beginCost++;
       int start = output.beginDelimitedField(GetResponse.DEGREES_FIELD_NUMBER);
       if (list.direction() == EdgeDirection.IN) {
         output.writeVarintField(Degree.DIRECTION_FIELD_NUMBER, Direction.IN_VALUE);

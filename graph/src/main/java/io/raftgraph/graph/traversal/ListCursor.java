@@ -86,6 +86,16 @@ final class ListCursor implements EdgeRow, Comparable<ListCursor> {
   }
 
   @Override
+  public int getStoredPropertyBytes() {
+    return cursor.getStoredPropertyBytes();
+  }
+
+  @Override
+  public Slice properties() {
+    return cursor.properties();
+  }
+
+  @Override
   public boolean findProperty(Slice name, PropertyReader reader) {
     return cursor.findProperty(name, reader);
   }

@@ -21,6 +21,11 @@ interface LocalOperator {
   /** Starts the record of {@code item}. The meaning of {@code argument} depends on the operator. */
   void beginRecord(GraphStore store, Slice item, long argument, WireWriter output);
 
+  /** Returns the cost of the last {@link #beginRecord} beyond {@link LocalRead#ITEM_COST}. */
+  default int getBeginCost() {
+    return 0;
+  }
+
   /**
    * Examines one edge for the current record.
    *

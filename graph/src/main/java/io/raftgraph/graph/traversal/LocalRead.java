@@ -155,7 +155,7 @@ public final class LocalRead {
         }
         if (edgeCost == 0) {
           endItem(recordOffset, examinedCount, target);
-          return ITEM_COST + cost;
+          return ITEM_COST + operator.getBeginCost() + cost;
         }
         int runCount = operator.examineRun((maxCost - cost) / edgeCost, target);
         examinedCount += runCount;
@@ -184,17 +184,19 @@ public final class LocalRead {
       }
       if (!isRecordOpen) {
         isRecordOpen = true;
-        cost += ITEM_COST;
         item.readDelimited(request);
         output.reserve(Integer.BYTES);
         operator.beginRecord(store, item, readArgument(request), output);
+        cost += ITEM_COST + operator.getBeginCost();
       }
       int edgeCost = operator.examineEdge(output);
       cost += edgeCost;
       exceededEdgeLimit = edgeCost > 0 && ++edgeCount > maxEdgeCount;
       int runCount =
           operator.examineRun(
-              Math.min((maxCost - cost) / Math.max(1, edgeCost), maxEdgeCount - edgeCount), output);
+              Math.min(
+                  Math.max(0, maxCost - cost) / Math.max(1, edgeCost), maxEdgeCount - edgeCount),
+              output);
       cost += edgeCost * runCount;
       edgeCount += runCount;
       if (exceededEdgeLimit || output.size() > maxOutputBytes) {

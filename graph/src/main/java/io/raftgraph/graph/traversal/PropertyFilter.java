@@ -6,12 +6,17 @@ import static io.raftgraph.graph.traversal.FilterCompiler.LESS;
 
 import io.raftgraph.graph.store.PropertyReader;
 import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Evaluates a program of {@link FilterCompiler}. Reusable: neither reading a program nor running it
@@ -22,6 +27,11 @@ public final class PropertyFilter {
 
   /** More nodes are not kept for the next program. */
   private static final int MAX_RETAINED_NODES = 64;
+
+  /** With more nodes and more bytes of properties, one pass finds the properties of all nodes. */
+  private static final int MAX_SEARCHING_NODES = 4;
+
+  private static final int MAX_SEARCHED_BYTES = 1024;
 
   private static final class Node {
     final Slice name = new Slice();
@@ -74,12 +84,37 @@ public final class PropertyFilter {
     if (nodeCount == 1 && nodes[0].code < FilterCompiler.ALL) {
       return testComparison(nodes[0], properties);
     }
+    if (nodeCount > MAX_SEARCHING_NODES
+        && properties instanceof SizedPropertySource sized
+        && sized.getStoredPropertyBytes() > MAX_SEARCHED_BYTES) {
+      return testNode(0, indexProperties(sized.properties()));
+    }
     return nodeCount == 0 || testNode(0, properties);
   }
 
   /** Returns the estimated cost of one evaluation, in units of reading one edge. */
   public int getCost() {
     return nodeCount / NODES_PER_COST_UNIT;
+  }
+
+  private PropertySource indexProperties(Slice properties) {
+    Set<Slice> names = new HashSet<>();
+    Arrays.stream(nodes, 0, nodeCount)
+        .filter(node -> node.code < FilterCompiler.ALL)
+        .forEach(node -> names.add(node.name));
+    Map<Slice, Slice> messagesByName = new HashMap<>();
+    for (value.wrap(properties); value.next(); ) {
+      if (names.contains(value.name())) {
+        messagesByName.put(value.name().copy(), value.encoded().copy());
+      }
+    }
+    return (name, reader) -> {
+      Slice message = messagesByName.get(name);
+      if (message != null) {
+        reader.moveToMessage(message);
+      }
+      return message != null;
+    };
   }
 
   private void readNode(WireReader input) {

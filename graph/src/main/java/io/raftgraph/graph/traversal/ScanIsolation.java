@@ -32,6 +32,11 @@ final class ScanIsolation implements MutationListener {
       Slice properties)
       implements EdgeRow {
     @Override
+    public int getStoredPropertyBytes() {
+      return properties.length();
+    }
+
+    @Override
     public boolean findProperty(Slice name, PropertyReader reader) {
       return reader.wrap(properties).find(name);
     }

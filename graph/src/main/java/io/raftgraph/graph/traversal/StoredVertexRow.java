@@ -15,6 +15,16 @@ final class StoredVertexRow implements VertexRow {
   }
 
   @Override
+  public int getStoredPropertyBytes() {
+    return cursor.getStoredPropertyBytes();
+  }
+
+  @Override
+  public Slice properties() {
+    return cursor.properties();
+  }
+
+  @Override
   public boolean findProperty(Slice name, PropertyReader reader) {
     return cursor.findProperty(name, reader);
   }

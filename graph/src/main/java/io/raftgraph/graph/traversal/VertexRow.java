@@ -1,10 +1,10 @@
 package io.raftgraph.graph.traversal;
 
-import io.raftgraph.graph.store.PropertySource;
+import io.raftgraph.graph.store.SizedPropertySource;
 import io.raftgraph.protocol.wire.WireWriter;
 
 /** The version and the properties of one vertex. */
-interface VertexRow extends PropertySource {
+interface VertexRow extends SizedPropertySource {
   /** Returns 0 if the vertex does not exist. */
   long version();
 

@@ -62,12 +62,22 @@ final class VertexRowReader implements VertexRow {
       rows.putEntry(cacheWriter, StoreCache.hashRow(vertexHash), entry, StoreCache.ROW_TRAILER);
     }
     writeItem(storedRow, output);
-    return LocalRead.ITEM_COST;
+    return LocalRead.ITEM_COST + storedRow.getSearchCost();
   }
 
   @Override
   public long version() {
     return Varints.readLong(entry.array(), versionOffset);
+  }
+
+  @Override
+  public int getStoredPropertyBytes() {
+    return properties.length();
+  }
+
+  @Override
+  public Slice properties() {
+    return properties;
   }
 
   @Override
