@@ -22,7 +22,8 @@ _PORT_COUNT = 9
 
 
 class LocalCluster:
-    def __init__(self, directory):
+    def __init__(self, directory, base_port):
+        self.base_port = base_port
         self.directory = directory
         self.nodes = {}
 
@@ -52,12 +53,12 @@ class LocalCluster:
 
 
 @contextmanager
-def run_cluster(directory, *options):
-    cluster = LocalCluster(directory)
+def run_cluster(directory, *options, base_port=None):
+    cluster = LocalCluster(directory, base_port or _find_base_port())
     try:
         cluster.start_nodes(
             f"--shards={SHARD_COUNT}",
-            f"--base-port={_find_base_port()}",
+            f"--base-port={cluster.base_port}",
             "--set=node.event_loops=1",
             *(f"--jvm-option={option}" for option in _JVM_OPTIONS),
             *options,

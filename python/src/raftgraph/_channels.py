@@ -54,8 +54,17 @@ class Channels:
         self._metadata = [("raftgraph-max-response-bytes", str(_MAX_RESPONSE_BYTES))]
         if token:
             self._metadata.append(("authorization", f"Bearer {token}"))
+        self._cluster_id: int | None = None
         self._pool: dict[str, grpc.aio.Channel] = {}
         self._call_counts: Counter[grpc.aio.Channel] = Counter()
+
+    def bind_to_cluster(self, cluster_id: int) -> None:
+        """Restricts all later calls to the cluster of the first `cluster_id`."""
+        if self._cluster_id is None:
+            self._cluster_id = cluster_id
+            self._metadata.append(("raftgraph-cluster-id", str(cluster_id)))
+        elif cluster_id != self._cluster_id:
+            raise RaftGraphError("UNAVAILABLE", "the node belongs to another cluster")
 
     def open_channel(self, address: str) -> grpc.aio.Channel:
         target = f"dns:///{address}"

@@ -81,13 +81,14 @@ class Dispatcher:
             raise RaftGraphError("OUTCOME_UNKNOWN", error.message) from None
 
     async def _send_write(self, request: Any) -> Any:
+        is_resent = bool(request.request_id and request.first_attempt_time_ms)
         if not request.request_id:
             request.request_id = secrets.token_urlsafe(15)
             request.request_id_is_unique = True
         if not request.first_attempt_time_ms:
             request.first_attempt_time_ms = self.router.get_cluster_time_ms()
         try:
-            return await self._send_batched("write", request)
+            return await self._send_batched("write", request, is_resent)
         except RaftGraphError as error:
             if error.code not in ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED"):
                 raise
@@ -111,7 +112,7 @@ class Dispatcher:
         except RaftGraphError as error:
             return {"error": {"code": error.code, "message": error.message}}
 
-    async def _send_batched(self, kind: str, request: Any) -> Any:
+    async def _send_batched(self, kind: str, request: Any, is_resent: bool = False) -> Any:
         byte_count = request.ByteSize()
         if byte_count > _MAX_REQUEST_BYTES:
             # The node would close the stream, and so fail the other requests on it.
@@ -126,7 +127,10 @@ class Dispatcher:
         while True:
             node, stream = self._select_stream(shard, avoided_node)
             if stream is None:
-                outcome = RaftGraphError("UNAVAILABLE", "no node of the cluster is reachable")
+                message = "no node of the cluster is reachable"
+                if self.router.search_error:
+                    message += f": {self.router.search_error.message}"
+                outcome = RaftGraphError("UNAVAILABLE", message)
             else:
                 known_leaders = (0, node, self.router.get_leader(shard))
                 attempt = Attempt(kind, request, byte_count, deadline, shard, known_leaders)
@@ -138,7 +142,7 @@ class Dispatcher:
                 self.router.request_refresh()
             # Another node would only forward the request to the same overloaded leader.
             avoided_node = 0 if outcome.code == "OVERLOADED" else node
-            retries = retries or RetryState()
+            retries = retries or RetryState(is_resent)
             delay_s = retries.record_failure(outcome, self._delayed_count)
             if delay_s is None or not await self._wait_for_retry(delay_s, retry_deadline):
                 raise retries.get_final_error()

@@ -10,7 +10,7 @@ from typing import Any
 import xxhash
 
 from raftgraph import _schema
-from raftgraph._channels import Channels
+from raftgraph._channels import Channels, TransportError
 from raftgraph._errors import RaftGraphError
 from raftgraph._tasks import TaskSet
 
@@ -31,6 +31,8 @@ class Router:
             raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
         self.table: Any = None
         self.addresses_by_node: dict[int, str] = {}
+        # Why the last search failed, unless a node has sent its table since.
+        self.search_error: RaftGraphError | None = None
         self.seed_addresses = list(addresses)
         self._channels = channels
         self._timeout_s = timeout_s
@@ -75,7 +77,11 @@ class Router:
                 except RaftGraphError as error:
                     errors.append(error)
         # A refusal, such as UNAUTHENTICATED, explains more than an unreachable node does.
-        raise min(errors, key=lambda error: error.code == "UNAVAILABLE")
+        self.search_error = min(
+            errors,
+            key=lambda error: (error.code == "UNAVAILABLE", isinstance(error, TransportError)),
+        )
+        raise self.search_error
 
     def get_shard_count(self) -> int:
         return len(self.table.leaders)
@@ -113,6 +119,9 @@ class Router:
         table = await self._channels.call_unary(
             address, GET_ROUTING, RoutingRequest(), self._timeout_s
         )
+        # The calls of the first search carry no cluster id, and several of them may be answered.
+        self._channels.bind_to_cluster(table.cluster_map.cluster_id)
+        self.search_error = None
         if (
             self.table is None
             or table.routing_version >= self.table.routing_version

@@ -88,9 +88,21 @@ public final class Main {
           SettingsCommand.class,
           CommandLine.HelpCommand.class);
 
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
   private Main() {}
 
   public static void main(String[] arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM replaces the bytes that it cannot decode, which would merge different keys.
+      if (arguments[index].indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        openWriter(FileDescriptor.err)
+            .printf(
+                "error: argument %d is not valid text in the locale's encoding, %s; set LC_ALL to an installed locale with the argument's encoding. To pass U+FFFD itself, escape it in --json%n",
+                index + 1, System.getProperty("native.encoding"));
+        System.exit(CommandLine.ExitCode.USAGE);
+      }
+    }
     if (arguments.length > 0 && arguments[0].equals("server")) {
       LibraryPreloader.startThreads();
     }

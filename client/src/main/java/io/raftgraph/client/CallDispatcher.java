@@ -95,7 +95,7 @@ final class CallDispatcher {
               "the request has %d bytes and the limit is %d; split it"
                   .formatted(call.request.length, Limits.MAX_REQUEST_BYTES)));
     } else if (inFlightBytes.addAndGet(call.getMemoryBytes()) > maxInFlightBytes) {
-      failCall(call, OVERLOADED_ERROR);
+      refuseCall(call, OVERLOADED_ERROR);
     } else {
       enqueueCall(call);
     }
@@ -249,7 +249,13 @@ final class CallDispatcher {
     int shard = ShardRouting.getShard(call.vertexHash, topology.getShardCount());
     NodeConnection connection = router.selectConnection(call, topology, shard, nowMs);
     if (connection == null) {
-      handleFailure(call, NO_NODE_ERROR);
+      ErrorDetail cause = tracker.getSearchError();
+      handleFailure(
+          call,
+          cause == null
+              ? NO_NODE_ERROR
+              : Errors.createDetail(
+                  ErrorCode.UNAVAILABLE, NO_NODE_ERROR.getMessage() + ": " + cause.getMessage()));
       return;
     }
     call.attemptTimeMs = nowMs;
@@ -316,9 +322,14 @@ final class CallDispatcher {
   /** Thread-safe. */
   private void failReadyCalls() {
     for (PendingCall call = readyCalls.poll(); call != null; call = readyCalls.poll()) {
-      call.recordFailure(CLOSED_ERROR, call.deadlineMs, 0);
-      failCall(call, call.getFinalError());
+      refuseCall(call, CLOSED_ERROR);
     }
+  }
+
+  /** Fails {@code call} without a further attempt. Thread-safe. */
+  private void refuseCall(PendingCall call, ErrorDetail refusal) {
+    call.recordFailure(refusal, call.deadlineMs, 0);
+    failCall(call, call.getFinalError());
   }
 
   private void failCall(PendingCall call, ErrorDetail error) {

@@ -1,12 +1,17 @@
 package io.raftgraph.client;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
+import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.RackLocalHeader;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +28,9 @@ final class ChannelPool {
   private final List<ClientInterceptor> interceptors;
   private final Metadata headers = new Metadata();
   private boolean closed;
+
+  /** The value of {@link ClusterIdHeader}, or null before the first routing table. */
+  private volatile @Nullable String clusterId;
 
   ChannelPool(
       EventLoop loop,
@@ -47,6 +55,16 @@ final class ChannelPool {
     return closed ? channel.shutdownNow() : channel;
   }
 
+  /**
+   * Restricts all later calls to the cluster of the first {@code nodeClusterId}.
+   *
+   * @throws io.raftgraph.protocol.RaftGraphException if they are restricted to another cluster
+   */
+  synchronized void bindToCluster(long nodeClusterId) {
+    ClusterIdHeader.checkCluster(clusterId, nodeClusterId);
+    clusterId = Long.toUnsignedString(nodeClusterId);
+  }
+
   synchronized void close() {
     closed = true;
     channels.values().forEach(ManagedChannel::shutdownNow);
@@ -59,8 +77,23 @@ final class ChannelPool {
         .disableServiceConfigLookUp()
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .maxInboundMessageSize(Integer.MAX_VALUE)
-        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .intercept(new HeaderInterceptor())
         .intercept(interceptors)
         .build();
+  }
+
+  private final class HeaderInterceptor implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      Metadata callHeaders = new Metadata();
+      callHeaders.merge(headers);
+      String boundClusterId = clusterId;
+      if (boundClusterId != null) {
+        callHeaders.put(ClusterIdHeader.KEY, boundClusterId);
+      }
+      return MetadataUtils.newAttachHeadersInterceptor(callHeaders)
+          .interceptCall(method, options, next);
+    }
   }
 }

@@ -56,9 +56,9 @@ final class PendingCall {
 
   private int failureCount;
 
-  /** Whether some attempt may have taken effect without reporting it. */
-  private boolean ambiguous;
+  private boolean wasOverloaded;
 
+  /** The combined error of all attempts. */
   private ErrorDetail error = ErrorDetail.getDefaultInstance();
 
   PendingCall(
@@ -117,7 +117,7 @@ final class PendingCall {
   /** Returns the node that the next attempt should avoid, or 0. */
   int getAvoidedNode() {
     // Another node would only forward the request to the same overloaded leader.
-    return error.getCode() == ErrorCode.OVERLOADED ? 0 : attemptNode;
+    return wasOverloaded ? 0 : attemptNode;
   }
 
   /** Returns the error for an attempt that was sent and not answered. */
@@ -142,13 +142,9 @@ final class PendingCall {
    *     starting
    */
   long recordFailure(ErrorDetail failure, long nowMs, int delayedCallCount) {
-    ambiguous |= failure.getCode() == ErrorCode.OUTCOME_UNKNOWN || hasUnknownPart(error);
-    // A later refusal does not undo the part that an earlier attempt applied.
-    if (error.getCode() != ErrorCode.PARTIALLY_APPLIED
-        || failure.getCode() == ErrorCode.PARTIALLY_APPLIED) {
-      error = failure;
-    }
+    error = AttemptErrors.mergeErrors(error, failure);
     boolean overloaded = failure.getCode() == ErrorCode.OVERLOADED;
+    wasOverloaded = overloaded;
     int exponent = failureCount++ + (overloaded ? 6 : 0);
     long maxDelayMs = Math.min(MAX_BACKOFF_MS, 1L << Math.min(exponent, 16));
     long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 2, maxDelayMs);
@@ -166,22 +162,14 @@ final class PendingCall {
 
   /** Returns the error to report after the last {@link #recordFailure}. */
   ErrorDetail getFinalError() {
-    if (!ambiguous || isSameForEveryAttempt(error)) {
-      return error;
-    }
-    return Errors.createDetail(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "the write may have been applied; retry it with the same request_id. Last failure: "
-            + error.getMessage());
+    return error;
   }
 
-  /** These errors follow from the request itself, or from the outcome logged under its id. */
-  private static boolean isSameForEveryAttempt(ErrorDetail error) {
-    return switch (error.getCode()) {
-      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONDITION_FAILED, REQUEST_ID_REUSED -> true;
-      case PARTIALLY_APPLIED -> !isRetryable(error);
-      default -> false;
-    };
+  /**
+   * Records that an earlier call has sent this write, with an outcome that this one cannot know.
+   */
+  void markResent() {
+    error = createUnansweredError("an earlier call has sent this write");
   }
 
   private static boolean isRetryable(ErrorDetail error) {
@@ -194,11 +182,5 @@ final class PendingCall {
   private static boolean isRetryable(ErrorCode code) {
     return code == ErrorCode.OUTCOME_UNKNOWN
         || (Errors.isTransient(code) && code != ErrorCode.STORAGE_FULL);
-  }
-
-  private static boolean hasUnknownPart(ErrorDetail error) {
-    return error.getResultsCount() > 0
-        && error.getResultsList().stream()
-            .anyMatch(result -> result.getErrorCode() == ErrorCode.OUTCOME_UNKNOWN);
   }
 }

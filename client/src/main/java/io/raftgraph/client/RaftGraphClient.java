@@ -3,11 +3,13 @@ package io.raftgraph.client;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
@@ -27,10 +29,10 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,8 +51,6 @@ import java.util.function.Supplier;
  * with it. Cancelling a future or interrupting a thread does not cancel the request.
  */
 public final class RaftGraphClient implements AutoCloseable {
-  private static final int IDENTITY_CAPACITY_BYTES = 48;
-
   private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
@@ -97,7 +97,7 @@ public final class RaftGraphClient implements AutoCloseable {
    * @throws IncompleteWriteException if the write may have been applied, wholly or in part
    */
   public WriteResponse write(WriteRequest request) {
-    return sendBlocking(TypedCall.of(addIdentity(request)));
+    return sendBlocking(createWriteCall(request));
   }
 
   public CompletableFuture<WriteResponse> writeAsync(Mutation... mutations) {
@@ -105,7 +105,7 @@ public final class RaftGraphClient implements AutoCloseable {
   }
 
   public CompletableFuture<WriteResponse> writeAsync(WriteRequest request) {
-    return sendTyped(TypedCall.of(addIdentity(request)), callbackExecutor);
+    return sendTyped(createWriteCall(request), callbackExecutor);
   }
 
   public GetResponse get(VertexId vertex) {
@@ -193,8 +193,25 @@ public final class RaftGraphClient implements AutoCloseable {
    */
   public void sendEncoded(
       CallType type, long vertexHash, WireWriter request, ResponseHandler handler) {
-    byte[] encoded = type == CallType.WRITE ? prependIdentity(request) : request.toByteArray();
-    dispatcher.submitCall(new PendingCall(type, vertexHash, encoded, timeoutMs, handler));
+    if (type != CallType.WRITE) {
+      dispatcher.submitCall(
+          new PendingCall(type, vertexHash, request.toByteArray(), timeoutMs, handler));
+      return;
+    }
+    WriteRequest identity;
+    try {
+      identity = EncodedWrites.readIdentity(request);
+    } catch (IOException e) {
+      handler.onError(
+          Errors.createDetail(ErrorCode.INVALID_ARGUMENT, "invalid request: " + e.getMessage()));
+      return;
+    }
+    byte[] encoded = EncodedWrites.appendIdentity(request, addIdentity(identity));
+    PendingCall call = new PendingCall(type, vertexHash, encoded, timeoutMs, handler);
+    if (isResent(identity)) {
+      call.markResent();
+    }
+    dispatcher.submitCall(call);
   }
 
   /** Calls any unary RPC with the client's timeout. See {@link #callAsync}. */
@@ -213,6 +230,10 @@ public final class RaftGraphClient implements AutoCloseable {
    */
   public <Q, R> CompletableFuture<R> callAsync(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    ErrorDetail textError = RequestText.findError(request);
+    if (textError != null) {
+      return runOnLoop(() -> CompletableFuture.failedFuture(new RaftGraphException(textError)));
+    }
     ErrorCode transportCode = method.isSafe() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN;
     return runOnLoop(tracker::findResponsiveAddress)
         .thenCompose(
@@ -308,7 +329,15 @@ public final class RaftGraphClient implements AutoCloseable {
             call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
             call.createHandler(result, executor));
     pendingCall.isFollowerRead = call.consistency() == Consistency.FOLLOWER;
-    dispatcher.submitCall(pendingCall);
+    if (call.isResent()) {
+      pendingCall.markResent();
+    }
+    ErrorDetail textError = RequestText.findError(call.request(), pendingCall.request);
+    if (textError == null) {
+      dispatcher.submitCall(pendingCall);
+    } else {
+      pendingCall.handler.onError(textError);
+    }
     return result;
   }
 
@@ -324,18 +353,13 @@ public final class RaftGraphClient implements AutoCloseable {
     return builder.build();
   }
 
-  /** The last occurrence of a field wins, so {@code request} may override these fields. */
-  private byte[] prependIdentity(WireWriter request) {
-    WireWriter identity =
-        new WireWriter(IDENTITY_CAPACITY_BYTES)
-            .writeVarintField(
-                WriteRequest.FIRST_ATTEMPT_TIME_MS_FIELD_NUMBER, clock.getClusterTimeMs())
-            .writeVarintField(WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER, 1)
-            .writeDelimitedTag(WriteRequest.REQUEST_ID_FIELD_NUMBER)
-            .writeString(createRequestId());
-    byte[] encoded = Arrays.copyOf(identity.array(), identity.size() + request.size());
-    System.arraycopy(request.array(), 0, encoded, identity.size(), request.size());
-    return encoded;
+  private TypedCall<WriteResponse> createWriteCall(WriteRequest request) {
+    return TypedCall.of(addIdentity(request), isResent(request));
+  }
+
+  /** True for {@link IncompleteWriteException#getRetryRequest}. */
+  private static boolean isResent(WriteRequest request) {
+    return !request.getRequestId().isEmpty() && request.getFirstAttemptTimeMs() != 0;
   }
 
   private String createRequestId() {

@@ -4,6 +4,7 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -36,6 +37,7 @@ final class TopologyTracker {
   private final long timeoutMs;
   private volatile Topology topology = new Topology(RoutingResponse.getDefaultInstance());
   private long updateTimeMs;
+  private @Nullable ErrorDetail searchError;
   private CompletableFuture<String> search = CompletableFuture.completedFuture("");
 
   TopologyTracker(
@@ -53,6 +55,11 @@ final class TopologyTracker {
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** Returns why the last search failed, or null if a node has sent its table since. */
+  @Nullable ErrorDetail getSearchError() {
+    return searchError;
   }
 
   /** Fetches the table from a random responsive node. Concurrent callers share one search. */
@@ -92,6 +99,9 @@ final class TopologyTracker {
   }
 
   private void acceptRouting(RoutingResponse routing) {
+    // The calls of the first search carry no cluster id, and several of them may be answered.
+    channels.bindToCluster(routing.getClusterMap().getClusterId());
+    searchError = null;
     long nowMs = ClusterClock.getMonotonicMs();
     if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0
@@ -146,20 +156,21 @@ final class TopologyTracker {
                   if (failure == null) {
                     result.complete(address);
                   } else {
-                    handleFailure(
-                        UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE));
+                    handleFailure(failure, address);
                   }
                 });
       }
       return result;
     }
 
-    private void handleFailure(ErrorDetail failure) {
+    private void handleFailure(Throwable failure, String address) {
       // A refusal, such as UNAUTHENTICATED, explains more than an unreachable node does.
-      if (error == null || error.getCode() == ErrorCode.UNAVAILABLE) {
-        error = failure;
+      boolean isRefusal = GrpcErrors.findDetail(failure) != null;
+      if (error == null || (isRefusal && error.getCode() == ErrorCode.UNAVAILABLE)) {
+        error = UnaryCalls.convertFailure(failure, address, ErrorCode.UNAVAILABLE);
       }
       if (--remainingCount == 0) {
+        searchError = error;
         result.completeExceptionally(new RaftGraphException(error));
       } else {
         askNextNode();

@@ -30,6 +30,7 @@ import java.util.concurrent.Executor;
  *
  * @param vertex the vertex whose shard should receive the request
  * @param timeoutMs 0 selects the client's timeout
+ * @param isResent whether an earlier call may have sent this write
  */
 record TypedCall<R>(
     CallType type,
@@ -37,9 +38,20 @@ record TypedCall<R>(
     VertexId vertex,
     int timeoutMs,
     Consistency consistency,
-    Parser<R> parser) {
+    Parser<R> parser,
+    boolean isResent) {
 
-  static TypedCall<WriteResponse> of(WriteRequest request) {
+  private TypedCall(
+      CallType type,
+      MessageLite request,
+      VertexId vertex,
+      int timeoutMs,
+      Consistency consistency,
+      Parser<R> parser) {
+    this(type, request, vertex, timeoutMs, consistency, parser, false);
+  }
+
+  static TypedCall<WriteResponse> of(WriteRequest request, boolean isResent) {
     VertexId vertex =
         request.getMutationsCount() == 0
             ? VertexId.getDefaultInstance()
@@ -50,7 +62,8 @@ record TypedCall<R>(
         vertex,
         request.getTimeoutMs(),
         Consistency.LEADER,
-        WriteResponse.parser());
+        WriteResponse.parser(),
+        isResent);
   }
 
   static TypedCall<GetResponse> of(GetRequest request) {

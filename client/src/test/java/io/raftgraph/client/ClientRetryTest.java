@@ -9,14 +9,17 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,6 +111,90 @@ class ClientRetryTest {
 
     assertThat(failure.getDetail()).isEqualTo(partial.getError());
     assertThat(nodes.getCalls()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATED NO_QUORUM, NO_QUORUM, STORAGE_FULL CREATED, OUTCOME_UNKNOWN",
+    "CREATED NO_QUORUM, OUTCOME_UNKNOWN, STORAGE_FULL, CREATED OUTCOME_UNKNOWN",
+    "OUTCOME_UNKNOWN, NO_QUORUM, CREATED STORAGE_FULL, CREATED OUTCOME_UNKNOWN"
+  })
+  void mergesAttemptsPerMutation(String first, String second, String last, String expected) {
+    nodes.scriptResults(parseFailure(first), parseFailure(second), parseFailure(last));
+
+    var failure = catchThrowableOfType(IncompleteWriteException.class, () -> client.write(WRITE));
+
+    assertThat(failure.getDetail().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(failure.getDetail().getResultsList())
+        .isEqualTo(parseFailure(expected).getError().getResultsList());
+  }
+
+  /** One word is an error code; several are the results of a partial write. */
+  private static BatchResult.Builder parseFailure(String text) {
+    if (!text.contains(" ")) {
+      return FakeNode.createFailure(ErrorCode.valueOf(text));
+    }
+    BatchResult.Builder partial = FakeNode.createFailure(ErrorCode.PARTIALLY_APPLIED);
+    for (String word : text.split(" ", -1)) {
+      MutationResult.Builder result = MutationResult.newBuilder();
+      partial
+          .getErrorBuilder()
+          .addResults(
+              word.equals("CREATED")
+                  ? result.setOutcome(MutationResult.Outcome.CREATED)
+                  : result.setErrorCode(ErrorCode.valueOf(word)));
+    }
+    return partial;
+  }
+
+  @Test
+  void refusalOfARetryRequestLeavesItsOutcomeUnknown() {
+    nodes.scriptResults(parseFailure("OUTCOME_UNKNOWN"), parseFailure("STORAGE_FULL"));
+    var failure = catchThrowableOfType(IncompleteWriteException.class, () -> client.write(WRITE));
+
+    assertThatThrownBy(() -> client.write(failure.getRetryRequest()))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void callsNameTheClusterOfTheFirstRoutingTable() {
+    client.write(WRITE);
+
+    nodes.forEachNode(
+        node ->
+            assertThat(
+                    node.getCalls().isEmpty() || node.clusterIdHeaders.contains(Optional.of("0")))
+                .isTrue());
+  }
+
+  @Test
+  void refusesAnUnpairedSurrogateWithoutSendingIt() {
+    Mutation mutation = Mutations.putVertex(Elements.createVertexId("shop", "Bar\uD83C"), Map.of());
+
+    assertThatThrownBy(() -> client.write(mutation))
+        .hasMessageStartingWith("INVALID_ARGUMENT: request.mutations[0].put_vertex.vertex.key");
+    assertThat(nodes.getCalls()).isEmpty();
+  }
+
+  @Test
+  void encodedWriteDoesNotDeclareTheCallersIdUnique() {
+    byte[] request = WRITE.toBuilder().setRequestId("pay-991").build().toByteArray();
+    client.sendEncoded(
+        CallType.WRITE,
+        0,
+        new WireWriter().writeRaw(request),
+        new ResponseHandler() {
+          @Override
+          public void onResponse(byte[] bytes, int offset, int length) {}
+
+          @Override
+          public void onError(ErrorDetail error) {}
+        });
+    await().until(() -> !nodes.getCalls().isEmpty());
+
+    WriteRequest sent = nodes.getCalls().get(0).getWrite();
+    assertThat(sent.getRequestId()).isEqualTo("pay-991");
+    assertThat(sent.getRequestIdIsUnique()).isFalse();
   }
 
   @Test

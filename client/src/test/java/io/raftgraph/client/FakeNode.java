@@ -7,6 +7,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.BatchCall;
@@ -29,6 +30,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +40,7 @@ final class FakeNode implements ServerInterceptor {
   static final long CLUSTER_TIME_MS = 1_000_000_000;
 
   final int id;
+  final List<Optional<String>> clusterIdHeaders = new CopyOnWriteArrayList<>();
   final List<BatchRequest> batches = new CopyOnWriteArrayList<>();
 
   final List<StreamObserver<BatchResponse>> streams = new CopyOnWriteArrayList<>();
@@ -96,6 +99,7 @@ final class FakeNode implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    clusterIdHeaders.add(Optional.ofNullable(headers.get(ClusterIdHeader.KEY)));
     if (Objects.equals(
         requiredAuthorization,
         headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)))) {

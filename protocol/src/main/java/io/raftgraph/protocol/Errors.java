@@ -12,6 +12,17 @@ public final class Errors {
   }
 
   /**
+   * Returns whether {@code code} proves that no attempt of a write is applied, because it follows
+   * from the request itself or from a committed outcome. Other refusals describe only one attempt.
+   */
+  public static boolean isFinalRejection(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONDITION_FAILED, REQUEST_ID_REUSED -> true;
+      default -> false;
+    };
+  }
+
+  /**
    * Returns whether {@code code} means that nothing was applied and a later attempt may succeed.
    */
   public static boolean isTransient(ErrorCode code) {

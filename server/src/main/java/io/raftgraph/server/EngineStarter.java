@@ -45,14 +45,19 @@ final class EngineStarter {
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
   private volatile boolean isFounder;
+  private volatile long clusterId;
 
   EngineStarter(ServerConfig config, int loopCount, Platform platform) {
     this.config = config;
     this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
     this.platform = platform;
-    if (Engine.loadClusterMap(nodeConfig, platform).isPresent()) {
-      decision.complete(() -> Engine.open(nodeConfig, platform));
-    }
+    Engine.loadClusterMap(nodeConfig, platform)
+        .ifPresent(map -> selectCluster(map, () -> Engine.open(nodeConfig, platform)));
+  }
+
+  /** Returns 0 until the node is in a cluster. */
+  long getClusterId() {
+    return clusterId;
   }
 
   /** Returns the handlers of {@code NodeService}. */
@@ -63,7 +68,9 @@ final class EngineStarter {
             .setNode(config.createNodeInfo())
             .setClusterName(config.getClusterName())
             .build();
-    endpoints.register(DescribeNodeRequest.class, (_, context) -> context.respond(description));
+    endpoints.register(
+        DescribeNodeRequest.class,
+        (_, context) -> context.respond(description.toBuilder().setClusterId(clusterId).build()));
     endpoints.register(PrepareInitRequest.class, (_, context) -> prepareInit(context));
     endpoints.register(InitRequest.class, this::initialize);
     return endpoints;
@@ -102,7 +109,7 @@ final class EngineStarter {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
     if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
-      decision.complete(() -> Engine.join(nodeConfig, platform, map));
+      selectCluster(map, () -> Engine.join(nodeConfig, platform, map));
     }
   }
 
@@ -123,10 +130,19 @@ final class EngineStarter {
               + " has restarted since PrepareInit, or is not in cluster_map");
     }
     isFounder = true;
-    decision.complete(() -> Engine.create(nodeConfig, platform, request.getClusterMap()));
+    selectCluster(
+        request.getClusterMap(),
+        () -> Engine.create(nodeConfig, platform, request.getClusterMap()));
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());
+  }
+
+  private synchronized void selectCluster(ClusterMap map, Supplier<Engine> engineFactory) {
+    if (!decision.isDone()) {
+      clusterId = map.getClusterId();
+      decision.complete(engineFactory);
+    }
   }
 
   private void requireUndecided() {

@@ -89,6 +89,7 @@ public final class NodeServer {
     api =
         new ApiContext(
             settings,
+            starter::getClusterId,
             loops,
             IntStream.range(0, loops.size())
                 .mapToObj(

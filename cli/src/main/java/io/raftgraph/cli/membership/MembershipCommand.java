@@ -11,10 +11,13 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.DescribeNodeRequest;
+import io.raftgraph.protocol.v1.DescribeNodeResponse;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.MembershipServiceGrpc;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.server.config.HostPort;
 import java.time.Duration;
@@ -52,9 +55,29 @@ abstract class MembershipCommand implements Runnable {
     return client.call(MembershipServiceGrpc.getChangeMembershipMethod(), change.build());
   }
 
+  /** Returns the node at {@code address}, which must be empty or already in this cluster. */
   final NodeInfo describeNode(HostPort address) {
-    return ClusterInitializer.describeNode(connection.createBuilder(), address.toString())
-        .getNode();
+    DescribeNodeResponse candidate =
+        ClusterInitializer.describeNode(connection.createBuilder(), address.toString());
+    DescribeNodeResponse member;
+    try (RaftGraphClient client = connection.connect()) {
+      member =
+          client.call(
+              NodeServiceGrpc.getDescribeNodeMethod().toBuilder().setSafe(true).build(),
+              DescribeNodeRequest.getDefaultInstance());
+    }
+    if (candidate.getClusterId() != 0 && candidate.getClusterId() != member.getClusterId()) {
+      throw new CommandException(
+          "the node at "
+              + address
+              + " belongs to another cluster; a new node needs an empty data directory");
+    }
+    if (!candidate.getClusterName().equals(member.getClusterName())) {
+      throw new CommandException(
+          "the node at %s has the cluster.name '%s', but this cluster has '%s'"
+              .formatted(address, candidate.getClusterName(), member.getClusterName()));
+    }
+    return candidate.getNode();
   }
 
   final void rebalance(RaftGraphClient client) {

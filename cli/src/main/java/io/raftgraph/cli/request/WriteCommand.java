@@ -35,6 +35,12 @@ public final class WriteCommand implements Callable<Integer> {
       description = "A repeated command with the same ID takes effect once.")
   @Nullable String requestId;
 
+  @Option(
+      names = "--first-attempt-time-ms",
+      paramLabel = "MS",
+      description = "For a retry: refuses it if its first attempt may have been forgotten.")
+  @Nullable Long firstAttemptTimeMs;
+
   @Mixin JsonRequestOptions json = new JsonRequestOptions();
   @Mixin ClientOptions connection = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -48,14 +54,19 @@ public final class WriteCommand implements Callable<Integer> {
     if (requestId != null) {
       request.setRequestId(requestId);
     }
+    if (firstAttemptTimeMs != null) {
+      request.setFirstAttemptTimeMs(firstAttemptTimeMs);
+    }
     try (RaftGraphClient client = connection.connect()) {
       output.printMessage(client.write(request.build()));
     } catch (IncompleteWriteException e) {
       output
           .getErrorWriter()
           .println(
-              "To retry this write, repeat the command with --request-id="
-                  + e.getRetryRequest().getRequestId());
+              "To retry this write, repeat the command with --first-attempt-time-ms=%d --request-id=%s"
+                  .formatted(
+                      e.getRetryRequest().getFirstAttemptTimeMs(),
+                      e.getRetryRequest().getRequestId()));
       throw e;
     }
     return 0;

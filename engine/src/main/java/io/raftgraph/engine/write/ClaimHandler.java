@@ -1,71 +1,53 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.runtime.Caller;
-import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.protocol.wire.WireReader;
-import java.util.concurrent.TimeUnit;
+import io.raftgraph.protocol.wire.WireWriter;
 
-/**
- * Answers the {@link RequestIdClaims} that reach the leaders of one loop, before they are logged. A
- * claim joins its shard's next entry, so under load it causes no commit.
- */
+/** Answers the {@link RequestIdClaims} that reach a leader, once they are committed. */
 final class ClaimHandler {
   /** Request: a {@link RequestIdentity}. Reply: whether another body has claimed its key. */
   static final MessageType CLAIM_ID = new MessageType(52);
 
-  /** Bounds the claims that a change of leader loses. */
-  private static final long MAX_LOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** Like {@link Writes#SHARD_WRITE}, for a request that only its home shard decides. */
+  static final MessageType CLAIM_AND_WRITE = new MessageType(54);
 
-  private final EngineLoop loop;
-  private final Replicas replicas;
   private final WriteAdmission admission;
+  private final ShardWriteHandler writeHandler;
 
-  /** By shard: the last index when unlogged claims were last seen. */
-  private final long[] observedIndexes;
-
-  private boolean isLoggingScheduled;
-
-  ClaimHandler(EngineLoop loop, Replicas replicas, WriteAdmission admission) {
-    this.loop = loop;
-    this.replicas = replicas;
+  ClaimHandler(WriteAdmission admission, ShardWriteHandler writeHandler) {
     this.admission = admission;
-    observedIndexes = new long[loop.getTopology().getShardCount()];
+    this.writeHandler = writeHandler;
   }
 
-  void handleCall(Replica leader, Caller caller, WireReader request) {
-    admission.checkOutcomeCapacity(leader);
+  void handleClaim(Replica leader, Caller caller, WireReader request) {
+    boolean isReused = claimId(leader, RequestIdentity.decode(request));
+    LeaderCalls.awaitCommit(leader, caller, () -> caller.reply().writeBoolean(isReused));
+  }
+
+  /** The claim precedes the write in one log, so it needs no commit of its own. */
+  void handleClaimAndWrite(Replica leader, Caller caller, WireReader request) {
     RequestIdentity identity = RequestIdentity.decode(request);
-    boolean isReused = leader.getEvaluator().claimKey(identity) != identity.bodyHash();
-    caller.reply().writeBoolean(isReused);
-    scheduleLogging();
+    WireWriter part = new WireWriter();
+    identity.encode(part);
+    part.writeBoolean(request.readBoolean() || claimId(leader, identity));
+    part.writeRaw(request.array(), request.position(), request.remaining());
+    writeHandler.handleCall(leader, caller, new WireReader(part.toByteArray()));
   }
 
-  private void scheduleLogging() {
-    if (!isLoggingScheduled) {
-      isLoggingScheduled = true;
-      loop.schedule(MAX_LOG_DELAY_NS / 2, this::logOverdueClaims);
+  /** Returns whether another body has claimed the key of {@code identity}. */
+  private boolean claimId(Replica leader, RequestIdentity identity) {
+    // The home shard may also decide mutations, whose outcome is stored under the request's key.
+    RequestKey key = new RequestKey(~identity.key().high(), ~identity.key().low());
+    if (leader.getEvaluator().findOutcome(key) == null) {
+      admission.checkOutcomeCapacity(leader);
     }
-  }
-
-  /**
-   * Opens an entry in each shard that has had unlogged claims, and no entry, since the last call.
-   */
-  private void logOverdueClaims() {
-    isLoggingScheduled = false;
-    for (Replica replica : replicas.getAll()) {
-      if (replica.isLeader() && replica.getEvaluator().hasUnloggedClaims()) {
-        long index = replica.getLastEvaluatedIndex();
-        if (index == observedIndexes[replica.getShard()] && replica.isWritable()) {
-          replica.getEvaluator().openEntry();
-        } else {
-          observedIndexes[replica.getShard()] = index;
-          scheduleLogging();
-        }
-      }
-    }
+    RequestIdentity claim = new RequestIdentity(key, identity.bodyHash(), identity.submissionId());
+    return leader.getEvaluator().claimKey(claim) != identity.bodyHash();
   }
 }

@@ -12,7 +12,6 @@ import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.state.DeletionVersions;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.graph.store.Slice;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 
@@ -59,12 +58,6 @@ final class PendingReply implements Waiter {
     this.deadlineNs = deadlineNs;
   }
 
-  static void refuseReusedId(Caller caller) {
-    caller.fail(
-        ErrorCode.REQUEST_ID_REUSED,
-        "request_id was already used with other mutations; use a new id for each request");
-  }
-
   @Override
   public void onReady() {
     switch (stage) {
@@ -85,9 +78,7 @@ final class PendingReply implements Waiter {
   }
 
   private void onCommitted() {
-    if (outcome.identity().bodyHash() != identity.bodyHash()) {
-      refuseReusedId(caller);
-    } else if (ResultReader.isRejection(outcome.results())) {
+    if (ResultReader.isRejection(outcome.results())) {
       sendReply(new BitSet());
     } else if (summary.hasDeletion()) {
       stage = Stage.DELETIONS;

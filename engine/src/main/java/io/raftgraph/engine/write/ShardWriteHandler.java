@@ -14,9 +14,11 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestIdentity;
+import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
 import io.raftgraph.graph.state.MutationSummary;
 import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.Arrays;
@@ -96,11 +98,10 @@ final class ShardWriteHandler {
     MirrorSender sender = mirrors.getSender(leader);
 
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
-    if (outcome != null) {
-
+    if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
-    } else if (isIdReused) {
-      PendingReply.refuseReusedId(caller);
+    } else if (outcome != null || isIdReused || hasRefusal(leader, identity)) {
+      refuseReusedId(leader, caller, identity, firstAttemptTimeMs);
       return;
     } else {
       window.resetFutureTimes(leader);
@@ -120,6 +121,36 @@ final class ShardWriteHandler {
     leader.awaitCommit(
         new PendingReply(
             leader, sender, caller, identity, outcome, summary, deadlineNs, deletions));
+  }
+
+  /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */
+  private void refuseReusedId(
+      Replica leader, Caller caller, RequestIdentity identity, long firstAttemptTimeMs) {
+    if (!hasRefusal(leader, identity)) {
+      window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
+      admission.checkOutcomeCapacity(leader);
+      leader
+          .getEvaluator()
+          .claimKey(
+              new RequestIdentity(
+                  getRefusalKey(identity), identity.bodyHash(), identity.submissionId()));
+    }
+    LeaderCalls.awaitCommit(
+        leader,
+        caller,
+        () ->
+            caller.fail(
+                ErrorCode.REQUEST_ID_REUSED,
+                "request_id was already used with other mutations; use a new id for each request"));
+  }
+
+  private static boolean hasRefusal(Replica leader, RequestIdentity identity) {
+    return leader.getEvaluator().findOutcome(getRefusalKey(identity)) != null;
+  }
+
+  /** Depends on the body, because the request that owns the id may still reach this shard. */
+  private static RequestKey getRefusalKey(RequestIdentity identity) {
+    return new RequestKey(~identity.key().high(), identity.key().low() + identity.bodyHash());
   }
 
   private static @Nullable RequestOutcome evaluateRequest(

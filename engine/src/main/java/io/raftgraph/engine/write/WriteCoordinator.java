@@ -31,6 +31,7 @@ final class WriteCoordinator {
   private final EngineLoop loop;
   private final ClusterClock clock;
   private final RequestIdClaims claims;
+  private final PauseGuard pauseGuard;
   private final long defaultTimeoutMs;
   private final long maxInFlightBytes;
   private final Counter mutationCounter;
@@ -51,6 +52,7 @@ final class WriteCoordinator {
     this.capacity = capacity;
     this.loop = loop;
     claims = new RequestIdClaims(loop);
+    pauseGuard = new PauseGuard(loop, loop.getSettings().get(Writes.DEDUPLICATION_WINDOW));
     this.clock = clock;
     defaultTimeoutMs = loop.getSettings().get(Writes.DEFAULT_TIMEOUT).toMillis();
     maxInFlightBytes = loop.getSettings().get(Writes.IN_FLIGHT_SIZE);
@@ -73,6 +75,9 @@ final class WriteCoordinator {
     long timeoutMs =
         request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);
     long firstAttemptTimeMs = getFirstAttemptTimeMs();
+    if (request.firstAttemptTimeMs == 0 && !request.requestId.isEmpty()) {
+      pauseGuard.checkWriteOfUnknownAge();
+    }
 
     inFlightBytes += operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
     mutationCounter.increment(request.mutationCount);
@@ -82,7 +87,7 @@ final class WriteCoordinator {
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {
-      claims.claimRequestId(operation, identity, timeoutNs);
+      claims.claimRequestId(operation, identity);
     }
   }
 

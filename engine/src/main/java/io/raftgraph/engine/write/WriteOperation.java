@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.mutation.ResultReader;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -35,6 +36,7 @@ final class WriteOperation {
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
+  private MessageType callType = Writes.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
     this.coordinator = coordinator;
@@ -79,6 +81,22 @@ final class WriteOperation {
     for (ShardPart part : parts) {
       callLeader(part);
     }
+  }
+
+  /** Replaces {@link #callShards} if the only part is in the home shard of the request's id. */
+  void callHomeShard() {
+    callType = ClaimHandler.CLAIM_AND_WRITE;
+    callShards(false);
+  }
+
+  long getDeadlineNs() {
+    return deadlineNs;
+  }
+
+  /** Ends the request instead of {@link #callShards}. */
+  void refuseRequest(ErrorDetail error) {
+    coordinator.onCompleted(this);
+    context.fail(error);
   }
 
   /** Calls for {@code part} again after a delay; returns false if the deadline is too near. */
@@ -143,10 +161,7 @@ final class WriteOperation {
   }
 
   private void callLeader(ShardPart part) {
-    coordinator
-        .getLoop()
-        .getCalls()
-        .callLeader(part.getShard(), Writes.SHARD_WRITE, deadlineNs, part);
+    coordinator.getLoop().getCalls().callLeader(part.getShard(), callType, deadlineNs, part);
   }
 
   private void respond() {
@@ -189,11 +204,14 @@ final class WriteOperation {
     return detail.build();
   }
 
-  /** "May have been applied" outranks "do not retry", which outranks "retry later". */
+  /**
+   * A final rejection ranks last, so it is the request's error only if it holds in every shard. A
+   * shard that refused this attempt may have applied an earlier one.
+   */
   private static int getPrecedence(ErrorDetail error) {
     if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       return 2;
     }
-    return Errors.isTransient(error.getCode()) ? 0 : 1;
+    return Errors.isFinalRejection(error.getCode()) ? 0 : 1;
   }
 }

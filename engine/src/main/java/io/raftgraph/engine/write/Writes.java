@@ -83,11 +83,11 @@ public final class Writes {
     memoryLimit.monitorLoop(loop, replicas);
     capacity.setMemoryCheck(memoryLimit::isExceeded);
     WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity);
-    LeaderCalls.register(
-        replicas, ClaimHandler.CLAIM_ID, new ClaimHandler(loop, replicas, admission)::handleCall);
-    LeaderCalls.register(
-        replicas,
-        SHARD_WRITE,
-        new ShardWriteHandler(loop, clock, replicas, admission, mirrors, deletions)::handleCall);
+    ShardWriteHandler writeHandler =
+        new ShardWriteHandler(loop, clock, replicas, admission, mirrors, deletions);
+    ClaimHandler claimHandler = new ClaimHandler(admission, writeHandler);
+    LeaderCalls.register(replicas, SHARD_WRITE, writeHandler::handleCall);
+    LeaderCalls.register(replicas, ClaimHandler.CLAIM_ID, claimHandler::handleClaim);
+    LeaderCalls.register(replicas, ClaimHandler.CLAIM_AND_WRITE, claimHandler::handleClaimAndWrite);
   }
 }

@@ -42,10 +42,6 @@ public final class Evaluator {
   private final ResultWriter results = new ResultWriter();
   private final MutationView mutation = new MutationView();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
-
-  /** Claims that the next entry will hold. */
-  private final LinkedHashMap<RequestKey, RequestOutcome> unloggedClaims = new LinkedHashMap<>();
-
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
   private final PendingChanges changes;
   private final PendingGraph graph;
@@ -78,9 +74,6 @@ public final class Evaluator {
       loggedTimeMs = Math.max(loggedTimeMs, clusterTimeMs.getAsLong());
       entry.begin(loggedTimeMs, changes.getNextSequence());
       onEntryOpened.run();
-      while (!unloggedClaims.isEmpty()) {
-        logOutcome(unloggedClaims.pollFirstEntry().getValue());
-      }
     }
   }
 
@@ -164,27 +157,16 @@ public final class Evaluator {
 
   /**
    * Claims the key of {@code identity}, which no request may have, and returns the body hash of its
-   * first claim. A claim is an outcome without results. It opens no entry, and joins the next one.
+   * first claim. A claim is an outcome without results.
    */
   public int claimKey(RequestIdentity identity) {
-    RequestOutcome claim = unloggedClaims.get(identity.key());
-    if (claim == null) {
-      claim = findOutcome(identity.key());
-    }
+    RequestOutcome claim = findOutcome(identity.key());
     if (claim == null) {
       results.begin();
       claim = new RequestOutcome(identity, Slice.of(results.toByteArray()));
-      if (hasOpenEntry()) {
-        logOutcome(claim);
-      } else {
-        unloggedClaims.put(identity.key(), claim);
-      }
+      logOutcome(claim);
     }
     return claim.identity().bodyHash();
-  }
-
-  public boolean hasUnloggedClaims() {
-    return !unloggedClaims.isEmpty();
   }
 
   /**

@@ -6,11 +6,17 @@ import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.TlsContexts;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the gRPC and HTTP servers of a node share. */
+/**
+ * What the gRPC and HTTP servers of a node share.
+ *
+ * @param clusterId returns 0 until the node is in a cluster
+ */
 public record ApiContext(
     Settings settings,
+    LongSupplier clusterId,
     ServerLoops loops,
     List<RequestDispatcher> dispatchers,
     Authenticator authenticator,

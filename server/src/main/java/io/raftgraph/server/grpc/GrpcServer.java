@@ -168,7 +168,7 @@ public final class GrpcServer {
         .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
         .permitKeepAliveTime(1, TimeUnit.SECONDS)
         .permitKeepAliveWithoutCalls(true)
-        .intercept(new GuardInterceptor(api.authenticator()))
+        .intercept(new GuardInterceptor(api.authenticator(), api.clusterId()))
         .addTransportFilter(GrpcConnection.createFilter(limiter, api.sendBudget()))
         .addStreamTracerFactory(
             new ServerStreamTracer.Factory() {

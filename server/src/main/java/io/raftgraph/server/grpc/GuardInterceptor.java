@@ -6,6 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.health.v1.HealthGrpc;
+import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.server.api.ApiMethod;
@@ -13,6 +14,7 @@ import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.Principal;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Authorizes every call except health checks, and gives its handler a {@link GuardedCall}. */
@@ -24,13 +26,15 @@ final class GuardInterceptor implements ServerInterceptor {
   private static final int MAX_HEALTH_REQUEST_BYTES = 1024;
 
   private final Authenticator authenticator;
+  private final LongSupplier clusterId;
   private final Map<String, ApiMethod> methodsByName =
       ApiMethods.ALL.stream()
           .collect(
               Collectors.toMap(
                   method -> method.grpcMethod().getFullMethodName(), method -> method));
 
-  GuardInterceptor(Authenticator authenticator) {
+  GuardInterceptor(Authenticator authenticator, LongSupplier clusterId) {
+    this.clusterId = clusterId;
     this.authenticator = authenticator;
   }
 
@@ -46,6 +50,8 @@ final class GuardInterceptor implements ServerInterceptor {
     String authorization = headers.get(AUTHORIZATION);
     GuardedCall<Q, R> guardedCall;
     try {
+      // Checked first: UNAUTHENTICATED from another cluster would end the client's retries.
+      ClusterIdHeader.checkCluster(headers.get(ClusterIdHeader.KEY), clusterId.getAsLong());
       Principal principal =
           method == null
               ? authenticator.authorize(authorization, AccessRole.ROLE_ANY)

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.protocol.ClusterIdHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -56,6 +57,8 @@ final class HttpRouter {
   /** Returns the handler of {@code request}, or throws {@link RaftGraphException} to refuse it. */
   BodyHandler routeRequest(Channel channel, HttpRequest request, Runnable onAuthorized) {
     browserGuard.checkHeaders(request.headers());
+    ClusterIdHeader.checkCluster(
+        request.headers().get(ClusterIdHeader.KEY.name()), api.clusterId().getAsLong());
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     String path = uri.rawPath();
     boolean isGet = request.method().equals(HttpMethod.GET);

@@ -9,12 +9,16 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RequestIdReuseTest {
   private static final int ID_COUNT = 20;
@@ -79,7 +83,7 @@ final class RequestIdReuseTest {
   }
 
   @Test
-  void claimWaitsForNoCommitAndSurvivesARestart() {
+  void claimWaitsForASlowHomeShardAndSurvivesARestart() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       cluster.runFor(Duration.ofSeconds(2));
       int leader = cluster.findLeader(0).orElseThrow();
@@ -87,19 +91,129 @@ final class RequestIdReuseTest {
       EngineLoop loop = cluster.getReplica(leader, 0).getLoop();
 
       otherNodes.forEach(node -> cluster.stallWalSyncs(node, true));
-      for (int id = 0; id < ID_COUNT; id++) {
-        sendWrite(cluster, leader, createRequest(id, 0));
-      }
-      assertThat(loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids").count())
-          .isZero();
+      var writes =
+          IntStream.range(0, ID_COUNT)
+              .mapToObj(id -> cluster.send(leader, createRequest(id, 0).build()))
+              .toList();
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(writes).anyMatch(write -> !write.isDone());
 
       otherNodes.forEach(node -> cluster.stallWalSyncs(node, false));
-      cluster.runFor(Duration.ofMillis(50));
+      cluster.runUntil(() -> writes.stream().allMatch(write -> write.isDone()));
+      assertThat(writes).noneMatch(write -> write.isCompletedExceptionally());
+      assertThat(loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids").count())
+          .isZero();
       otherNodes.forEach(node -> cluster.crashNode(node, Duration.ZERO));
       cluster.runFor(Duration.ofSeconds(3));
       for (int id = 0; id < ID_COUNT; id++) {
         assertReused(cluster, createRequest(id, 1));
       }
+    }
+  }
+
+  @Test
+  void refusalAlsoHoldsForACopyThatSkipsTheClaim() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+        assertReused(cluster, createRequest(id, 0));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMinutes(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        WriteRequest.Builder copy = createRequest(id, 0);
+        assertThatThrownBy(() -> sendWrite(cluster, leader, copy))
+            .hasMessageStartingWith("REQUEST_ID_REUSED");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5000})
+  void failoverOfAHomeShardSkipsNoClaim(int timeoutMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.isolateNode(leader % BlockingCluster.NODE_COUNT + 1);
+      var writes =
+          IntStream.range(0, ID_COUNT)
+              .mapToObj(
+                  id -> cluster.send(leader, createRequest(id, 0).setTimeoutMs(timeoutMs).build()))
+              .toList();
+      cluster.runUntil(() -> writes.stream().allMatch(write -> write.isDone()));
+      assertThat(writes).allMatch(write -> write.isCompletedExceptionally());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("after all nodes restart, a retry older than the window is applied")
+  void retryOlderThanTheWindowIsRefusedAfterAllNodesWereDown() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("write.deduplication.window", "10s"))) {
+      cluster.runFor(Duration.ofSeconds(70));
+      WriteRequest.Builder retry =
+          createRequest(0, 0).setFirstAttemptTimeMs(cluster.getTrueTimeMs());
+      for (int node = 1; node <= BlockingCluster.NODE_COUNT; node++) {
+        cluster.crashNode(node, Duration.ofSeconds(30));
+      }
+      cluster.runFor(Duration.ofSeconds(33));
+      assertThatThrownBy(() -> sendWrite(cluster, 1, retry))
+          .hasMessageContaining("older than write.deduplication.window");
+      sendWrite(cluster, 1, createRequest(1, 0).setFirstAttemptTimeMs(cluster.getTrueTimeMs()));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a request_id is not checked while its home shard has no majority")
+  void reusedIdIsRefusedWhileItsHomeShardIsDown() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMinutes(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        WriteRequest.Builder request = createRequest(id, 0);
+        assertThatThrownBy(() -> sendWrite(cluster, leader, request))
+            .hasMessageStartingWith("REQUEST_ID_REUSED");
+      }
+    }
+  }
+
+  @Test
+  void rejectionInOneShardDoesNotHideAnUnavailableShard() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      WriteRequest.Builder request =
+          createRequest(0, 0, 1).setAllowPartial(true).setRequestIdIsUnique(true);
+      request.setMutations(1, Mutations.withIfExists(request.getMutations(1)));
+      assertThatThrownBy(() -> sendWrite(cluster, 1, request))
+          .hasMessageStartingWith("PARTIALLY_APPLIED");
+
+      int coordinator = cluster.findLeader(1).orElseThrow();
+      cluster.crashNode(cluster.findLeader(0).orElseThrow(), Duration.ofMinutes(1));
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThatThrownBy(() -> sendWrite(cluster, coordinator, request))
+          .hasMessageStartingWith("NO_QUORUM");
+    }
+  }
+
+  @Test
+  void copyThatWaitedDuringAPauseIsNotAppliedAgain() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, Map.of("write.deduplication.window", "10s"))) {
+      sendWrite(cluster, 1, createRequest(0, 0));
+      cluster.runFor(Duration.ofSeconds(15));
+      var copy =
+          cluster.sendAfterStall(
+              2, 0, Duration.ofSeconds(15), createRequest(0, 0).setTimeoutMs(30_000).build());
+      cluster.runUntil(copy::isDone);
+      assertThatThrownBy(copy::join).hasMessageContaining("UNAVAILABLE: node 2 was paused");
+
+      cluster.runFor(Duration.ofSeconds(7));
+      assertThat(sendWrite(cluster, 2, createRequest(1, 0)).getDuplicate()).isFalse();
     }
   }
 
