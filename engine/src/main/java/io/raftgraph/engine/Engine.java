@@ -12,6 +12,7 @@ import io.raftgraph.engine.query.Queries;
 import io.raftgraph.engine.repair.RepairService;
 import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.ClusterCapacity;
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.retention.RetentionSettings;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -76,7 +77,7 @@ public final class Engine implements AutoCloseable {
       image.store(platform.getFileSystem(), config.nodeId());
     }
     clock = ClusterClock.install(node, isNewCluster);
-    controlPlane = new ControlPlane(node, replicas, clock, image);
+    controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
     List<RetentionService> retentionByLoop =
         RetentionService.install(
             node, replicas, controlPlane, clock, RepairService.install(node, replicas, scheduler));
@@ -90,7 +91,7 @@ public final class Engine implements AutoCloseable {
       Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       Verification.install(loop, loopReplicas, mirrors);
-      MembershipService.install(loop, loopReplicas, controlPlane);
+      MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }
     streamsByLoop =
         StreamService.install(

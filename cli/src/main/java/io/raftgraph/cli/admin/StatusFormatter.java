@@ -78,6 +78,9 @@ final class StatusFormatter {
 
   private static String formatReplica(ReplicaStatus replica) {
     String text = "node " + replica.getNode() + " " + replica.getRole();
+    if (replica.getBackfilling() && !replica.hasRepair()) {
+      text += " (backfill)";
+    }
     if (replica.hasRepair()) {
       RepairProgress repair = replica.getRepair();
       return text

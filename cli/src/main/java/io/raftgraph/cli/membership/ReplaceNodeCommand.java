@@ -3,9 +3,12 @@ package io.raftgraph.cli.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.server.config.HostPort;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,10 +37,26 @@ public final class ReplaceNodeCommand extends MembershipCommand {
     NodeInfo replacement = describeNode(requireNonNull(replacementAddress));
     if (replacement.getId() == nodeId) {
       submitChange(client, MembershipChange.newBuilder().setUpdateNode(replacement));
-      return "Node " + nodeId + " has its new addresses, and rebuilds its replicas from its peers.";
+      output.getErrorWriter().println("Waiting for the node to rebuild its replicas.");
+      waitUntil(() -> isRebuilt(client.getStatus(), replacement));
+      return "Node " + nodeId + " has its new addresses, and has rebuilt its replicas.";
     }
     submitChange(client, MembershipChange.newBuilder().setAddNode(replacement));
     removeNode(client, nodeId);
     return "Replaced node " + nodeId + " by node " + replacement.getId() + ".";
+  }
+
+  private static boolean isRebuilt(StatusResponse status, NodeInfo node) {
+    return status.getNodesList().stream()
+            .anyMatch(
+                reported ->
+                    reported.getId() == node.getId()
+                        && reported.getReachable()
+                        && reported.getGrpcAddress().equals(node.getGrpcAddress()))
+        && Stream.concat(status.getShardsList().stream(), Stream.of(status.getMetadataGroup()))
+            .flatMap(shard -> shard.getReplicasList().stream())
+            .filter(replica -> replica.getNode() == node.getId())
+            .allMatch(
+                replica -> ReplicaStatuses.isActiveVoter(replica) && !replica.getBackfilling());
   }
 }

@@ -46,7 +46,7 @@ public final class SafeToStopCommand implements Callable<Integer> {
     return response.getShardsAtRiskCount() > 0
         ? "Not safe to stop: the shards "
             + response.getShardsAtRiskList()
-            + " would lack a majority."
+            + " would lack a majority of connected, caught-up replicas with the retained log; see 'raftgraph status'."
         : "Not safe to stop yet: the nodes "
             + response.getColdNodesList()
             + " are still warming up.";

@@ -7,8 +7,12 @@ import io.raftgraph.engine.runtime.Messenger;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.ShardPlacement;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * Finds out when the destination of a move holds the retained log. It starts from a snapshot, so
@@ -18,36 +22,57 @@ final class HistoryCheck {
   private static final MessageType QUERY = new MessageType(42);
   private static final MessageType CONFIRMATION = new MessageType(43);
 
-  private final Map<Integer, Long> confirmedVersionByShard = new HashMap<>();
-  private final Messenger messenger;
+  /** The destination can lose its disk at any time, so a confirmation expires. */
+  private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
-  HistoryCheck(EngineLoop loop, Replicas replicas) {
-    messenger = loop.getMessenger();
+  /** The body of both messages. {@code queryTimeNs} is the leader's monotonic time. */
+  private record Query(long placementVersion, long queryTimeNs) {
+    static Query decode(WireReader input) {
+      return new Query(input.readVarint(), input.readLong());
+    }
+
+    void encode(WireWriter output) {
+      output.writeVarint(placementVersion).writeLong(queryTimeNs);
+    }
+  }
+
+  private final Map<Integer, Query> confirmedQueriesByShard = new HashMap<>();
+  private final EngineLoop loop;
+
+  /** Creates a check that passes the shard of each confirmation to {@code onConfirmed}. */
+  HistoryCheck(EngineLoop loop, Replicas replicas, IntConsumer onConfirmed) {
+    this.loop = loop;
+    Messenger messenger = loop.getMessenger();
     messenger.register(
         QUERY,
         (leaderId, _, shard, body) -> {
           Replica replica = replicas.get(shard);
           if (replica != null
               && replica.isCurrent()
-              && replica.getLog().getFirstIndex()
-                  <= RetentionFloor.read(replica.getState()).index()) {
-            long placementVersion = body.readVarint();
-            messenger.sendToShard(leaderId, shard, CONFIRMATION).writeVarint(placementVersion);
+              && !replica.getRaft().isRepairing()
+              && !RetentionFloor.needsBackfill(replica)) {
+            Query.decode(body).encode(messenger.sendToShard(leaderId, shard, CONFIRMATION));
           }
         });
     messenger.register(
         CONFIRMATION,
-        (_, _, shard, body) -> confirmedVersionByShard.merge(shard, body.readVarint(), Math::max));
+        (_, _, shard, body) -> {
+          confirmedQueriesByShard.put(shard, Query.decode(body));
+          onConfirmed.accept(shard);
+        });
   }
 
-  /** Returns whether the joining node of {@code placement} has confirmed, and otherwise asks it. */
-  boolean pollDestination(Replica leader, ShardPlacement placement) {
-    if (confirmedVersionByShard.getOrDefault(leader.getShard(), 0L) == placement.getVersion()) {
-      return true;
-    }
-    messenger
-        .sendToShard(placement.getJoiningNode(), leader.getShard(), QUERY)
-        .writeVarint(placement.getVersion());
-    return false;
+  /** Asks the joining node of {@code placement} for a confirmation. */
+  void queryDestination(int shard, ShardPlacement placement) {
+    new Query(placement.getVersion(), loop.getNowNs())
+        .encode(loop.getMessenger().sendToShard(placement.getJoiningNode(), shard, QUERY));
+  }
+
+  /** Returns whether the joining node of {@code placement} has confirmed a recent query. */
+  boolean isConfirmed(int shard, ShardPlacement placement) {
+    Query query = confirmedQueriesByShard.get(shard);
+    return query != null
+        && query.placementVersion() == placement.getVersion()
+        && Math.abs(loop.getNowNs() - query.queryTimeNs()) < CONFIRMATION_LIFETIME_NS;
   }
 }

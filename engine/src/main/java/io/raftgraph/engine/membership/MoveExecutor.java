@@ -1,40 +1,67 @@
 package io.raftgraph.engine.membership;
 
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.MembershipResult;
 import io.raftgraph.raft.RaftNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the configuration of each shard that this loop leads in line with its placement: add a
- * learner, promote it, then remove the old voter.
+ * learner, promote it once it holds the retained log, then remove the old voter.
  *
  * <p>The placement is first committed to the shard's own log. Otherwise a later leader with an
  * older cached map would undo the move.
  */
-final class MoveExecutor {
+final class MoveExecutor implements ReplicaListener {
   private static final String PLACEMENT_KEY = "placement";
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final HistoryCheck historyCheck;
 
-  private MoveExecutor(HistoryCheck historyCheck) {
-    this.historyCheck = historyCheck;
+  private MoveExecutor(EngineLoop loop, Replicas replicas) {
+    historyCheck =
+        new HistoryCheck(
+            loop,
+            replicas,
+            shard -> Optional.ofNullable(replicas.get(shard)).ifPresent(this::runStep));
   }
 
   static void install(EngineLoop loop, Replicas replicas) {
-    MoveExecutor executor = new MoveExecutor(new HistoryCheck(loop, replicas));
-    loop.scheduleRepeating(STEP_INTERVAL_NS, () -> replicas.getAll().forEach(executor::runStep));
+    MoveExecutor executor = new MoveExecutor(loop, replicas);
+    replicas.addListener(executor);
+    loop.scheduleRepeating(STEP_INTERVAL_NS, () -> replicas.getAll().forEach(executor::pollMove));
+  }
+
+  /**
+   * While both replicas of a move vote, the loss of their rack stops the shard, so no step waits.
+   */
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    if (entry.type() == Entry.CONFIGURATION && replica.isLeader()) {
+      replica.getLoop().runNextCycle(() -> runStep(replica));
+    }
+  }
+
+  private void pollMove(Replica replica) {
+    ShardPlacement placement = replica.getLoop().getTopology().getPlacement(replica.getShard());
+    if (replica.isLeader() && placement.getJoiningNode() != placement.getLeavingNode()) {
+      historyCheck.queryDestination(replica.getShard(), placement);
+    }
+    runStep(replica);
   }
 
   private void runStep(Replica replica) {
@@ -79,20 +106,27 @@ final class MoveExecutor {
     replica.proposeOpenEntry();
     boolean hasAllVoters = true;
     for (int nodeId : targetNodes) {
-      hasAllVoters &=
-          (raft.configuration().isMember(nodeId)
-                  || raft.addLearner(nodeId) == MembershipResult.DONE)
-              && raft.promoteLearner(nodeId) == MembershipResult.DONE;
+      boolean isMember =
+          raft.configuration().isMember(nodeId) || raft.addLearner(nodeId) == MembershipResult.DONE;
+      if (nodeId != placement.getJoiningNode()) {
+        hasAllVoters &= isMember && raft.promoteLearner(nodeId) == MembershipResult.DONE;
+      }
     }
-    boolean isMoving = placement.getJoiningNode() != Topology.NO_NODE;
-    // Undoing a move must not wait for the earlier member, which may be dead.
-    boolean isUndoing = isMoving && placement.getJoiningNode() == placement.getLeavingNode();
-    boolean mayRemove =
-        isUndoing
-            || (hasAllVoters && (!isMoving || historyCheck.pollDestination(replica, placement)));
-    if (isMoving && !mayRemove) {
-      // An override may have made it a learner, and the move may take long.
-      raft.promoteLearner(placement.getLeavingNode());
+
+    boolean mayRemove;
+    if (placement.getJoiningNode() == Topology.NO_NODE) {
+      mayRemove = hasAllVoters;
+    } else if (placement.getJoiningNode() == placement.getLeavingNode()) {
+      // Undoing a move must not wait for the earlier member, which may be dead.
+      mayRemove = true;
+    } else {
+      // A swap keeps the number of voters, so it need not wait for the other members, which may be
+      // dead learners after an override.
+      boolean isSwap =
+          raft.configuration().voters().stream()
+              .allMatch(
+                  nodeId -> targetNodes.contains(nodeId) || nodeId == placement.getLeavingNode());
+      mayRemove = promoteDestination(replica, placement) && (hasAllVoters || isSwap);
     }
     return mayRemove
         && raft.committedConfiguration().members().stream()
@@ -100,6 +134,31 @@ final class MoveExecutor {
                 nodeId ->
                     targetNodes.contains(nodeId)
                         || raft.removeMember(nodeId) == MembershipResult.DONE);
+  }
+
+  /** Takes the next step, and returns whether the joining node votes and holds the retained log. */
+  private boolean promoteDestination(Replica leader, ShardPlacement placement) {
+    RaftNode raft = leader.getRaft();
+    int leavingNode = placement.getLeavingNode();
+    if (!historyCheck.isConfirmed(leader.getShard(), placement)) {
+      // An override may have made it a learner, and the move may take long.
+      raft.promoteLearner(leavingNode);
+      return false;
+    }
+
+    if (!raft.configuration().isVoter(placement.getJoiningNode())
+        && raft.configuration().isVoter(leavingNode)) {
+      if (leavingNode == leader.getLoop().getNodeId()
+          && raft.transferLeadership(Configuration.NO_NODE)) {
+        return false;
+      }
+      // With a dead voter and a new one, the majority would depend on the new one.
+      if (leader.getLoop().getNode().getPeerHealth().getState(leavingNode) == PeerHealth.State.DOWN
+          && raft.removeMember(leavingNode) != MembershipResult.NOT_READY) {
+        return false;
+      }
+    }
+    return raft.promoteLearner(placement.getJoiningNode()) == MembershipResult.DONE;
   }
 
   private static long readVersion(@Nullable SystemValue value) {

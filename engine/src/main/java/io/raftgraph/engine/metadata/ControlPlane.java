@@ -4,8 +4,10 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
+import io.raftgraph.engine.shard.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Creates the services of this package on a node. */
 public final class ControlPlane {
@@ -13,10 +15,15 @@ public final class ControlPlane {
   private final List<StatusService> statusServicesByLoop = new ArrayList<>();
   private final VersionAnnouncer announcer;
 
-  public ControlPlane(Node node, NodeReplicas replicas, ClusterClock clock, MetadataImage image) {
+  public ControlPlane(
+      Node node,
+      NodeReplicas replicas,
+      ClusterClock clock,
+      MetadataImage image,
+      Predicate<Replica> needsBackfill) {
     for (EngineLoop loop : node.getLoops()) {
       storesByLoop.add(new MetadataStore(loop, image));
-      statusServicesByLoop.add(new StatusService(loop, clock, replicas));
+      statusServicesByLoop.add(new StatusService(loop, clock, replicas, needsBackfill));
     }
     EngineLoop controlLoop = node.getControlLoop();
     MetadataSync sync =

@@ -2,6 +2,7 @@ package io.raftgraph.engine.metadata;
 
 import io.raftgraph.engine.clock.ClockProblems;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.ReplicaStatuses;
 import io.raftgraph.protocol.v1.NodeStatus;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.ReplicaStatus;
@@ -43,6 +44,28 @@ final class Problems {
     }
     for (NodeStatus node : status.getNodesList()) {
       problems.addAll(node.getProblemsList());
+      if (node.getRelayedPeersCount() > 0) {
+        problems.add(
+            createProblem(
+                Problem.Severity.WARNING,
+                "Node %d reaches the nodes %s only through another node."
+                    .formatted(node.getId(), node.getRelayedPeersList()),
+                "Repair the network between them before stopping a node."));
+      }
+      addShardProblem(
+          problems,
+          status,
+          Problem.Severity.WARNING,
+          shard ->
+              shard.getLeader() != 0
+                  && shard.getReplicasList().stream()
+                      .anyMatch(
+                          replica ->
+                              replica.getNode() == node.getId()
+                                  && replica.getLagging()
+                                  && ReplicaStatuses.isActiveVoter(replica)),
+          "the replica on node " + node.getId() + " lags behind its leader",
+          "If this lasts, check the disk and the network of that node. Run `raftgraph admin safe-to-stop` before stopping a node.");
       if (!node.getReachable()) {
         problems.add(
             createProblem(
@@ -61,6 +84,13 @@ final class Problems {
                     || shard.getReplicasList().stream().anyMatch(ReplicaStatus::hasRepair)),
         "a replica is catching up",
         "Wait, and run `raftgraph admin safe-to-stop` before stopping a node.");
+    addShardProblem(
+        problems,
+        status,
+        Problem.Severity.WARNING,
+        shard -> shard.getReplicasList().stream().anyMatch(ReplicaStatus::getBackfilling),
+        "a replica is still copying the retained log",
+        "Wait, or raise `repair.backfill.rate`. Run `raftgraph admin safe-to-stop` before stopping or replacing a node.");
     addShardProblem(
         problems,
         status,

@@ -6,6 +6,7 @@ import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.NodeReplicas;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -36,13 +38,20 @@ import java.util.stream.Collectors;
 public final class StatusService {
   private static final MessageType NODE_STATUS = new MessageType(33);
   private static final long NODE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_LAG_MS = 5000;
 
   private final EngineLoop loop;
   private final Topology topology;
   private final ClusterClock clock;
   private final NodeReplicas replicas;
+  private final Predicate<Replica> needsBackfill;
 
-  StatusService(EngineLoop loop, ClusterClock clock, NodeReplicas replicas) {
+  StatusService(
+      EngineLoop loop,
+      ClusterClock clock,
+      NodeReplicas replicas,
+      Predicate<Replica> needsBackfill) {
+    this.needsBackfill = needsBackfill;
     this.replicas = replicas;
     this.loop = loop;
     this.topology = loop.getTopology();
@@ -178,13 +187,22 @@ public final class StatusService {
         .setReachable(true)
         .setClockErrorMs(clock.getWallClockErrorMs())
         .putAllCounters(counters)
-        .addAllColdPeers(
-            loop.getTopology().getClusterMap().getNodesList().stream()
-                .map(NodeInfo::getId)
-                .filter(loop.getNode().getPeerHealth()::isTooCold)
-                .toList())
+        .addAllColdPeers(selectNodes(loop.getNode().getPeerHealth()::isTooCold))
+        .addAllRelayedPeers(selectNodes(this::isRelayed))
         .addAllProblems(loop.getNode().listProblems())
         .build();
+  }
+
+  private List<Integer> selectNodes(Predicate<Integer> filter) {
+    return topology.getClusterMap().getNodesList().stream()
+        .map(NodeInfo::getId)
+        .filter(filter)
+        .toList();
+  }
+
+  private boolean isRelayed(int nodeId) {
+    return loop.getNode().getRoutes().getRelay(nodeId) != Topology.NO_NODE
+        && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN;
   }
 
   private ReplicaStatus describeReplica(Replica replica) {
@@ -196,6 +214,8 @@ public final class StatusService {
             .setTerm(replica.getTerm())
             .setAppliedIndex(replica.getAppliedIndex())
             .setSequence(replica.getState().getNextSequence() - 1)
+            .setBackfilling(needsBackfill.test(replica))
+            .setLagging(!replica.isLeader() && !replica.isCaughtUp(MAX_LAG_MS))
             .setSnapshotIndex(replica.getAppliedState().getSnapshotId().index());
     Optional.ofNullable(replica.getRepairProgress()).ifPresent(status::setRepair);
     return status.build();

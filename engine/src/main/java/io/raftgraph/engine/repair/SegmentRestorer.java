@@ -133,7 +133,7 @@ final class SegmentRestorer implements ReplicaListener {
       replaceSegment(replica, corruptRanges.getLast());
       return true;
     }
-    if (log.getFirstIndex() > RetentionFloor.read(replica.getState()).index()) {
+    if (RetentionFloor.needsBackfill(replica)) {
       if (!isRepairIdle.getAsBoolean()) {
         return false;
       }

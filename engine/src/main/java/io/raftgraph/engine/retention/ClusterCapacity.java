@@ -121,7 +121,8 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     return voters.stream().filter(nodeId -> !isDiskExhausted(nodeId)).count() <= voters.size() / 2;
   }
 
-  private boolean isDiskExhausted(int nodeId) {
+  /** Returns whether {@code nodeId} has used up its disk reserve, so that its WAL may stall. */
+  public boolean isDiskExhausted(int nodeId) {
     Report report = findReport(nodeId);
     return nodeId == loop.getNodeId()
         ? localDisk.isExhausted()

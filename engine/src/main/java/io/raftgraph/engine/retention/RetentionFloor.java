@@ -1,5 +1,6 @@
 package io.raftgraph.engine.retention;
 
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.wire.WireReader;
@@ -17,6 +18,11 @@ public record RetentionFloor(long index, long sequence) {
 
   public static RetentionFloor read(ShardState state) {
     return decode(state.getSystemValue(KEY));
+  }
+
+  /** Returns whether the log of {@code replica} starts after the floor, as after a repair. */
+  public static boolean needsBackfill(Replica replica) {
+    return replica.getLog().getFirstIndex() > read(replica.getState()).index();
   }
 
   static RetentionFloor decode(@Nullable SystemValue value) {

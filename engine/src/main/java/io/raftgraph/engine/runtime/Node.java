@@ -149,7 +149,7 @@ public final class Node {
     return loopIndexByShard[shard];
   }
 
-  Routes getRoutes() {
+  public Routes getRoutes() {
     return routes;
   }
 }

@@ -52,7 +52,7 @@ public final class Routes {
   }
 
   /** Returns the node that relays to {@code peerId}, or {@link Topology#NO_NODE}. */
-  int getRelay(int peerId) {
+  public int getRelay(int peerId) {
     Map<Integer, Integer> relays = relaysByPeer;
     return relays.isEmpty() ? Topology.NO_NODE : relays.getOrDefault(peerId, Topology.NO_NODE);
   }

@@ -248,8 +248,12 @@ public final class BlockingCluster implements AutoCloseable {
   }
 
   public CompletableFuture<byte[]> send(int nodeId, MessageLite request, boolean isRackLocal) {
+    return send(cluster.getMachine(nodeId), request, isRackLocal);
+  }
+
+  static CompletableFuture<byte[]> send(Machine machine, MessageLite request, boolean isRackLocal) {
     FutureContext context = new FutureContext(new CompletableFuture<>(), isRackLocal);
-    SimulatedProcess process = requireNonNull(cluster.getMachine(nodeId).process);
+    SimulatedProcess process = requireNonNull(machine.process);
     EngineLoop loop = process.getLoops().getLast();
     process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, context));
     return context.future();
@@ -275,6 +279,10 @@ public final class BlockingCluster implements AutoCloseable {
   public <T> T call(int nodeId, MessageLite request, Parser<T> parser) {
     CompletableFuture<byte[]> response = send(nodeId, request);
     runUntil(response::isDone);
+    return parseResponse(response, parser);
+  }
+
+  static <T> T parseResponse(CompletableFuture<byte[]> response, Parser<T> parser) {
     if (response.isCompletedExceptionally()) {
       throw (RaftGraphException) response.exceptionNow();
     }

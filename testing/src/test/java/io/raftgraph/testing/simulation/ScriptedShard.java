@@ -4,18 +4,34 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /** One simulated shard on three nodes under load, whose followers repair after a short lag. */
 final class ScriptedShard {
+  /** With these settings, a rebuilt replica votes long before it holds the retained log. */
+  static final Map<String, String> SLOW_BACKFILL_SETTINGS =
+      Map.of(
+          "log.segment.size",
+          "4KiB",
+          "checkpoint.log.size",
+          "8KiB",
+          "repair.backfill.rate",
+          "4KiB");
+
   private static final long DELAY_NS = 500 * Scheduler.MICROSECOND_NS;
   private static final long TIMEOUT_NS = 300 * SECOND_NS;
 
@@ -87,6 +103,22 @@ final class ScriptedShard {
     cluster.scheduler.runUntil(() -> !results.isEmpty(), SECOND_NS);
     assertThat(results).singleElement().isNotInstanceOf(ErrorDetail.class);
     return results.getFirst();
+  }
+
+  /** Returns the response of {@code nodeId}, however long it takes, or throws its error. */
+  <T> T call(int nodeId, Message request, Parser<T> parser) {
+    CompletableFuture<byte[]> response =
+        BlockingCluster.send(cluster.getMachine(nodeId), request, false);
+    runUntil(response::isDone);
+    return BlockingCluster.parseResponse(response, parser);
+  }
+
+  String describeProblems(int nodeId) {
+    return call(nodeId, StatusRequest.getDefaultInstance(), StatusResponse.parser())
+        .getProblemsList()
+        .stream()
+        .map(Problem::getDescription)
+        .collect(Collectors.joining(" "));
   }
 
   double sumCounters(String name) {

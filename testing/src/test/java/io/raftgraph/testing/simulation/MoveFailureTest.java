@@ -1,0 +1,116 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Moves the replica of node 1 to node 4, which is in the same rack. */
+class MoveFailureTest {
+  @Test
+  void shardSurvivesTheLossOfTheRackOfAMoveDuringItsBackfill() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      Machine destination = replaceNode(shard, 1);
+      shard.runUntil(
+          () ->
+              destination.process != null
+                  && destination.process.hasReplicaMatching(0, Replica::isCurrent));
+      shard.scheduler.runFor(SECOND_NS);
+      assertThat(shard.getReplica(destination).getLog().getFirstIndex()).isGreaterThan(1);
+
+      shard.stopNode(cluster.getMachine(1));
+      shard.stopNode(destination);
+
+      assertThatShardCommits(shard);
+    }
+  }
+
+  @Test
+  void majorityNeverDependsOnTheReplacementOfADeadNode() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.stopNode(cluster.getMachine(1));
+      shard.scheduler.runFor(2 * SECOND_NS);
+      Machine destination = replaceNode(shard, 1);
+      runUntilVoter(shard, destination);
+
+      shard.stopNode(destination);
+
+      assertThatShardCommits(shard);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("both replicas of a move vote for the duration of one commit")
+  void shardSurvivesTheLossOfTheRackOfAMoveDuringThePromotion() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      Machine destination = replaceNode(shard, 1);
+      runUntilVoter(shard, destination);
+
+      shard.stopNode(cluster.getMachine(1));
+      shard.stopNode(destination);
+
+      assertThatShardCommits(shard);
+    }
+  }
+
+  @Test
+  void bothLostNodesAreReplacedAfterAnOverride() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      Machine survivor = cluster.getMachine(3);
+      cluster.getOtherMachines(survivor).forEach(shard::stopNode);
+      shard.forceLeader(survivor, 0);
+      shard.forceLeader(survivor, 1);
+
+      replaceNode(shard, 1);
+      replaceNode(shard, 2);
+      shard.scheduler.runFor(20 * SECOND_NS);
+
+      for (int group : List.of(0, 1)) {
+        assertThat(survivor.process.findReplica(group).getRaft().configuration().voters())
+            .containsExactly(3, 4, 5);
+        assertThat(survivor.process.getTopology().getReplicaNodes(group)).containsOnly(3, 4, 5);
+      }
+    }
+  }
+
+  private static Machine replaceNode(ScriptedShard shard, int nodeId) {
+    SimulatedCluster cluster = shard.cluster;
+    for (MembershipChange.Builder change :
+        List.of(
+            MembershipChange.newBuilder().setAddNode(cluster.addMachine()),
+            MembershipChange.newBuilder().setDrainNode(nodeId))) {
+      ScriptedShard.callSuccessfully(cluster, cluster.getMachine(3), change.build());
+    }
+    return cluster.getMachines().getLast();
+  }
+
+  /** Returns as soon as the log of node 2 or 3 makes {@code machine} a voter. */
+  private static void runUntilVoter(ScriptedShard shard, Machine machine) {
+    long deadlineNs = shard.scheduler.getNowNs() + 30 * SECOND_NS;
+    while (List.of(2, 3).stream()
+        .map(nodeId -> shard.getReplica(shard.cluster.getMachine(nodeId)))
+        .noneMatch(replica -> replica.getRaft().configuration().isVoter(machine.nodeId))) {
+      assertThat(shard.scheduler.getNowNs()).isLessThan(deadlineNs);
+      shard.scheduler.runFor(50 * Scheduler.MICROSECOND_NS);
+    }
+  }
+
+  private static void assertThatShardCommits(ScriptedShard shard) {
+    Machine machine = shard.cluster.getMachine(2);
+    shard.scheduler.runFor(5 * SECOND_NS);
+    long index = shard.getReplica(machine).getAppliedIndex();
+    shard.sendWrite(machine);
+    shard.scheduler.runFor(SECOND_NS);
+    assertThat(shard.getReplica(machine).getAppliedIndex()).isGreaterThan(index);
+  }
+}

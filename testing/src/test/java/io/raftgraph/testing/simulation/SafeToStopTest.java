@@ -1,0 +1,74 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.protocol.v1.SafeToStopRequest;
+import io.raftgraph.protocol.v1.SafeToStopResponse;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SafeToStopTest {
+  @Test
+  void replicaWithStalledDiskDoesNotCountInAnIdleShard() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      shard.scheduler.runFor(SECOND_NS);
+      assertThat(isSafeToStop(shard, 1)).isTrue();
+
+      cluster.getMachine(3).stallsWalSyncs = true;
+      assertThat(isSafeToStop(shard, 1)).isFalse();
+      shard.sendWrite(cluster.getMachine(1));
+      shard.scheduler.runFor(10 * SECOND_NS);
+      assertThat(isSafeToStop(shard, 3)).isTrue();
+      assertThat(shard.describeProblems(1)).contains("the replica on node 3 lags");
+
+      cluster.getMachine(3).stallsWalSyncs = false;
+      shard.scheduler.runFor(3 * SECOND_NS);
+      assertThat(isSafeToStop(shard, 1)).isTrue();
+      assertThat(shard.describeProblems(1)).isEmpty();
+    }
+  }
+
+  @Test
+  void relayBetweenTheOtherReplicasIsNotSafeToStop() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      cluster.network.cutLink(2, 3);
+      cluster.network.cutLink(3, 2);
+      shard.scheduler.runFor(10 * SECOND_NS);
+
+      assertThat(isSafeToStop(shard, 1)).isFalse();
+      assertThat(isSafeToStop(shard, 2)).isTrue();
+      assertThat(shard.describeProblems(1)).contains("Node 2 reaches the nodes [3] only through");
+    }
+  }
+
+  @Test
+  void rebuiltReplicaCountsOnlyOnceItHoldsTheRetainedLog() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      Machine rebuilt = cluster.getMachine(3);
+      assertThat(shard.simulation.faults.injectFault(Fault.WIPED_DISK, rebuilt, SECOND_NS))
+          .isTrue();
+      shard.startNode(rebuilt);
+      shard.runUntil(() -> shard.getReplica(rebuilt).isCurrent());
+      shard.scheduler.runFor(SECOND_NS);
+
+      assertThat(isSafeToStop(shard, 1)).isFalse();
+      assertThat(shard.describeProblems(1)).contains("still copying the retained log");
+
+      shard.runUntil(() -> shard.getReplica(rebuilt).getLog().getFirstIndex() == 1);
+      assertThat(isSafeToStop(shard, 1)).isTrue();
+    }
+  }
+
+  private static boolean isSafeToStop(ScriptedShard shard, int nodeId) {
+    return shard
+        .call(
+            1, SafeToStopRequest.newBuilder().addNodes(nodeId).build(), SafeToStopResponse.parser())
+        .getSafe();
+  }
+}
