@@ -1,4 +1,5 @@
 package io.raftgraph.engine;
+import io.raftgraph.engine.repair.LeaderOverride;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
@@ -90,6 +91,7 @@ public final class Engine implements AutoCloseable {
       Mirrors mirrors = new Mirrors(loop, loopReplicas);
       Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
+      LeaderOverride.install(loop, loopReplicas, controlPlane);
       Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }

@@ -1,4 +1,7 @@
 package io.raftgraph.raft;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.BitSet;
 
 import java.util.List;
 
@@ -13,7 +16,7 @@ public final class HistoryEpochs {
   private static final int EPOCH_SHIFT = 32;
 
   /**
-   * An epoch equals the id of the overriding node modulo this value, so two replicas that are
+   * Each member starts only epochs with its own residue modulo this value, so two replicas that are
    * overridden without knowledge of each other do not share terms.
    */
   private static final int NODE_ID_MODULUS = 128;
@@ -40,13 +43,37 @@ public final class HistoryEpochs {
    */
   static void startNextEpoch(ReplicaState state, long highestTerm) {
     int minEpoch = getEpoch(highestTerm) + 1;
-    long term = getFirstTerm(minEpoch + Math.floorMod(state.nodeId - minEpoch, NODE_ID_MODULUS));
     List<Integer> learners = Membership.copyWithout(state.configuration().members(), state.nodeId);
+    int residue = selectResidue(state.nodeId, learners);
+    long term = getFirstTerm(minEpoch + Math.floorMod(residue - minEpoch, NODE_ID_MODULUS));
     Membership.appendConfiguration(state.log, term, List.of(state.nodeId), learners);
     state.persistVote(term, state.nodeId);
     state.persistRecovering(false);
     // A peer that sees the new epoch discards its data, so a crash must not undo the epoch.
     state.withholdMessages();
+  }
+
+  /**
+   * Returns the residue of {@code nodeId}, unless a member with a lower id has it. Such members get
+   * the unused residues, in the order of their ids.
+   */
+  private static int selectResidue(int nodeId, List<Integer> otherMembers) {
+    SortedSet<Integer> members = new TreeSet<>(otherMembers);
+    members.add(nodeId);
+    BitSet reservedResidues = new BitSet();
+    members.forEach(member -> reservedResidues.set(member % NODE_ID_MODULUS));
+
+    BitSet assignedResidues = new BitSet();
+    int residue = 0;
+    for (int member : members.headSet(nodeId + 1)) {
+      residue = member % NODE_ID_MODULUS;
+      if (assignedResidues.get(residue)) {
+        residue = reservedResidues.nextClearBit(0);
+        reservedResidues.set(residue);
+      }
+      assignedResidues.set(residue);
+    }
+    return residue;
   }
 
   /** Returns whether only a replica with an entry of its term's epoch sends {@code message}. */

@@ -1,4 +1,6 @@
 package io.raftgraph.raft;
+import java.util.HashSet;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +92,21 @@ class OverrideTest {
 
     assertThat(cluster.getLeaderIds()).containsExactly(3);
     assertThat(cluster.replicas.get(2).historyReplaced).isTrue();
+  }
+
+  @Test
+  void membersWithIdsOfOneResidueStartDifferentEpochs() {
+    List<Integer> voters = List.of(1, 128, 129, 256, 257);
+    Set<Integer> epochs = new HashSet<>();
+    for (int nodeId : voters) {
+      TestCluster isolated = new TestCluster(0, RaftOptions.DEFAULTS, 1);
+      isolated.startReplica(
+          nodeId, new TestDisk(HardState.NEW_GROUP, Configuration.ofVoters(voters)));
+      isolated.getNode(nodeId).forceLeadership(0);
+      epochs.add(HistoryEpochs.getEpoch(isolated.getNode(nodeId).term()));
+    }
+
+    assertThat(epochs).hasSameSizeAs(voters);
   }
 
   @Test

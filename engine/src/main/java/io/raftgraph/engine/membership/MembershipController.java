@@ -1,4 +1,6 @@
 package io.raftgraph.engine.membership;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.graph.state.SystemValue;
 
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
@@ -27,6 +29,12 @@ final class MembershipController {
   static final MessageType CHANGE = new MessageType(40);
   static final MessageType MOVE_COMPLETED = new MessageType(41);
 
+  /**
+   * Gets a new version with each change by an operator. A {@link #CHANGE} names the version that
+   * was current while its client waited, so a late copy cannot undo a later change.
+   */
+  static final String LAST_CHANGE_KEY = "membership-change";
+
   private static final long PLAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RESPONSIVE_SILENCE_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -53,6 +61,7 @@ final class MembershipController {
   }
 
   private void onChange(Replica replica, Caller caller, WireReader request) {
+    long expectedVersion = request.readVarint();
     MembershipChange change = request.readMessage(MembershipChange.parser());
     replica.awaitWritable(
         Waiter.of(
@@ -61,10 +70,15 @@ final class MembershipController {
                 caller.redirect();
                 return;
               }
+              SystemValue lastChange = replica.getEvaluator().getSystemValue(LAST_CHANGE_KEY);
+              if (expectedVersion != (lastChange == null ? 0 : lastChange.version())) {
+                caller.fail(ErrorCode.CONDITION_FAILED, "another membership change came first");
+                return;
+              }
               try {
                 ClusterMap map =
                     editMap(replica, editor -> MembershipChanges.applyChange(editor, change));
-                replica.getEvaluator().openEntry();
+                replica.getEvaluator().setSystemValue(LAST_CHANGE_KEY, new byte[0]);
                 replica.awaitCommit(
                     Waiter.of(() -> caller.reply().writeMessage(map), caller::redirectAmbiguous));
               } catch (RaftGraphException e) {

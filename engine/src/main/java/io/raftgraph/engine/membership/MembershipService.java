@@ -1,4 +1,6 @@
 package io.raftgraph.engine.membership;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.engine.shard.SystemValueCalls;
 
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.retention.ClusterCapacity;
@@ -34,15 +36,37 @@ public final class MembershipService {
       new MembershipController(loop, controlPlane.getAnnouncer()).start(replicas);
     }
     loop.getEndpoints()
-        .register(MembershipChange.class, (change, context) -> submitChange(loop, change, context));
+        .register(MembershipChange.class, (change, context) -> submitChange(loop, change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
     SafeToStopCheck.install(loop, replicas, controlPlane.getStatusService(loop), capacity);
   }
 
   private static void submitChange(
-      EngineLoop loop, MembershipChange change, RequestContext context) {
+      EngineLoop loop, MembershipChange change, RequestContext context, long deadlineNs) {
+    SystemValueCalls.list(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        MembershipController.LAST_CHANGE_KEY,
+        deadlineNs,
+        values -> {
+          if (context.isCancelled() || loop.hasRecentStall() || loop.getNowNs() >= deadlineNs) {
+            context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
+          } else {
+            long version = values.isEmpty() ? 0 : values.firstEntry().getValue().version();
+            sendChange(loop, version, change, context, deadlineNs);
+          }
+        },
+        context::fail);
+  }
+
+  private static void sendChange(
+      EngineLoop loop,
+      long expectedVersion,
+      MembershipChange change,
+      RequestContext context,
+      long deadlineNs) {
     ShardCall call =
         ShardCall.of(
-            request -> request.writeMessage(change),
+            request -> request.writeVarint(expectedVersion).writeMessage(change),
             reply -> {
               context.respond(reply.readMessage(ClusterMap.parser()));
               if (change.hasPreferLeader()) {
@@ -50,12 +74,17 @@ public final class MembershipService {
                     loop, change.getPreferLeader().getShard(), change.getPreferLeader().getNode());
               }
             },
-            context::fail);
+            error -> {
+              if (error.getCode() == ErrorCode.CONDITION_FAILED) {
+                submitChange(loop, change, context, deadlineNs);
+              } else {
+                context.fail(error);
+              }
+            });
     loop.getCalls()
         .callLeader(
             loop.getTopology().getMetadataShard(),
             MembershipController.CHANGE,
-            loop.getNowNs() + CHANGE_TIMEOUT_NS,
-            call);
+deadlineNs, call);
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 public final class ControlPlane {
   private final List<MetadataStore> storesByLoop = new ArrayList<>();
   private final List<StatusService> statusServicesByLoop = new ArrayList<>();
+  private final MetadataSync sync;
   private final VersionAnnouncer announcer;
 
   public ControlPlane(
@@ -26,10 +27,15 @@ public final class ControlPlane {
       statusServicesByLoop.add(new StatusService(loop, clock, replicas, needsBackfill));
     }
     EngineLoop controlLoop = node.getControlLoop();
-    MetadataSync sync =
-        new MetadataSync(controlLoop, image, replicas.get(controlLoop), storesByLoop);
+    sync = new MetadataSync(controlLoop, image, replicas.get(controlLoop), storesByLoop);
     announcer = new VersionAnnouncer(controlLoop, sync);
     replicas.get(controlLoop).addListener(announcer);
+    MetadataRecovery.install(replicas.get(controlLoop), getStore(controlLoop));
+    node.addProblemSource(
+        () ->
+            announcer.getLeaderReplica() == null
+                ? List.of()
+                : SuspendedTtls.listProblems(getStore(controlLoop)));
   }
 
   public MetadataStore getStore(EngineLoop loop) {
@@ -38,6 +44,15 @@ public final class ControlPlane {
 
   public StatusService getStatusService(EngineLoop loop) {
     return statusServicesByLoop.get(loop.getIndex());
+  }
+
+  /**
+   * Returns whether the cache has reached {@code version}, and otherwise fetches it from {@code
+   * nodeId}. Called on the control loop.
+   */
+  public boolean pollCache(int nodeId, long version) {
+    sync.onVersionAnnounced(nodeId, version);
+    return sync.hasVersion(version);
   }
 
   /** Returns the announcer, which the control loop owns. */

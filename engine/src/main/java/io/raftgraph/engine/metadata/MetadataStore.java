@@ -42,6 +42,11 @@ public final class MetadataStore {
     return image.version() > 0;
   }
 
+  /** Returns the {@link MetadataImage#version} of the cache. */
+  public long getVersion() {
+    return image.version();
+  }
+
   /** Runs {@code listener} on this loop after each change of the cache. */
   public void addListener(Runnable listener) {
     listeners.add(listener);

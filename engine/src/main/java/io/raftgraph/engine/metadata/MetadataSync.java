@@ -35,12 +35,16 @@ final class MetadataSync {
   private static final MessageType FETCH = new MessageType(30);
   private static final MessageType CACHED_VERSION = new MessageType(34);
   private static final long FETCH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-  private static final int EPOCH_SHIFT = 48;
+  static final int EPOCH_SHIFT = 48;
 
   private final EngineLoop loop;
   private final Replicas replicas;
   private final List<MetadataStore> storesByLoop;
   private MetadataImage image;
+
+  /** The last fetched version that was not adopted, because it lacks values of this cache. */
+  private long deferredVersion;
+
   private long announcedVersion;
   private int announcingNode;
   private boolean isUpdating;
@@ -63,6 +67,11 @@ final class MetadataSync {
   static long getVersion(Replica replica) {
     return ((long) HistoryEpochs.getEpoch(replica.getAppliedState().getTerm()) << EPOCH_SHIFT)
         | replica.getAppliedIndex();
+  }
+
+  /** Returns false while the cache is older than {@code version} and not waiting for a merge. */
+  boolean hasVersion(long version) {
+    return Math.max(image.version(), deferredVersion) >= version;
   }
 
   void onVersionAnnounced(int nodeId, long version) {
@@ -157,11 +166,28 @@ final class MetadataSync {
       String key = reply.readString();
       values.put(key, requireNonNull(image.values().get(key)));
     }
-    MetadataImage newImage =
-        new MetadataImage(
-            version,
-            MetadataImage.decodeMap(values.get(MetadataImage.CLUSTER_MAP_KEY), image.clusterMap()),
-            values);
+    ClusterMap map =
+        MetadataImage.decodeMap(values.get(MetadataImage.CLUSTER_MAP_KEY), image.clusterMap());
+    int epoch = (int) (version >>> EPOCH_SHIFT);
+    if (epoch == image.version() >>> EPOCH_SHIFT
+        || MetadataRecovery.includesValues(epoch, values, image.values())) {
+      storeImage(new MetadataImage(version, map, values));
+      return;
+    }
+
+    // This cache may be the last copy of a change that an override has lost. The next announcement
+    // repeats the fetch. The map is adopted now, since the group may need this node to elect.
+    MetadataRecovery.offerValues(loop, image.values());
+    deferredVersion = version;
+    announcedVersion = 0;
+    if (map.equals(image.clusterMap())) {
+      isUpdating = false;
+    } else {
+      storeImage(new MetadataImage(image.version(), map, image.values()));
+    }
+  }
+
+  private void storeImage(MetadataImage newImage) {
     // Stored before it is used: a restart with an older map would delete a replica that moved here.
     loop.runInBackground(
         Platform.Pool.IO,

@@ -54,7 +54,6 @@ public final class RepairService implements ReplicaListener {
       Replicas replicas = nodeReplicas.get(loop);
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop, replicas);
-      LeaderOverride.install(loop, replicas);
       replicas.addListener(service);
 
       Scrubber scrubber = new Scrubber(loop, replicas, budgets.scrub);

@@ -1,0 +1,106 @@
+package io.raftgraph.engine.repair;
+
+import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.protocol.v1.NodeInfo;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Configuration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** What the reachable nodes know about a shard, just before its override. */
+final class OverrideSurvey {
+  private static final MessageType QUERY = new MessageType(140);
+  private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  long highestTerm;
+
+  /** A live leader that some replica knows, or {@link Configuration#NO_NODE}. */
+  int leaderId = Configuration.NO_NODE;
+
+  /** The version of the newest metadata cache, and a node that has it. */
+  long metadataVersion;
+
+  int metadataNodeId = Topology.NO_NODE;
+
+  /** The monotonic time at which the node to be overridden answered. */
+  OptionalLong targetTimeNs = OptionalLong.empty();
+
+  private int pendingCallCount;
+
+  private OverrideSurvey() {}
+
+  static void install(EngineLoop loop, Replicas replicas, MetadataStore metadata) {
+    loop.getCalls()
+        .register(
+            QUERY,
+            (caller, _) -> {
+              Replica replica = replicas.get(caller.getShard());
+              caller
+                  .reply()
+                  .writeLong(loop.getNowNs())
+                  .writeVarint(
+                      Math.max(
+                          loop.getTopology().getLeaderTerm(caller.getShard()),
+                          replica == null ? 0 : replica.getRaft().getHighestSeenTerm()))
+                  .writeLong(replica == null ? Configuration.NO_NODE : replica.getRaft().leaderId())
+                  .writeLong(metadata.getVersion());
+            });
+  }
+
+  static void queryNodes(
+      EngineLoop loop, int shard, int targetId, Consumer<OverrideSurvey> onCompleted) {
+    PeerHealth health = loop.getNode().getPeerHealth();
+    List<Integer> nodeIds =
+        loop.getTopology().getClusterMap().getNodesList().stream()
+            .map(NodeInfo::getId)
+            .filter(nodeId -> nodeId == targetId || health.getState(nodeId) != PeerHealth.State.DOWN)
+            .toList();
+    OverrideSurvey survey = new OverrideSurvey();
+    survey.pendingCallCount = nodeIds.size();
+    Runnable finishCall =
+        () -> {
+          if (--survey.pendingCallCount == 0) {
+            onCompleted.accept(survey);
+          }
+        };
+
+    for (int nodeId : nodeIds) {
+      loop.getCalls()
+          .callNode(
+              nodeId,
+              shard,
+              QUERY,
+              loop.getNowNs() + TIMEOUT_NS,
+              ShardCall.of(
+                  _ -> {},
+                  reply -> {
+                    survey.addReply(nodeId, nodeId == targetId, reply);
+                    finishCall.run();
+                  },
+                  _ -> finishCall.run()));
+    }
+  }
+
+  private void addReply(int nodeId, boolean isTarget, WireReader reply) {
+    long timeNs = reply.readLong();
+    if (isTarget) {
+      targetTimeNs = OptionalLong.of(timeNs);
+    }
+    highestTerm = Math.max(highestTerm, reply.readVarint());
+    leaderId = Math.max(leaderId, (int) reply.readLong());
+    long version = reply.readLong();
+    if (version > metadataVersion) {
+      metadataVersion = version;
+      metadataNodeId = nodeId;
+    }
+  }
+}
