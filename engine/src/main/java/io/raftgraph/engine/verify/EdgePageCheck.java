@@ -41,7 +41,7 @@ import java.util.function.Consumer;
  * </ol>
  */
 final class EdgePageCheck {
-  /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. */
+  /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. Shard numbers after the request restrict the check to those peers. */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
   /** Request: the asking shard, then halves. Reply: those without an equal other half. */
@@ -61,6 +61,10 @@ final class EdgePageCheck {
   private final VerifyEdgesResponse.Builder response = VerifyEdgesResponse.newBuilder();
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
   private final List<EdgeHalf> unmatchedHalves = new ArrayList<>();
+
+  /** Empty selects all shards. */
+  private final BitSet selectedPeers = new BitSet();
+
   private int pendingCallCount;
 
   private EdgePageCheck(
@@ -78,6 +82,9 @@ final class EdgePageCheck {
           var check =
               new EdgePageCheck(
                   replica, caller, input.readMessage(VerifyEdgesRequest.parser()), mirrors);
+          while (input.hasRemaining()) {
+            check.selectedPeers.set(input.readVarint32());
+          }
           awaitLeaderRead(replica, caller, check::startCheck);
         });
     replicas.registerCallHandler(
@@ -116,7 +123,9 @@ final class EdgePageCheck {
   private void readPage(RowCursor row) {
     int byteCount = 0;
     for (int rowCount = 1; row.next(); rowCount++) {
-      if (!row.isVertex()) {
+      if (!row.isVertex()
+          && (selectedPeers.isEmpty()
+              || selectedPeers.get(leader.getState().getShardOf(row.neighbor())))) {
         halvesByPeer
             .computeIfAbsent(leader.getState().getShardOf(row.neighbor()), _ -> new ArrayList<>())
             .add(EdgeHalf.copyOf(row));

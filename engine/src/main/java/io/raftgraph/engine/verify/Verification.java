@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** The endpoints behind {@code raftgraph verify}. */
 public final class Verification {
-  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
+  static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
   private static final long DIGEST_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
 
   private Verification() {}
@@ -26,6 +26,7 @@ public final class Verification {
   public static void install(EngineLoop loop, Replicas replicas, Mirrors mirrors) {
     ReplicaDigests.install(replicas);
     EdgePageCheck.install(replicas, mirrors);
+    HalfEdgeRepair.install(loop, replicas);
     loop.getEndpoints()
         .register(
             VerifyReplicasRequest.class,

@@ -28,8 +28,13 @@ final class OverrideChecker {
   private final CommitObserver observer;
   private final int shardCount;
 
-  /** Two histories can log equal changes, but only in different terms. */
-  private final Map<EdgeChange, Set<Long>> termsByOutHalf = new HashMap<>();
+  /**
+   * Two histories can log equal changes, but only in different terms. One term can rewrite an edge
+   * repeatedly.
+   */
+  private record Origin(long term, long rewriteSequence) {}
+
+  private final Map<EdgeChange, Set<Origin>> originsByOutHalf = new HashMap<>();
 
   private final Set<EdgeChange> inHalves = new HashSet<>();
 
@@ -56,13 +61,14 @@ final class OverrideChecker {
     for (Entry entry : history) {
       for (Change change : CommitObserver.decodeChanges(entry)) {
         if (isOutHalf(change)) {
-          termsByOutHalf
+          originsByOutHalf
               .computeIfAbsent(EdgeChange.of(change), _ -> new HashSet<>())
-              .add(entry.term());
+              .add(new Origin(entry.term(), isRewrite(change) ? change.getSequence() : 0));
         }
         for (Property property : change.getAfter().getPropertiesList()) {
           if (property.getName().equals(Workload.WRITER_PROPERTY)
               && !isInHalf(change)
+              && !isRewrite(change)
               && !writers.add(property)) {
             throw new PromiseViolation("P9", "one history repeats the mutation of", change);
           }
@@ -77,7 +83,7 @@ final class OverrideChecker {
       EdgeChange half = EdgeChange.of(change);
       inHalves.add(half);
       if (counts.merge(half, 1, Integer::sum)
-          > termsByOutHalf.getOrDefault(half, Set.of()).size()) {
+          > originsByOutHalf.getOrDefault(half, Set.of()).size()) {
         throw new PromiseViolation("P9", "one history repeats the in half", change);
       }
     }
@@ -100,6 +106,14 @@ final class OverrideChecker {
         .flatMap(entry -> CommitObserver.decodeChanges(entry).stream())
         .filter(filter)
         .toList();
+  }
+
+  /** A mutation without effect logs nothing, so only the repair of an edge logs equal images. */
+  private static boolean isRewrite(Change change) {
+    return isOutHalf(change)
+        && change.getCause() == Change.Cause.WRITE
+        && change.hasBefore() == change.hasAfter()
+        && change.getBefore().equals(change.getAfter());
   }
 
   private static boolean isInHalf(Change change) {

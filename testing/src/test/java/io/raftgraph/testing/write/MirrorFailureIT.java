@@ -70,7 +70,7 @@ class MirrorFailureIT {
   }
 
   @Test
-  void verifyFindsAndRepairsTheHalvesThatAnOverrideLost() {
+  void halvesThatAnOverrideLostAreRepaired() {
     try (TestCluster cluster =
         TestCluster.start(directory, options -> options.setNodeCount(6).setShardCount(2))) {
       GraphFixture graph = new GraphFixture(cluster);
@@ -108,14 +108,7 @@ class MirrorFailureIT {
       cluster.startNodes(nodes.get(0), nodes.get(1));
       cluster.awaitComplete();
 
-      CommandResult result = cluster.runCommand("verify", "--format=json");
-      JsonNode report = result.parseJson();
-
-      assertThat(result.exitCode()).isEqualTo(1);
-      assertThat(report.get("example_edges"))
-          .hasSize(2)
-          .allMatch(edge -> edge.asText().contains("lost"));
-      cluster.runCommand("verify", "--repair-edges").requireSuccess();
+      await().atMost(TestCluster.TIMEOUT).until(() -> cluster.runCommand("verify").exitCode() == 0);
       assertThat(graph.verifyCluster()).isEqualTo(5);
     }
   }

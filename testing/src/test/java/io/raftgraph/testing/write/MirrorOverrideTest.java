@@ -1,4 +1,8 @@
 package io.raftgraph.testing.write;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.testing.ExpectedFailure;
+import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,8 +47,11 @@ class MirrorOverrideTest {
       }
       healAndPutEdge("later" + round);
 
-      assertThat(readInHalfKeys())
-          .contains("saved" + round, "later" + round)
+      // The repair of a lost out half deletes its in half once.
+      assertThat(readInHalfChanges())
+          .extracting(change -> change.getEdge().getKey(), Change::hasAfter)
+          .contains(tuple("saved" + round, true), tuple("later" + round, true))
+          .doesNotContain(tuple("saved" + round, false), tuple("later" + round, false))
           .doesNotHaveDuplicates();
     }
   }
@@ -63,7 +70,44 @@ class MirrorOverrideTest {
 
     assertThat(retry.getDuplicate()).isTrue();
     assertThat(retry.getResultsList()).isEqualTo(lost.getResultsList());
-    assertThat(readInHalfKeys()).containsExactly("before-saved", "saved", "lost", "uncommitted");
+    // The second change of "lost" is the repair's delete.
+    assertThat(readInHalfChanges())
+        .extracting(change -> change.getEdge().getKey(), Change::hasAfter)
+        .containsExactly(
+            tuple("before-saved", true),
+            tuple("saved", true),
+            tuple("lost", true),
+            tuple("uncommitted", true),
+            tuple("lost", false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1"})
+  void halfThatAnOverrideLosesIsRepaired(int overriddenShard, int expectedEdgeCount) {
+    cluster.isolateNode(3);
+    putEdgeWithout(3, "lost");
+    cluster.forceLeader(3, overriddenShard);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    for (int shard : List.of(SOURCE_SHARD, TARGET_SHARD)) {
+      VerifyEdgesResponse page =
+          cluster.call(
+              VerifyEdgesRequest.newBuilder().setShard(shard).build(), VerifyEdgesResponse.parser());
+      assertThat(page.getMismatchesList()).isEmpty();
+      assertThat(page.getCheckedCount()).isEqualTo(expectedEdgeCount);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("an override that loses writes repeats their versions")
+  void versionOfALostWriteIsNotRepeated() {
+    cluster.isolateNode(3);
+    long lostVersion = putEdgeWithout(3, "edge").getResults(0).getVersion();
+    cluster.forceLeader(3, SOURCE_SHARD);
+    cluster.forceLeader(3, TARGET_SHARD);
+
+    assertThat(putEdge(3, "edge").getResults(0).getVersion()).isNotEqualTo(lostVersion);
   }
 
   /** Writes just after a trim, so that the next one is not yet due. */
@@ -111,10 +155,9 @@ class MirrorOverrideTest {
         WriteResponse.parser());
   }
 
-  private List<String> readInHalfKeys() {
+  private List<Change> readInHalfChanges() {
     return cluster.getChanges(TARGET_SHARD).stream()
         .filter(Change::hasEdge)
-        .map(change -> change.getEdge().getKey())
         .toList();
   }
 }

@@ -1,0 +1,138 @@
+package io.raftgraph.engine.verify;
+
+import com.google.protobuf.ByteString;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.LeaderScope;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
+import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs the edges of which an override has lost one half, during one term of leadership. Each
+ * shard checks its halves whose other half is in an overridden shard, and that shard checks all its
+ * halves. A new leader starts an unfinished pass again.
+ */
+final class HalfEdgeRepair {
+  private static final Logger LOG = LoggerFactory.getLogger(HalfEdgeRepair.class);
+
+  /** Followed by a shard number. Holds that shard's epoch at the start of the last complete pass. */
+  private static final String KEY_PREFIX = "repaired-epoch/";
+
+  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PAGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final Replica leader;
+  private final EngineLoop loop;
+
+  /** The epochs of the overridden shards that the running pass covers, or empty. */
+  private final Map<Integer, Integer> passEpochs = new TreeMap<>();
+
+  private long mismatchCount;
+  private boolean isClosed;
+
+  private HalfEdgeRepair(Replica leader) {
+    this.leader = leader;
+    this.loop = leader.getLoop();
+  }
+
+  static void install(EngineLoop loop, Replicas replicas) {
+    LeaderScope<HalfEdgeRepair> repairs =
+        new LeaderScope<>(replicas, HalfEdgeRepair::new, repair -> repair.isClosed = true);
+    loop.scheduleRepeating(
+        POLL_INTERVAL_NS,
+        () -> {
+          Map<Integer, Integer> epochs = listOverriddenShards(loop.getTopology());
+          if (!epochs.isEmpty()) {
+            repairs.getAll().forEach(repair -> repair.startPassIfDue(epochs));
+          }
+        });
+  }
+
+  private static Map<Integer, Integer> listOverriddenShards(Topology topology) {
+    Map<Integer, Integer> epochs = new TreeMap<>();
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      int epoch = HistoryEpochs.getEpoch(topology.getLeaderTerm(shard));
+      if (epoch > 0) {
+        epochs.put(shard, epoch);
+      }
+    }
+    return epochs;
+  }
+
+  private void startPassIfDue(Map<Integer, Integer> epochs) {
+    if (!passEpochs.isEmpty()) {
+      return;
+    }
+    epochs.forEach(
+        (shard, epoch) -> {
+          SystemValue repaired = leader.getEvaluator().getSystemValue(KEY_PREFIX + shard);
+          if (repaired == null || new WireReader(repaired.bytes()).readVarint() < epoch) {
+            passEpochs.put(shard, epoch);
+          }
+        });
+    if (!passEpochs.isEmpty()) {
+      mismatchCount = 0;
+      checkPage(ByteString.EMPTY);
+    }
+  }
+
+  private void checkPage(ByteString position) {
+    if (isClosed) {
+      return;
+    }
+    ShardCall call =
+        ShardCall.of(
+            request -> {
+              request.writeMessage(
+                  VerifyEdgesRequest.newBuilder().setRepair(true).setPosition(position).build());
+              if (!passEpochs.containsKey(leader.getShard())) {
+                passEpochs.keySet().forEach(request::writeVarint);
+              }
+            },
+            reply -> onPageChecked(reply.readMessage(VerifyEdgesResponse.parser())),
+            _ -> loop.schedule(POLL_INTERVAL_NS, () -> checkPage(position)));
+    loop.getCalls()
+        .callNode(
+            loop.getNodeId(),
+            leader.getShard(),
+            EdgePageCheck.CHECK_PAGE,
+            loop.getNowNs() + Verification.CALL_TIMEOUT_NS,
+            call);
+  }
+
+  private void onPageChecked(VerifyEdgesResponse page) {
+    mismatchCount += page.getMismatchesCount();
+    if (page.getNextPosition().isEmpty()) {
+      leader.awaitWritable(Waiter.of(this::finishPass, passEpochs::clear));
+    } else {
+      loop.schedule(PAGE_INTERVAL_NS, () -> checkPage(page.getNextPosition()));
+    }
+  }
+
+  private void finishPass() {
+    LOG.warn(
+        "Shard {} has repaired {} edges after the override of the shards {}",
+        leader.getShard(),
+        mismatchCount,
+        passEpochs.keySet());
+    passEpochs.forEach(
+        (shard, epoch) ->
+            leader
+                .getEvaluator()
+                .setSystemValue(KEY_PREFIX + shard, new WireWriter().writeVarint(epoch).toByteArray()));
+    passEpochs.clear();
+  }
+}
