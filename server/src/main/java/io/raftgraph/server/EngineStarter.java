@@ -1,4 +1,5 @@
 package io.raftgraph.server;
+import org.jspecify.annotations.Nullable;
 
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
@@ -44,7 +45,7 @@ final class EngineStarter {
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
-  private volatile boolean isFounder;
+  private volatile @Nullable ClusterMap foundingMap;
   private volatile long clusterId;
 
   EngineStarter(ServerConfig config, int loopCount, Platform platform) {
@@ -97,7 +98,7 @@ final class EngineStarter {
 
   /** Returns whether this process took part in creating the cluster. */
   boolean isFounder() {
-    return isFounder;
+    return foundingMap != null;
   }
 
   /** Answers the {@code Init} call, if there was one. */
@@ -108,7 +109,12 @@ final class EngineStarter {
   private synchronized void joinIfMember(ClusterMap map) {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
-    if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
+    // The nonce shows that this process is older than the cluster, so its node has lost nothing.
+    if (map.getVersion() == 1
+        && map.getInitNoncesList().contains(initNonce)
+        && map.getNodesList().contains(config.createNodeInfo())) {
+      foundCluster(map);
+    } else if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
       selectCluster(map, () -> Engine.join(nodeConfig, platform, map));
     }
   }
@@ -120,7 +126,10 @@ final class EngineStarter {
   }
 
   private synchronized void initialize(InitRequest request, RequestContext context) {
-    requireUndecided();
+    // The map may have arrived through a seed first.
+    if (!request.getClusterMap().equals(foundingMap)) {
+      requireUndecided();
+    }
     if (request.getNonce() != initNonce
         || !request.getClusterMap().getNodesList().contains(config.createNodeInfo())) {
       throw new RaftGraphException(
@@ -129,13 +138,17 @@ final class EngineStarter {
               + config.getNodeId()
               + " has restarted since PrepareInit, or is not in cluster_map");
     }
-    isFounder = true;
-    selectCluster(
-        request.getClusterMap(),
-        () -> Engine.create(nodeConfig, platform, request.getClusterMap()));
+    foundCluster(request.getClusterMap());
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());
+  }
+
+  private void foundCluster(ClusterMap map) {
+    if (!decision.isDone()) {
+      foundingMap = map;
+      selectCluster(map, () -> Engine.create(nodeConfig, platform, map));
+    }
   }
 
   private synchronized void selectCluster(ClusterMap map, Supplier<Engine> engineFactory) {

@@ -127,6 +127,7 @@ public final class NodeServer {
         .getNode()
         .getLoops()
         .forEach(loop -> readiness.watchLoop(loop, engine.getReplicas(loop)));
+    WitnessMonitor.install(engine, directories);
     ReplicaOpening.awaitReplicas(engine, grpcServer::startAcceptingBatches);
     ShardMetrics shardMetrics = new ShardMetrics(config.settings());
     ReplicaMetrics.install(engine, shardMetrics);

@@ -225,6 +225,13 @@ public final class NodeStorage implements AutoCloseable {
     }
   }
 
+  /** Recreates the files of the witness directory that another program has deleted. Blocks. */
+  public void restoreWitness() {
+    // In this order, a witness never exists without the generations.
+    peerGenerations.restoreFile();
+    wal.restoreWitness();
+  }
+
   private void fail(RuntimeException cause) {
     wal.fail(cause);
   }

@@ -17,10 +17,12 @@ public final class PeerGenerations implements AutoCloseable {
   private static final int RECORD_BYTES = Integer.BYTES + Long.BYTES;
 
   private final Map<Integer, Long> generationsByNode = new ConcurrentHashMap<>();
-  private final StorageFile file;
+  private final FileSystem witnessFileSystem;
+  private StorageFile file;
   private long endOffset;
 
   PeerGenerations(FileSystem witnessFileSystem) {
+    this.witnessFileSystem = witnessFileSystem;
     file = witnessFileSystem.open(PATH, FileSystem.OpenMode.WRITE);
     ByteBuffer records = file.readBuffer(0, Math.toIntExact(file.getSize()));
     while (records.remaining() >= RECORD_BYTES) {
@@ -53,8 +55,19 @@ public final class PeerGenerations implements AutoCloseable {
     return highest;
   }
 
+  /** Writes the generations to a new file if another program has deleted theirs. */
+  synchronized void restoreFile() {
+    if (!witnessFileSystem.exists(PATH)) {
+      StorageFile deletedFile = file;
+      file = witnessFileSystem.open(PATH, FileSystem.OpenMode.WRITE);
+      deletedFile.close();
+      endOffset = 0;
+      copyGenerations().forEach(this::appendRecord);
+    }
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
     file.close();
   }
 }

@@ -24,7 +24,7 @@ public final class ClusterInitializer {
 
   /**
    * Creates a cluster of the nodes at {@code addresses}. No node changes unless all of them are
-   * reachable and empty. A node that misses the final step joins through its seeds later.
+   * reachable and empty. A node that misses the final step obtains the map from its seeds.
    */
   public static ClusterMap createCluster(
       ClientBuilder client, List<String> addresses, int shardCount, int replicaCount) {
@@ -41,7 +41,7 @@ public final class ClusterInitializer {
           "--replicas is %d, but --address lists only %d of the new cluster's nodes; list all of them, or lower --replicas"
               .formatted(replicaCount, nodes.size()));
     }
-    ClusterMap map =
+    ClusterMap placement =
         Placement.createMap(
             nodes.stream().map(DescribeNodeResponse::getNode).toList(),
             shardCount,
@@ -55,6 +55,10 @@ public final class ClusterInitializer {
                     address,
                     NodeServiceGrpc.getPrepareInitMethod(),
                     PrepareInitRequest.getDefaultInstance()));
+    ClusterMap map =
+        placement.toBuilder()
+            .addAllInitNonces(preparations.stream().map(PrepareInitResponse::getNonce).toList())
+            .build();
     callNodes(
         addresses,
         address -> {

@@ -166,6 +166,24 @@ public final class LocalCluster {
 
   /** Starts the processes of those of {@code nodeIds} that are stopped, and does not wait. */
   public synchronized void launchNodes(Collection<Integer> nodeIds) {
+    ClusterLock.runLocked(
+        directory,
+        () -> {
+          if (exists(directory)) {
+            ClusterFile.read(directory).nodes().forEach(this::adoptProcess);
+          }
+          launchStoppedNodes(nodeIds);
+        });
+  }
+
+  /** Another command may have started or added the node since this one read the file. */
+  private void adoptProcess(LocalNode stored) {
+    file =
+        file.withNode(
+            getNodeIds().contains(stored.id()) ? getNode(stored.id()).withPid(stored.pid()) : stored);
+  }
+
+  private void launchStoppedNodes(Collection<Integer> nodeIds) {
     List<Integer> stoppedIds = nodeIds.stream().distinct().filter(id -> !isRunning(id)).toList();
     for (int id : stoppedIds) {
       // Keeps cluster.json current if the directory was moved or the configuration edited.

@@ -26,9 +26,10 @@ public final class AddNodeCommand extends MembershipCommand {
   String changeCluster(RaftGraphClient client) {
     List<NodeInfo> nodes = nodeAddresses.stream().map(this::describeNode).toList();
     nodes.forEach(node -> submitChange(client, MembershipChange.newBuilder().setAddNode(node)));
+    List<Integer> nodeIds = nodes.stream().map(NodeInfo::getId).toList();
     if (!skipsRebalance) {
-      rebalance(client);
+      rebalance(client, nodeIds);
     }
-    return "Added the nodes " + nodes.stream().map(NodeInfo::getId).toList() + ".";
+    return "Added the nodes " + nodeIds + ".";
   }
 }

@@ -1,4 +1,6 @@
 package io.raftgraph.cli.membership;
+import java.util.Collections;
+import java.util.List;
 
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.Polling;
@@ -80,14 +82,25 @@ abstract class MembershipCommand implements Runnable {
     return candidate.getNode();
   }
 
-  final void rebalance(RaftGraphClient client) {
+  /** Rebalances the reachable nodes, and waits for {@code requiredNodes} to be among them. */
+  final void rebalance(RaftGraphClient client, List<Integer> requiredNodes) {
     waitForMap(
         client,
         submitChange(
             client,
             MembershipChange.newBuilder()
                 .setRebalance(MembershipChange.Rebalance.getDefaultInstance())),
-        map -> !map.getRebalancing());
+        map ->
+            !map.getRebalancing()
+                || (map.getAwaitedNodesCount() > 0
+                    && Collections.disjoint(map.getAwaitedNodesList(), requiredNodes)));
+    List<Integer> awaitedNodes = fetchMap(client).getAwaitedNodesList();
+    if (!awaitedNodes.isEmpty()) {
+      output
+          .getErrorWriter()
+          .println(
+              "warning: the nodes " + awaitedNodes + " are unreachable; rebalancing resumes when they return");
+    }
   }
 
   final void drainNode(RaftGraphClient client, int nodeId) {

@@ -1,4 +1,5 @@
 package io.raftgraph.cli.membership;
+import java.util.List;
 
 import io.raftgraph.client.RaftGraphClient;
 import picocli.CommandLine.Command;
@@ -8,7 +9,7 @@ import picocli.CommandLine.Command;
 public final class RebalanceCommand extends MembershipCommand {
   @Override
   String changeCluster(RaftGraphClient client) {
-    rebalance(client);
+    rebalance(client, List.of());
     return "The cluster is balanced.";
   }
 }

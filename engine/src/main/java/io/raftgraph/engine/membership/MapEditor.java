@@ -1,4 +1,6 @@
 package io.raftgraph.engine.membership;
+import java.util.TreeSet;
+import java.util.SortedSet;
 
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
@@ -28,11 +30,15 @@ final class MapEditor {
   private final Map<Integer, Integer> replicaCounts = new HashMap<>();
   private final Map<Integer, Integer> leaderCounts = new HashMap<>();
   private final Map<Integer, Integer> incomingMoveCounts = new HashMap<>();
+  private final SortedSet<Integer> removedNodes;
   private boolean isRebalancing;
+  private List<Integer> awaitedNodes;
 
   MapEditor(ClusterMap original) {
     this.original = original;
     this.isRebalancing = original.getRebalancing();
+    this.awaitedNodes = original.getAwaitedNodesList();
+    this.removedNodes = new TreeSet<>(original.getRemovedNodesList());
     original.getNodesList().forEach(this::putNode);
     placements = new ArrayList<>(original.getShardsList());
     placements.add(original.getMetadataGroup());
@@ -82,10 +88,17 @@ final class MapEditor {
 
   void putNode(NodeInfo node) {
     nodesById.put(node.getId(), node);
+    removedNodes.remove(node.getId());
   }
 
   void removeNode(int nodeId) {
-    nodesById.remove(nodeId);
+    if (nodesById.remove(nodeId) != null) {
+      removedNodes.add(nodeId);
+    }
+  }
+
+  boolean isRemoved(int nodeId) {
+    return removedNodes.contains(nodeId);
   }
 
   int getShardCount() {
@@ -149,6 +162,13 @@ final class MapEditor {
 
   void setRebalancing(boolean isRebalancing) {
     this.isRebalancing = isRebalancing;
+    awaitedNodes = List.of();
+  }
+
+  /** Ends the rebalancing, or suspends it until one of {@code nodeIds} returns. */
+  void finishRebalancing(List<Integer> nodeIds) {
+    isRebalancing = !nodeIds.isEmpty();
+    awaitedNodes = nodeIds;
   }
 
   /** Returns the edited map. Its version is the original's if nothing changed. */
@@ -161,6 +181,10 @@ final class MapEditor {
             .addAllShards(placements.subList(0, getShardCount()))
             .setMetadataGroup(placements.getLast())
             .setRebalancing(isRebalancing)
+            .clearAwaitedNodes()
+            .addAllAwaitedNodes(awaitedNodes)
+            .clearRemovedNodes()
+            .addAllRemovedNodes(removedNodes)
             .build();
     return edited.equals(original)
         ? original

@@ -56,6 +56,9 @@ final class MembershipChanges {
   }
 
   private static void drainNode(MapEditor map, int nodeId) {
+    if (map.isRemoved(nodeId)) {
+      return;
+    }
     map.putNode(map.getNode(nodeId).toBuilder().setDraining(true).build());
     for (ShardPlacement placement : map.getPlacements()) {
       ShardPlacement target =

@@ -75,9 +75,13 @@ final class MovePlanner {
                         shiftLeadership(
                             node.getId(), map.getLeaderCount(node.getId()) - 2, new HashSet<>()));
       }
-      map.setRebalancing(
+      map.finishRebalancing(
           map.getNodes().stream()
-              .anyMatch(node -> !isResponsive.test(node.getId()) && !mustEvacuate(node.getId())));
+              .map(NodeInfo::getId)
+              .filter(nodeId -> !isResponsive.test(nodeId) && !mustEvacuate(nodeId))
+              .toList());
+    } else {
+      map.setRebalancing(true);
     }
   }
 

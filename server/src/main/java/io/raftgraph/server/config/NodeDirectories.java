@@ -36,9 +36,11 @@ public final class NodeDirectories implements Closeable {
 
   private final Path dataDirectory;
   private final Path witnessDirectory;
+  private final boolean isWitnessDirectoryDefault;
   private final FileChannel lockFile;
 
-  private NodeDirectories(Path dataDirectory, Path witnessDirectory, FileChannel lockFile) {
+  private NodeDirectories(Path dataDirectory, Path witnessDirectory, boolean isWitnessDirectoryDefault, FileChannel lockFile) {
+    this.isWitnessDirectoryDefault = isWitnessDirectoryDefault;
     this.dataDirectory = dataDirectory;
     this.witnessDirectory = witnessDirectory;
     this.lockFile = lockFile;
@@ -68,7 +70,7 @@ public final class NodeDirectories implements Closeable {
         verifyIdentity(config);
         Path witnessDirectory = createWitnessDirectory(config).toRealPath();
         deletePreviousWitness(new LocalFileSystem(dataDirectory), witnessDirectory);
-        return new NodeDirectories(dataDirectory, witnessDirectory, lockFile);
+        return new NodeDirectories(dataDirectory, witnessDirectory, config.findPath(ServerSettings.WITNESS_DIRECTORY).isEmpty(), lockFile);
       } catch (IOException | RuntimeException e) {
         lockFile.close();
         throw e;
@@ -102,6 +104,14 @@ public final class NodeDirectories implements Closeable {
 
   public Path getWitnessDirectory() {
     return witnessDirectory;
+  }
+
+  /** Recreates the witness directory if it is missing, with the checks of {@link #open}. */
+  public void restoreWitnessDirectory() throws IOException {
+    createPrivateDirectory(witnessDirectory);
+    if (isWitnessDirectoryDefault) {
+      checkOwner(witnessDirectory);
+    }
   }
 
   @Override
@@ -187,7 +197,12 @@ public final class NodeDirectories implements Closeable {
     }
     Path directory = getDefaultWitnessDirectory(config.getDataDirectory());
     createPrivateDirectory(directory);
-    // Every user can create directories in /dev/shm.
+    checkOwner(directory);
+    return directory;
+  }
+
+  /** Every user can create directories in /dev/shm. */
+  private static void checkOwner(Path directory) throws IOException {
     if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS)
         .equals(Files.getOwner(Path.of("/proc/self")))) {
       throw new ConfigurationException(
@@ -195,7 +210,6 @@ public final class NodeDirectories implements Closeable {
               + directory
               + " belongs to another user; set 'node.witness_directory'");
     }
-    return directory;
   }
 
   /** An existing {@code directory} keeps its permissions. */

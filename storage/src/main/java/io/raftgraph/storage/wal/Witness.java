@@ -22,8 +22,9 @@ final class Witness implements AutoCloseable {
   record Position(long incarnation, long sequence, long generation) {}
 
   private final FileSystem fileSystem;
-  private final StorageFile file;
   private final ByteBuffer buffer = Buffers.allocate(SIZE);
+  private StorageFile file;
+  private boolean isRetired;
 
   Witness(FileSystem fileSystem) {
     this.fileSystem = fileSystem;
@@ -59,7 +60,7 @@ final class Witness implements AutoCloseable {
   }
 
   /** One write to memory-backed storage; the witness is never synced. */
-  void update(long incarnation, long sequence, long generation) {
+  synchronized void update(long incarnation, long sequence, long generation) {
     buffer
         .clear()
         .putInt(WalFrames.MAGIC)
@@ -70,12 +71,29 @@ final class Witness implements AutoCloseable {
   }
 
   /** Later updates go to the deleted file, so they cannot restore the witness. */
-  void invalidate() {
+  synchronized void invalidate() {
+    isRetired = true;
     delete(fileSystem);
   }
 
+  /** Writes the last update to a new file if another program has deleted the witness. */
+  void restoreFile() {
+    if (fileSystem.exists(PATH)) {
+      return;
+    }
+    synchronized (this) {
+      if (!isRetired) {
+        StorageFile deletedFile = file;
+        file = fileSystem.open(PATH, FileSystem.OpenMode.WRITE);
+        deletedFile.close();
+        file.write(0, buffer.clear());
+      }
+    }
+  }
+
   @Override
-  public void close() {
+  public synchronized void close() {
+    isRetired = true;
     file.close();
   }
 }

@@ -118,6 +118,11 @@ public final class WriteAheadLog implements AutoCloseable {
     environment.wakeWriter().run();
   }
 
+  /** Recreates the witness if another program has deleted it. Blocks; any thread. */
+  public void restoreWitness() {
+    witness.restoreFile();
+  }
+
   void submit(Submission submission) {
     submissions.add(submission);
     if (!stalled) {

@@ -1,0 +1,132 @@
+package io.raftgraph.testing.process;
+import java.time.Duration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.ClusterInitializer;
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.server.config.NodeDirectories;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.InitRequest;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
+
+/** Interrupted, repeated and concurrent commands that create, start and resize a cluster. */
+class ClusterLifecycleIT {
+  @TempDir Path directory;
+
+  @Test
+  void nodesThatMissInitStillFoundTheirGroups() {
+    try (TestCluster cluster =
+        TestCluster.start(directory, options -> options.setNodeCount(4))) {
+      LocalCluster launcher = cluster.getLauncher();
+      launcher.destroy();
+      launcher.startNodes(launcher.getNodeIds());
+      ClientBuilder client = launcher.createClientBuilder();
+      List<String> addresses = launcher.getGrpcAddresses();
+      List<Long> nonces =
+          addresses.stream()
+              .map(
+                  address ->
+                      client
+                          .callNode(
+                              address,
+                              NodeServiceGrpc.getPrepareInitMethod(),
+                              PrepareInitRequest.getDefaultInstance())
+                          .getNonce())
+              .toList();
+      ClusterMap map =
+          Placement.createMap(
+                  addresses.stream()
+                      .map(address -> ClusterInitializer.describeNode(client, address).getNode())
+                      .toList(),
+                  4,
+                  3,
+                  new SplittableRandom(1))
+              .toBuilder()
+              .addAllInitNonces(nonces)
+              .build();
+      InitRequest.Builder request = InitRequest.newBuilder().setClusterMap(map);
+
+      client.callNode(
+          addresses.getFirst(), NodeServiceGrpc.getInitMethod(), request.setNonce(nonces.getFirst()).build());
+
+      launcher.awaitComplete();
+      // An Init that is merely late succeeds too.
+      client.callNode(
+          addresses.getLast(), NodeServiceGrpc.getInitMethod(), request.setNonce(nonces.getLast()).build());
+    }
+  }
+
+  @Test
+  void runningNodeRestoresItsDeletedWitness() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      Path witnessDirectory =
+          NodeDirectories.getDefaultWitnessDirectory(
+              Path.of(cluster.getLauncher().getNode(2).dataDirectory()));
+      cluster.getDisk(2).deleteWitness();
+      await().until(() -> witnessDirectory.resolve("witness").toFile().length() > 0);
+
+      cluster.killNodes(2, 3);
+      cluster.startNodes(2);
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> cluster.sendGet(2, "/health/ready").statusCode() == 200);
+    }
+  }
+
+  @Test
+  void rebalanceEndsWhileANodeIsDownAndARemovalCanBeRepeated() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      String address = cluster.launchSpareNode("rack-1").grpcAddress();
+      cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
+      cluster.killNodes(4);
+      address = cluster.launchSpareNode("rack-2").grpcAddress();
+      cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
+
+      // The planner counts a new node as reachable at first.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> {
+                CommandResult result = cluster.runCommand("admin", "rebalance", "--wait=40s");
+                result.requireSuccess();
+                return result.errorOutput().contains("the nodes [4] are unreachable");
+              });
+      cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
+      cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
+      assertThat(cluster.runCommand("admin", "remove-node", "--node=9").errorOutput())
+          .contains("the cluster has no node 9");
+    }
+  }
+
+  @Test
+  void startCommandKeepsThePidsThatAnotherHasRecorded() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      cluster.killNodes(2, 3);
+      Path clusterDirectory = cluster.getLauncher().getDirectory();
+      LocalCluster otherCommand = LocalCluster.open(clusterDirectory, ClientCredentials.NONE);
+
+      otherCommand.launchNodes(List.of(2));
+      try {
+        cluster.startNodes(3);
+
+        LocalCluster stored = LocalCluster.open(clusterDirectory, ClientCredentials.NONE);
+        assertThat(stored.getNodeIds()).allMatch(stored::isRunning);
+      } finally {
+        otherCommand.killNodes(List.of(2));
+      }
+    }
+  }
+}
