@@ -1,4 +1,5 @@
 package io.raftgraph.testing.simulation;
+import io.raftgraph.testing.ExpectedFailure;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +44,66 @@ class StaleWitnessTest {
       assertThat(shard.getReplica(lagging).getRaft().leaderId()).isEqualTo(Configuration.NO_NODE);
     }
     shard.healAndCheck();
+  }
+
+  @Test
+  @ExpectedFailure("a machine that is reverted with its memory counts as current")
+  void revertedMachineElectsNoLeaderThatLacksSavedWrites() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      Machine leader = shard.findLeader();
+      Machine lagging = cluster.getOtherMachines(leader).getFirst();
+      Machine reverted = cluster.getOtherMachines(leader).getLast();
+      shard.stopNode(lagging);
+      Runnable revertMachine = stopAndCapture(shard, reverted);
+      shard.startNode(reverted);
+      shard.scheduler.runFor(5 * SECOND_NS);
+
+      shard.stopNode(leader);
+      shard.stopNode(reverted);
+      revertMachine.run();
+
+      assertThatNodesElectNoLeader(shard, List.of(lagging, reverted));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a majority that returns to its former machines together counts as current")
+  void staleMajorityElectsNoLeader() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      List<Machine> moved = cluster.getOtherMachines(cluster.getMachine(1));
+      List<Runnable> restorations =
+          moved.stream().map(machine -> stopAndCapture(shard, machine)).toList();
+      moved.forEach(machine -> machine.witnessDisk.wipe());
+      moved.forEach(shard::startNode);
+      shard.scheduler.runFor(5 * SECOND_NS);
+
+      cluster.getMachines().forEach(shard::stopNode);
+      restorations.forEach(Runnable::run);
+
+      assertThatNodesElectNoLeader(shard, moved);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a rebooted node waits for a dead one, although two intact disks run")
+  void rebootedNodeAndOnePeerElectALeader() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.stopNode(cluster.getMachine(3));
+      cluster.cutPower(cluster.getMachine(2), SECOND_NS);
+      shard.scheduler.runFor(30 * SECOND_NS);
+
+      assertThat(shard.getReplica(cluster.getMachine(1)).getRaft().leaderId())
+          .isNotEqualTo(Configuration.NO_NODE);
+    }
+  }
+
+  private static void assertThatNodesElectNoLeader(ScriptedShard shard, List<Machine> machines) {
+    machines.forEach(shard::startNode);
+    shard.scheduler.runFor(5 * SECOND_NS);
+    assertThat(machines).noneMatch(machine -> shard.getReplica(machine).isLeader());
   }
 
   @Test
