@@ -1,5 +1,4 @@
 package io.raftgraph.engine;
-import io.raftgraph.engine.repair.LeaderOverride;
 
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
@@ -10,6 +9,7 @@ import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.query.Queries;
+import io.raftgraph.engine.repair.LeaderOverride;
 import io.raftgraph.engine.repair.RepairService;
 import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.ClusterCapacity;

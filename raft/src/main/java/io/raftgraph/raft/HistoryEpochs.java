@@ -1,9 +1,9 @@
 package io.raftgraph.raft;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.BitSet;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * Separates the histories before and after an operator's override. The high bits of a term are its

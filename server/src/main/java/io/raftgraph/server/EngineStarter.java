@@ -1,5 +1,4 @@
 package io.raftgraph.server;
-import org.jspecify.annotations.Nullable;
 
 import io.netty.channel.EventLoop;
 import io.raftgraph.engine.Engine;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

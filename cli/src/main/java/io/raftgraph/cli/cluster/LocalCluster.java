@@ -180,7 +180,9 @@ public final class LocalCluster {
   private void adoptProcess(LocalNode stored) {
     file =
         file.withNode(
-            getNodeIds().contains(stored.id()) ? getNode(stored.id()).withPid(stored.pid()) : stored);
+            getNodeIds().contains(stored.id())
+                ? getNode(stored.id()).withPid(stored.pid())
+                : stored);
   }
 
   private void launchStoppedNodes(Collection<Integer> nodeIds) {

@@ -1,6 +1,4 @@
 package io.raftgraph.cli.membership;
-import java.util.Collections;
-import java.util.List;
 
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.Polling;
@@ -23,6 +21,8 @@ import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.server.config.HostPort;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
@@ -99,7 +99,9 @@ abstract class MembershipCommand implements Runnable {
       output
           .getErrorWriter()
           .println(
-              "warning: the nodes " + awaitedNodes + " are unreachable; rebalancing resumes when they return");
+              "warning: the nodes "
+                  + awaitedNodes
+                  + " are unreachable; rebalancing resumes when they return");
     }
   }
 

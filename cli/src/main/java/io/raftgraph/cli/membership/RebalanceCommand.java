@@ -1,7 +1,7 @@
 package io.raftgraph.cli.membership;
-import java.util.List;
 
 import io.raftgraph.client.RaftGraphClient;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code raftgraph admin rebalance}. */

@@ -1,6 +1,4 @@
 package io.raftgraph.engine.membership;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.graph.state.SystemValue;
 
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
@@ -11,8 +9,10 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;

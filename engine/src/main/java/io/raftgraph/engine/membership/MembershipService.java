@@ -1,6 +1,4 @@
 package io.raftgraph.engine.membership;
-import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.engine.shard.SystemValueCalls;
 
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.retention.ClusterCapacity;
@@ -10,7 +8,9 @@ import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.LeaderBalancer;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.MembershipChange;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +36,10 @@ public final class MembershipService {
       new MembershipController(loop, controlPlane.getAnnouncer()).start(replicas);
     }
     loop.getEndpoints()
-        .register(MembershipChange.class, (change, context) -> submitChange(loop, change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
+        .register(
+            MembershipChange.class,
+            (change, context) ->
+                submitChange(loop, change, context, loop.getNowNs() + CHANGE_TIMEOUT_NS));
     SafeToStopCheck.install(loop, replicas, controlPlane.getStatusService(loop), capacity);
   }
 
@@ -83,8 +86,6 @@ public final class MembershipService {
             });
     loop.getCalls()
         .callLeader(
-            loop.getTopology().getMetadataShard(),
-            MembershipController.CHANGE,
-deadlineNs, call);
+            loop.getTopology().getMetadataShard(), MembershipController.CHANGE, deadlineNs, call);
   }
 }

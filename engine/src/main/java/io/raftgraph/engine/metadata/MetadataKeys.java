@@ -8,7 +8,8 @@ public final class MetadataKeys {
   public static final String EDGE_TTL_PREFIX = "edge-ttl/";
   public static final String RETENTION_POLICY = "retention/policy";
 
-  static final List<String> PREFIXES = List.of(CREDENTIAL_PREFIX, EDGE_TTL_PREFIX, RETENTION_POLICY);
+  static final List<String> PREFIXES =
+      List.of(CREDENTIAL_PREFIX, EDGE_TTL_PREFIX, RETENTION_POLICY);
 
   private MetadataKeys() {}
 }

@@ -23,7 +23,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Brings back the credentials and policies that an override of the metadata group has lost. Every
- * node caches them, and keeps its cache until the new history includes it. Runs on the control loop.
+ * node caches them, and keeps its cache until the new history includes it. Runs on the control
+ * loop.
  */
 final class MetadataRecovery implements ReplicaListener {
   private static final MessageType OFFER_VALUES = new MessageType(35);
@@ -61,7 +62,8 @@ final class MetadataRecovery implements ReplicaListener {
             loop.getTopology().getMetadataShard(),
             OFFER_VALUES,
             loop.getNowNs() + OFFER_TIMEOUT_NS,
-            ShardCall.of(request -> SystemValueCalls.writeValues(offered, request), _ -> {}, _ -> {}));
+            ShardCall.of(
+                request -> SystemValueCalls.writeValues(offered, request), _ -> {}, _ -> {}));
   }
 
   @Override
@@ -95,7 +97,8 @@ final class MetadataRecovery implements ReplicaListener {
       }
     }
     evaluator.setSystemValue(
-        OverrideRecord.KEY, new OverrideRecord(epoch, getRank(values), lastVersion, Set.of()).encode());
+        OverrideRecord.KEY,
+        new OverrideRecord(epoch, getRank(values), lastVersion, Set.of()).encode());
     mergeValues(replica, cache.list(""));
   }
 
@@ -124,7 +127,9 @@ final class MetadataRecovery implements ReplicaListener {
             .encode());
   }
 
-  /** Stores {@code value} of an earlier history, and returns the resulting version of {@code key}. */
+  /**
+   * Stores {@code value} of an earlier history, and returns the resulting version of {@code key}.
+   */
   private static long recoverValue(Evaluator evaluator, String key, SystemValue value) {
     byte[] bytes =
         key.startsWith(MetadataKeys.EDGE_TTL_PREFIX)

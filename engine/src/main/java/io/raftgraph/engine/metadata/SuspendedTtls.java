@@ -2,11 +2,11 @@ package io.raftgraph.engine.metadata;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.raftgraph.engine.runtime.Setting;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.List;
-import io.raftgraph.engine.runtime.Setting;
 
 /**
  * The TTLs that an override of the metadata group has suspended. The lost history may have removed
@@ -36,7 +36,8 @@ final class SuspendedTtls {
             "The TTL of edge label '%s' (%s) is suspended: an override of the metadata group may have lost a change of it."
                 .formatted(
                     TextFormat.escapeBytes(ByteString.copyFromUtf8(label)),
-                    Setting.formatDuration(new WireReader(value, Long.BYTES, Long.BYTES).readLong())))
+                    Setting.formatDuration(
+                        new WireReader(value, Long.BYTES, Long.BYTES).readLong())))
         .setRemedy("Set it again or remove it with `raftgraph admin ttl`.")
         .build();
   }

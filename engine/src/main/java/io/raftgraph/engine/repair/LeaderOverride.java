@@ -1,8 +1,6 @@
 package io.raftgraph.engine.repair;
-import java.util.function.Consumer;
-import io.raftgraph.protocol.Errors;
-import io.raftgraph.engine.metadata.ControlPlane;
 
+import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -12,6 +10,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
@@ -22,6 +21,7 @@ import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +122,8 @@ public final class LeaderOverride {
       protected void onFailure(ErrorDetail error) {
         if (hasAmbiguousAttempt()) {
           context.fail(
-              ErrorCode.OUTCOME_UNKNOWN, "the node did not confirm the override; check the shard's status");
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the node did not confirm the override; check the shard's status");
         } else if (error.getCode() == ErrorCode.UNAVAILABLE) {
           onRefused.accept(error);
         } else {

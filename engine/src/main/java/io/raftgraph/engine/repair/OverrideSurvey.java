@@ -62,7 +62,8 @@ final class OverrideSurvey {
     List<Integer> nodeIds =
         loop.getTopology().getClusterMap().getNodesList().stream()
             .map(NodeInfo::getId)
-            .filter(nodeId -> nodeId == targetId || health.getState(nodeId) != PeerHealth.State.DOWN)
+            .filter(
+                nodeId -> nodeId == targetId || health.getState(nodeId) != PeerHealth.State.DOWN)
             .toList();
     OverrideSurvey survey = new OverrideSurvey();
     survey.pendingCallCount = nodeIds.size();

@@ -33,7 +33,8 @@ public record OverrideRecord(
     }
     WireReader input = new WireReader(value.bytes());
     OverrideRecord record =
-        new OverrideRecord(input.readVarint32(), input.readLong(), input.readVarint(), new TreeSet<>());
+        new OverrideRecord(
+            input.readVarint32(), input.readLong(), input.readVarint(), new TreeSet<>());
     while (input.hasRemaining()) {
       record.mergedVersions.add(input.readVarint());
     }

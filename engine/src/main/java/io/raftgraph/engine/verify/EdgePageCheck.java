@@ -41,7 +41,10 @@ import java.util.function.Consumer;
  * </ol>
  */
 final class EdgePageCheck {
-  /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. Shard numbers after the request restrict the check to those peers. */
+  /**
+   * Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. Shard numbers after the
+   * request restrict the check to those peers.
+   */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
   /** Request: the asking shard, then halves. Reply: those without an equal other half. */

@@ -1,7 +1,6 @@
 package io.raftgraph.engine.verify;
 
 import com.google.protobuf.ByteString;
-import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
@@ -9,6 +8,7 @@ import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.wire.WireReader;
@@ -28,7 +28,9 @@ import org.slf4j.LoggerFactory;
 final class HalfEdgeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HalfEdgeRepair.class);
 
-  /** Followed by a shard number. Holds that shard's epoch at the start of the last complete pass. */
+  /**
+   * Followed by a shard number. Holds that shard's epoch at the start of the last complete pass.
+   */
   private static final String KEY_PREFIX = "repaired-epoch/";
 
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -132,7 +134,8 @@ final class HalfEdgeRepair {
         (shard, epoch) ->
             leader
                 .getEvaluator()
-                .setSystemValue(KEY_PREFIX + shard, new WireWriter().writeVarint(epoch).toByteArray()));
+                .setSystemValue(
+                    KEY_PREFIX + shard, new WireWriter().writeVarint(epoch).toByteArray()));
     passEpochs.clear();
   }
 }

@@ -39,7 +39,11 @@ public final class NodeDirectories implements Closeable {
   private final boolean isWitnessDirectoryDefault;
   private final FileChannel lockFile;
 
-  private NodeDirectories(Path dataDirectory, Path witnessDirectory, boolean isWitnessDirectoryDefault, FileChannel lockFile) {
+  private NodeDirectories(
+      Path dataDirectory,
+      Path witnessDirectory,
+      boolean isWitnessDirectoryDefault,
+      FileChannel lockFile) {
     this.isWitnessDirectoryDefault = isWitnessDirectoryDefault;
     this.dataDirectory = dataDirectory;
     this.witnessDirectory = witnessDirectory;
@@ -70,7 +74,11 @@ public final class NodeDirectories implements Closeable {
         verifyIdentity(config);
         Path witnessDirectory = createWitnessDirectory(config).toRealPath();
         deletePreviousWitness(new LocalFileSystem(dataDirectory), witnessDirectory);
-        return new NodeDirectories(dataDirectory, witnessDirectory, config.findPath(ServerSettings.WITNESS_DIRECTORY).isEmpty(), lockFile);
+        return new NodeDirectories(
+            dataDirectory,
+            witnessDirectory,
+            config.findPath(ServerSettings.WITNESS_DIRECTORY).isEmpty(),
+            lockFile);
       } catch (IOException | RuntimeException e) {
         lockFile.close();
         throw e;

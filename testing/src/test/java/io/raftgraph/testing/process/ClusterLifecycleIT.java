@@ -1,24 +1,23 @@
 package io.raftgraph.testing.process;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import io.raftgraph.cli.cluster.LocalCluster;
+
 import io.raftgraph.cli.cluster.ClusterInitializer;
+import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.Placement;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.InitRequest;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.raftgraph.protocol.v1.ClusterMap;
-import io.raftgraph.protocol.v1.InitRequest;
-import io.raftgraph.protocol.v1.NodeServiceGrpc;
-import io.raftgraph.protocol.v1.PrepareInitRequest;
 
 /** Interrupted, repeated and concurrent commands that create, start and resize a cluster. */
 class ClusterLifecycleIT {
@@ -26,8 +25,7 @@ class ClusterLifecycleIT {
 
   @Test
   void nodesThatMissInitStillFoundTheirGroups() {
-    try (TestCluster cluster =
-        TestCluster.start(directory, options -> options.setNodeCount(4))) {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(4))) {
       LocalCluster launcher = cluster.getLauncher();
       launcher.destroy();
       launcher.startNodes(launcher.getNodeIds());
@@ -58,12 +56,16 @@ class ClusterLifecycleIT {
       InitRequest.Builder request = InitRequest.newBuilder().setClusterMap(map);
 
       client.callNode(
-          addresses.getFirst(), NodeServiceGrpc.getInitMethod(), request.setNonce(nonces.getFirst()).build());
+          addresses.getFirst(),
+          NodeServiceGrpc.getInitMethod(),
+          request.setNonce(nonces.getFirst()).build());
 
       launcher.awaitComplete();
       // An Init that is merely late succeeds too.
       client.callNode(
-          addresses.getLast(), NodeServiceGrpc.getInitMethod(), request.setNonce(nonces.getLast()).build());
+          addresses.getLast(),
+          NodeServiceGrpc.getInitMethod(),
+          request.setNonce(nonces.getLast()).build());
     }
   }
 

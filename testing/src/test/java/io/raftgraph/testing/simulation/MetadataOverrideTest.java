@@ -1,26 +1,26 @@
 package io.raftgraph.testing.simulation;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.SystemValue;
-import org.junit.jupiter.api.AutoClose;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.raftgraph.protocol.v1.EdgeTtl;
-import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
-import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
-import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
+import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
+import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 /** Overrides the metadata group on node 3, which has missed changes. */
 class MetadataOverrideTest {
@@ -40,7 +40,7 @@ class MetadataOverrideTest {
 
     assertThat(listTtls()).isEmpty();
     shard.scheduler.runFor(SECOND_NS);
-    assertThat(shard.describeProblems(3)).contains("edge label 'transfer' (100s) is suspended");
+    assertThat(shard.describeProblems(3)).contains("edge label 'login' (100s) is suspended");
 
     startNodes(1, 2);
     setTtl(200_000);
@@ -108,7 +108,8 @@ class MetadataOverrideTest {
     shard.stopNode(cluster.getMachine(1));
     shard.stopNode(cluster.getMachine(2));
     shard.startNode(survivor);
-    shard.call(3, OverrideSimulation.createRequest(3, METADATA_SHARD), ForceLeaderResponse.parser());
+    shard.call(
+        3, OverrideSimulation.createRequest(3, METADATA_SHARD), ForceLeaderResponse.parser());
   }
 
   private void startNodes(int... nodeIds) {
@@ -120,7 +121,7 @@ class MetadataOverrideTest {
 
   private void setTtl(long ttlMs) {
     shard.call(
-        1, EdgeTtl.newBuilder().setLabel("transfer").setTtlMs(ttlMs).build(), EdgeTtl.parser());
+        1, EdgeTtl.newBuilder().setLabel("login").setTtlMs(ttlMs).build(), EdgeTtl.parser());
   }
 
   private List<EdgeTtl> listTtls() {
@@ -168,6 +169,7 @@ class MetadataOverrideTest {
   private String readCache(int nodeId, String key) {
     SimulatedProcess process = cluster.getMachine(nodeId).process;
     return new String(
-        process.getEngine().getMetadataStore(process.getLoops().getFirst()).get(key).bytes(), UTF_8);
+        process.getEngine().getMetadataStore(process.getLoops().getFirst()).get(key).bytes(),
+        UTF_8);
   }
 }

@@ -1,21 +1,22 @@
 package io.raftgraph.testing.simulation;
-import io.raftgraph.engine.runtime.MessageType;
-import io.raftgraph.engine.runtime.EngineLoop;
-import java.util.Arrays;
-import java.util.ArrayList;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
+
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
-import io.raftgraph.protocol.v1.ForceLeaderResponse;
-import io.raftgraph.protocol.v1.ClusterMap;
-import io.raftgraph.protocol.v1.MembershipChange;
+import org.junit.jupiter.api.Test;
 
 /** Overrides and membership changes that meet a live leader, another override or a delay. */
 class OverridePreconditionTest {
@@ -32,7 +33,8 @@ class OverridePreconditionTest {
     shard.scheduler.runFor(10 * SECOND_NS);
 
     assertThatThrownBy(
-            () -> shard.call(3, OverrideSimulation.createRequest(3, 0), ForceLeaderResponse.parser()))
+            () ->
+                shard.call(3, OverrideSimulation.createRequest(3, 0), ForceLeaderResponse.parser()))
         .hasMessageContaining("needs no override");
   }
 
@@ -44,7 +46,8 @@ class OverridePreconditionTest {
     shard.scheduler.runFor(5 * SECOND_NS);
     List<Runnable> lateCopies = holdCalls(1, 3, FORCE_LEADER_TYPE_ID);
     assertThatThrownBy(
-            () -> shard.call(1, OverrideSimulation.createRequest(3, 0), ForceLeaderResponse.parser()))
+            () ->
+                shard.call(1, OverrideSimulation.createRequest(3, 0), ForceLeaderResponse.parser()))
         .isNotNull();
 
     assertThat(lateCopies).isNotEmpty();
@@ -92,7 +95,8 @@ class OverridePreconditionTest {
   void majorityThatIsCutOffKeepsItsHistory() {
     Runnable healNetwork = cluster.network.isolateMachine(cluster.getMachine(3));
     shard.scheduler.runFor(5 * SECOND_NS);
-    var _ = BlockingCluster.send(cluster.getMachine(3), OverrideSimulation.createRequest(3, 0), false);
+    var _ =
+        BlockingCluster.send(cluster.getMachine(3), OverrideSimulation.createRequest(3, 0), false);
     shard.scheduler.runFor(10 * SECOND_NS);
 
     healNetwork.run();
@@ -121,7 +125,8 @@ class OverridePreconditionTest {
           if (body.readByte() == callTypeId) {
             shard.scheduler.schedule(0, cluster.network.cutLink(senderId, receiverId));
             deliveries.add(
-                () -> receiver.runOnLoop(loop, () -> loop.receive(senderId, batch, 0, batch.length)));
+                () ->
+                    receiver.runOnLoop(loop, () -> loop.receive(senderId, batch, 0, batch.length)));
           }
         };
     return deliveries;

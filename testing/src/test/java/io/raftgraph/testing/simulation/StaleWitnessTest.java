@@ -1,11 +1,11 @@
 package io.raftgraph.testing.simulation;
-import io.raftgraph.testing.ExpectedFailure;
 
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.raft.Configuration;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
+import io.raftgraph.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -3,13 +3,11 @@ package io.raftgraph.testing.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.server.json.ProtoJson;
-import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.nio.file.Path;

@@ -1,17 +1,17 @@
 package io.raftgraph.testing.write;
-import io.raftgraph.protocol.v1.VerifyEdgesResponse;
-import io.raftgraph.protocol.v1.VerifyEdgesRequest;
-import io.raftgraph.testing.ExpectedFailure;
-import static org.assertj.core.api.Assertions.tuple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
@@ -93,7 +93,8 @@ class MirrorOverrideTest {
     for (int shard : List.of(SOURCE_SHARD, TARGET_SHARD)) {
       VerifyEdgesResponse page =
           cluster.call(
-              VerifyEdgesRequest.newBuilder().setShard(shard).build(), VerifyEdgesResponse.parser());
+              VerifyEdgesRequest.newBuilder().setShard(shard).build(),
+              VerifyEdgesResponse.parser());
       assertThat(page.getMismatchesList()).isEmpty();
       assertThat(page.getCheckedCount()).isEqualTo(expectedEdgeCount);
     }
@@ -156,8 +157,6 @@ class MirrorOverrideTest {
   }
 
   private List<Change> readInHalfChanges() {
-    return cluster.getChanges(TARGET_SHARD).stream()
-        .filter(Change::hasEdge)
-        .toList();
+    return cluster.getChanges(TARGET_SHARD).stream().filter(Change::hasEdge).toList();
   }
 }
