@@ -1,4 +1,5 @@
 package io.raftgraph.engine.stream;
+import io.raftgraph.raft.HistoryEpochs;
 
 import static java.util.Objects.requireNonNull;
 
@@ -173,7 +174,7 @@ final class GroupCoordinator {
           ErrorCode.LIMIT_EXCEEDED,
           "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
     }
-    return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica));
+    return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica)).advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
   }
 
   private void removeMember(Replica replica, String group, String member) {
@@ -318,7 +319,7 @@ final class GroupCoordinator {
 
   private static @Nullable GroupState findGroup(Replica replica, String group) {
     SystemValue value = replica.getEvaluator().getSystemValue(KEY_PREFIX + group);
-    return value == null ? null : GroupState.decode(value.bytes());
+    return value == null ? null : GroupState.decode(value.bytes()).advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
   }
 
   private static GroupDefinition getGroup(Replica replica, String group) {

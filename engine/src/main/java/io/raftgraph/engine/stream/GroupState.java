@@ -1,4 +1,5 @@
 package io.raftgraph.engine.stream;
+import io.raftgraph.raft.HistoryEpochs;
 
 import io.raftgraph.protocol.v1.ShardAssignment;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -62,6 +63,19 @@ final class GroupState {
 
   long getCreatedGeneration() {
     return createdGeneration;
+  }
+
+  /**
+   * Raises the generation and the owners' epochs into {@code historyEpoch} of the metadata group,
+   * like terms. The shards may hold any epoch of a history that an override has replaced.
+   */
+  GroupState advanceToEpoch(int historyEpoch) {
+    long firstGeneration = HistoryEpochs.getFirstTerm(historyEpoch);
+    if (generation < firstGeneration) {
+      generation = firstGeneration;
+      Arrays.fill(epochs, firstGeneration);
+    }
+    return this;
   }
 
   Set<String> getMembers() {

@@ -1,4 +1,5 @@
 package io.raftgraph.server.security;
+import io.raftgraph.engine.metadata.MetadataKeys;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps credentials in the metadata group, and serves {@code CredentialService} on one loop. */
 public final class CredentialStore {
-  private static final String KEY_PREFIX = "credential/";
+  private static final String KEY_PREFIX = MetadataKeys.CREDENTIAL_PREFIX;
   private static final int MAX_CREDENTIAL_COUNT = 10_000;
   private static final List<AccessRole> GRANTABLE_ROLES =
       List.of(
