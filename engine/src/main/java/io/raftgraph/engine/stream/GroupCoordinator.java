@@ -1,5 +1,4 @@
 package io.raftgraph.engine.stream;
-import io.raftgraph.raft.HistoryEpochs;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +174,8 @@ final class GroupCoordinator {
           ErrorCode.LIMIT_EXCEEDED,
           "the cluster has " + MAX_GROUP_COUNT + " groups; delete an unused one");
     }
-    return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica)).advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
+    return new GroupState(loop.getTopology().getShardCount(), start, getDeletedGeneration(replica))
+        .advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
   }
 
   private void removeMember(Replica replica, String group, String member) {
@@ -319,7 +320,10 @@ final class GroupCoordinator {
 
   private static @Nullable GroupState findGroup(Replica replica, String group) {
     SystemValue value = replica.getEvaluator().getSystemValue(KEY_PREFIX + group);
-    return value == null ? null : GroupState.decode(value.bytes()).advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
+    return value == null
+        ? null
+        : GroupState.decode(value.bytes())
+            .advanceToEpoch(HistoryEpochs.getEpoch(replica.getTerm()));
   }
 
   private static GroupDefinition getGroup(Replica replica, String group) {

@@ -1,11 +1,11 @@
 package io.raftgraph.engine.stream;
-import io.raftgraph.raft.HistoryEpochs;
 
 import io.raftgraph.protocol.v1.ShardAssignment;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.raftgraph.server.security;
-import io.raftgraph.engine.metadata.MetadataKeys;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.raftgraph.engine.Engine;
+import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;

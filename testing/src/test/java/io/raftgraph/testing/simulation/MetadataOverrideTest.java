@@ -120,8 +120,7 @@ class MetadataOverrideTest {
   }
 
   private void setTtl(long ttlMs) {
-    shard.call(
-        1, EdgeTtl.newBuilder().setLabel("login").setTtlMs(ttlMs).build(), EdgeTtl.parser());
+    shard.call(1, EdgeTtl.newBuilder().setLabel("login").setTtlMs(ttlMs).build(), EdgeTtl.parser());
   }
 
   private List<EdgeTtl> listTtls() {
