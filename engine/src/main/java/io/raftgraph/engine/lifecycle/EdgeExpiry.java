@@ -3,6 +3,7 @@ package io.raftgraph.engine.lifecycle;
 import com.google.protobuf.TextFormat;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.DeletionPolicy;
+import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -41,7 +42,7 @@ public final class EdgeExpiry {
   public static final List<Setting<?>> SETTINGS = List.of(LOOP_RATE);
 
   private static final Logger LOG = LoggerFactory.getLogger(EdgeExpiry.class);
-  private static final String KEY_PREFIX = "edge-ttl/";
+  private static final String KEY_PREFIX = MetadataKeys.EDGE_TTL_PREFIX;
   private static final long MIN_TTL_MS = 1000;
   private static final MessageType INVALIDATE_TTLS = new MessageType(171);
 

@@ -1,4 +1,5 @@
 package io.raftgraph.engine.membership;
+import io.raftgraph.engine.runtime.PeerHealth;
 
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
@@ -105,7 +106,7 @@ final class MembershipController {
   private void planMoves(MapEditor map) {
     new MovePlanner(
             map,
-            nodeId -> announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS,
+            nodeId -> announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN,
             nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
         .planMoves();
   }

@@ -51,7 +51,7 @@ public final class MembershipService {
         MembershipController.LAST_CHANGE_KEY,
         deadlineNs,
         values -> {
-          if (context.isCancelled() || loop.getNowNs() >= deadlineNs) {
+          if (context.isCancelled() || loop.hasRecentStall() || loop.getNowNs() >= deadlineNs) {
             context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
           } else {
             long version = values.isEmpty() ? 0 : values.firstEntry().getValue().version();

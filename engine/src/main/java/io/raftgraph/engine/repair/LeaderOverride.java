@@ -83,7 +83,7 @@ public final class LeaderOverride {
         survey -> {
           if (survey.leaderId != Configuration.NO_NODE) {
             context.fail(createLeaderError(survey.leaderId, request.getShard()));
-          } else if (context.isCancelled()) {
+          } else if (context.isCancelled() || loop.hasRecentStall()) {
             context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
           } else if (survey.targetTimeNs.isEmpty()) {
             onRefused.accept(

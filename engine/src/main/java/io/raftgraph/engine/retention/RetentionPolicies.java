@@ -1,6 +1,7 @@
 package io.raftgraph.engine.retention;
 
 import io.raftgraph.engine.metadata.DeletionPolicy;
+import io.raftgraph.engine.metadata.MetadataKeys;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's view of the cluster's retention policy: the node settings and their live override. */
 public final class RetentionPolicies {
-  private static final String KEY = "retention/policy";
+  private static final String KEY = MetadataKeys.RETENTION_POLICY;
   private static final MessageType INVALIDATE_POLICY = new MessageType(172);
 
   private final Settings settings;

@@ -1,4 +1,5 @@
 package io.raftgraph.testing.process;
+import io.raftgraph.cli.cluster.Directories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -75,7 +76,7 @@ class ClusterLifecycleIT {
       Path witnessDirectory =
           NodeDirectories.getDefaultWitnessDirectory(
               Path.of(cluster.getLauncher().getNode(2).dataDirectory()));
-      cluster.getDisk(2).deleteWitness();
+      Directories.deleteTree(witnessDirectory);
       await().until(() -> witnessDirectory.resolve("witness").toFile().length() > 0);
 
       cluster.killNodes(2, 3);
@@ -93,19 +94,15 @@ class ClusterLifecycleIT {
     try (TestCluster cluster = TestCluster.start(directory)) {
       String address = cluster.launchSpareNode("rack-1").grpcAddress();
       cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
+      await().atMost(TestCluster.TIMEOUT).until(() -> cluster.sendGet(4, "/health/ready").statusCode() == 200);
       cluster.killNodes(4);
       address = cluster.launchSpareNode("rack-2").grpcAddress();
       cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
 
-      // The planner counts a new node as reachable at first.
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(
-              () -> {
-                CommandResult result = cluster.runCommand("admin", "rebalance", "--wait=40s");
-                result.requireSuccess();
-                return result.errorOutput().contains("the nodes [4] are unreachable");
-              });
+      CommandResult result = cluster.runCommand("admin", "rebalance", "--wait=40s");
+
+      result.requireSuccess();
+      assertThat(result.errorOutput()).contains("are unreachable; rebalancing resumes");
       cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
       cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
       assertThat(cluster.runCommand("admin", "remove-node", "--node=9").errorOutput())
