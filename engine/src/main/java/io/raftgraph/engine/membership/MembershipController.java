@@ -1,11 +1,11 @@
 package io.raftgraph.engine.membership;
-import io.raftgraph.engine.runtime.PeerHealth;
 
 import io.raftgraph.engine.metadata.MetadataImage;
 import io.raftgraph.engine.metadata.VersionAnnouncer;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -106,7 +106,9 @@ final class MembershipController {
   private void planMoves(MapEditor map) {
     new MovePlanner(
             map,
-            nodeId -> announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN,
+            nodeId ->
+                announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS
+                    && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN,
             nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
         .planMoves();
   }

@@ -1,10 +1,10 @@
 package io.raftgraph.testing.process;
-import io.raftgraph.cli.cluster.Directories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.cli.cluster.ClusterInitializer;
+import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.ClientBuilder;
@@ -94,7 +94,9 @@ class ClusterLifecycleIT {
     try (TestCluster cluster = TestCluster.start(directory)) {
       String address = cluster.launchSpareNode("rack-1").grpcAddress();
       cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
-      await().atMost(TestCluster.TIMEOUT).until(() -> cluster.sendGet(4, "/health/ready").statusCode() == 200);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.sendGet(4, "/health/ready").statusCode() == 200);
       cluster.killNodes(4);
       address = cluster.launchSpareNode("rack-2").grpcAddress();
       cluster.runCommand("admin", "add-node", address, "--no-rebalance").requireSuccess();
