@@ -18,6 +18,12 @@ import org.slf4j.LoggerFactory;
 final class ChangeFetch implements HistoryReader.Read {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeFetch.class);
 
+  /**
+   * Each batch from a larger block waits in the history queue and pays for its own changes. Paying
+   * for the block at once would keep the other readers waiting beyond their timeouts.
+   */
+  private static final int LARGE_BLOCK_BYTES = 256 << 10;
+
   private final FetchService service;
   private final ShardFeed feed;
   private final Replica replica;
@@ -27,6 +33,7 @@ final class ChangeFetch implements HistoryReader.Read {
   private final LogScanner scanner;
   private final long deadlineNs;
   private @Nullable EntryBlock historyBlock;
+  private boolean hasQueued;
 
   ChangeFetch(FetchService service, ShardFeed feed, Caller caller, FetchRequest request) {
     this.service = service;
@@ -94,17 +101,28 @@ final class ChangeFetch implements HistoryReader.Read {
       historyBlock = null;
     }
     for (; block != null && !scanner.isFull(); block = findCachedBlock()) {
+      long startBytes = scanner.getPassedBytes();
       scanner.scanBlock(block, output);
+      if (isLarge(block)) {
+        service.getHistory().chargeBytes(scanner.getPassedBytes() - startBytes);
+      }
     }
     return true;
   }
 
   private @Nullable EntryBlock findCachedBlock() {
-    return service.getHistoryCache().findBlock(replica.getShard(), scanner.getNextIndex());
+    EntryBlock block =
+        service.getHistoryCache().findBlock(replica.getShard(), scanner.getNextIndex());
+    return isLarge(block) && !hasQueued ? null : block;
+  }
+
+  private static boolean isLarge(@Nullable EntryBlock block) {
+    return block != null && block.getByteCount() > LARGE_BLOCK_BYTES;
   }
 
   private void requestHistory(WireWriter output) {
     if (scanner.getNextIndex() >= segments.getFirstIndex()) {
+      hasQueued = true;
       service.getHistory().submitRead(this);
     } else if (scanner.getSequence() + 1 == replica.getState().getNextSequence()) {
       // The entries that this replica replaced by a snapshot hold no change after the position.
@@ -117,6 +135,11 @@ final class ChangeFetch implements HistoryReader.Read {
 
   @Override
   public boolean tryContinueFromCache() {
+    if (replica.getLoop().getNowNs() - deadlineNs > StreamCalls.TIMEOUT_NS) {
+      // The caller has given up.
+      redirectForHistory();
+      return true;
+    }
     boolean isCached = findCachedBlock() != null;
     if (isCached) {
       run();
@@ -133,6 +156,11 @@ final class ChangeFetch implements HistoryReader.Read {
         EntryBlock.copyEntries(
             scanner.getNextIndex(), segments.readEntries(scanner.getNextIndex(), readBytes));
     return historyBlock.getByteCount();
+  }
+
+  @Override
+  public boolean isChargedByUse() {
+    return isLarge(historyBlock);
   }
 
   @Override

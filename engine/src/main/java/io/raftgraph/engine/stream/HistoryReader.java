@@ -26,6 +26,11 @@ final class HistoryReader {
     /** Reads about {@code maxBytes} on a background thread, and returns the bytes read. */
     int readBytes(int maxBytes);
 
+    /** Returns whether this read calls {@link #chargeBytes} for what it uses of its result. */
+    default boolean isChargedByUse() {
+      return false;
+    }
+
     /** Called on the loop after {@link #readBytes}, with its exception if it threw one. */
     void onDone(@Nullable Exception failure);
   }
@@ -58,6 +63,10 @@ final class HistoryReader {
     queue.submitTask(loop, 0, () -> startRead(read));
   }
 
+  void chargeBytes(long byteCount) {
+    queue.chargeBytes(byteCount);
+  }
+
   private void startRead(Read read) {
     if (read.tryContinueFromCache()) {
       queue.finishTask(loop);
@@ -74,7 +83,7 @@ final class HistoryReader {
 
   private void finishRead(Read read, int byteCount, @Nullable Exception failure) {
     readBytes.increment(byteCount);
-    queue.chargeBytes(byteCount);
+    chargeBytes(read.isChargedByUse() ? 0 : byteCount);
     read.onDone(failure);
     queue.finishTask(loop);
   }

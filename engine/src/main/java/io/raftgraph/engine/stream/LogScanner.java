@@ -22,6 +22,7 @@ final class LogScanner {
   private long sequence;
   private long nextIndex;
   private int scannedBytes;
+  private long passedBytes;
   private boolean isFull;
 
   LogScanner(FetchRequest request) {
@@ -43,6 +44,11 @@ final class LogScanner {
 
   long getNextIndex() {
     return nextIndex;
+  }
+
+  /** Returns the size of the changes that the position has passed, matching or not. */
+  long getPassedBytes() {
+    return passedBytes;
   }
 
   /** Returns whether a limit of the fetch was reached. */
@@ -88,6 +94,7 @@ final class LogScanner {
       }
       if (entry.sequence() > sequence) {
         sequence++;
+        passedBytes += entry.body().length();
         if (options.filter().matches(entry)) {
           entry.body().writeField(output, StreamBatch.CHANGES_FIELD_NUMBER);
         }

@@ -114,7 +114,7 @@ final class HttpRouter {
    */
   private CompletableFuture<FullHttpResponse> openStream(
       Channel channel, QueryStringDecoder uri, Principal principal) {
-    sources.streams().openStream(channel, uri);
+    sources.streams().openStream(channel, uri, api.sendBudget());
     // A stream has no further request at which a revoked credential could be refused.
     channel
         .pipeline()

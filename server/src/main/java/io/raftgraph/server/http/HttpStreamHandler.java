@@ -2,6 +2,7 @@ package io.raftgraph.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.raftgraph.server.api.SendBudget;
 
 /** Serves the GET requests of one path prefix with responses of unbounded length. */
 public interface HttpStreamHandler {
@@ -12,5 +13,5 @@ public interface HttpStreamHandler {
    *
    * @throws RaftGraphException to answer with an error, if nothing was written yet
    */
-  void openStream(Channel channel, QueryStringDecoder uri);
+  void openStream(Channel channel, QueryStringDecoder uri, SendBudget budget);
 }

@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.SubscribeManyRequest;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one {@code SubscribeMany} call to a {@link SubscriptionSet}. */
@@ -19,8 +20,9 @@ final class GrpcSetSubscriber extends GrpcStream {
   private @Nullable SubscriptionSet subscriptions;
   private boolean isReadingPaused;
 
-  GrpcSetSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], Slice> call) {
-    super(call);
+  GrpcSetSubscriber(
+      RequestDispatcher dispatcher, ServerCall<byte[], Slice> call, SendBudget budget) {
+    super(call, budget);
     this.dispatcher = dispatcher;
   }
 
@@ -36,7 +38,7 @@ final class GrpcSetSubscriber extends GrpcStream {
       isReadingPaused = true;
       resumeReading();
     } catch (RaftGraphException e) {
-      onCancel();
+      cancelSubscriptions();
       onClose(e.getDetail());
     }
   }
@@ -51,7 +53,7 @@ final class GrpcSetSubscriber extends GrpcStream {
   }
 
   @Override
-  public void onReady() {
+  void resumeSubscriptions() {
     resumeReading();
     if (subscriptions != null) {
       subscriptions.resume();
@@ -59,7 +61,7 @@ final class GrpcSetSubscriber extends GrpcStream {
   }
 
   @Override
-  public void onCancel() {
+  void cancelSubscriptions() {
     if (subscriptions != null) {
       subscriptions.cancel();
     }

@@ -10,6 +10,7 @@ import io.raftgraph.engine.stream.StreamSubscriber;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.ServerLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,12 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
   private static final int READY_THRESHOLD_BYTES = 8 << 10;
 
   final ServerCall<byte[], Slice> call;
+  private final StreamReservation reservation;
   private boolean hasSentHeaders;
+  private boolean isClosed;
 
-  GrpcStream(ServerCall<byte[], Slice> call) {
+  GrpcStream(ServerCall<byte[], Slice> call, SendBudget budget) {
+    this.reservation = new StreamReservation(budget);
     this.call = call;
     call.setOnReadyThreshold(READY_THRESHOLD_BYTES);
     call.request(1);
@@ -34,6 +38,27 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
     return loop.getEngine().getStreamService(engineLoop);
   }
 
+  abstract void cancelSubscriptions();
+
+  abstract void resumeSubscriptions();
+
+  @Override
+  public final void onReady() {
+    releaseSentBatches();
+    resumeSubscriptions();
+  }
+
+  @Override
+  public final void onCancel() {
+    reservation.releaseAll();
+    cancelSubscriptions();
+  }
+
+  @Override
+  public final void onComplete() {
+    reservation.releaseAll();
+  }
+
   @Override
   public boolean isReady() {
     return call.isReady();
@@ -41,21 +66,41 @@ abstract class GrpcStream extends ServerCall.Listener<byte[]> implements StreamS
 
   @Override
   public void onBatch(Slice batch) {
+    if (isClosed || call.isCancelled()) {
+      return;
+    }
+    if (!reservation.tryReserve(batch.length())) {
+      onClose(StreamReservation.REFUSAL);
+      cancelSubscriptions();
+      return;
+    }
     if (!hasSentHeaders) {
       // Sent with the first batch, so that both take one write.
       hasSentHeaders = true;
       call.sendHeaders(new Metadata());
     }
     call.sendMessage(batch);
+    releaseSentBatches();
   }
 
   @Override
   public void onClose(@Nullable ErrorDetail error) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
     if (error == null) {
       call.close(Status.OK, new Metadata());
     } else {
       StatusRuntimeException failure = GrpcErrors.toStatusException(error);
       call.close(failure.getStatus(), failure.getTrailers());
+    }
+  }
+
+  /** A ready call has at most {@link #READY_THRESHOLD_BYTES} left to send. */
+  private void releaseSentBatches() {
+    if (call.isReady()) {
+      reservation.releaseAll();
     }
   }
 }

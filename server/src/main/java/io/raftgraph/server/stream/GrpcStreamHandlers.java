@@ -14,8 +14,8 @@ public final class GrpcStreamHandlers {
   public static Map<String, ServerCallHandler<byte[], Slice>> createHandlers(ApiContext api) {
     return Map.of(
         ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(),
-        (call, _) -> new GrpcSubscriber(api.getCurrentDispatcher(), call),
+        (call, _) -> new GrpcSubscriber(api.getCurrentDispatcher(), call, api.sendBudget()),
         ChangeStreamsGrpc.getSubscribeManyMethod().getFullMethodName(),
-        (call, _) -> new GrpcSetSubscriber(api.getCurrentDispatcher(), call));
+        (call, _) -> new GrpcSetSubscriber(api.getCurrentDispatcher(), call, api.sendBudget()));
   }
 }

@@ -12,6 +12,7 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.api.RequestDispatcher;
+import io.raftgraph.server.api.SendBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one {@code Subscribe} call to a subscription on the loop of the call's connection. */
@@ -23,8 +24,8 @@ final class GrpcSubscriber extends GrpcStream {
   private @Nullable Subscription subscription;
   private boolean hasRequest;
 
-  GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], Slice> call) {
-    super(call);
+  GrpcSubscriber(RequestDispatcher dispatcher, ServerCall<byte[], Slice> call, SendBudget budget) {
+    super(call, budget);
     this.dispatcher = dispatcher;
   }
 
@@ -49,14 +50,14 @@ final class GrpcSubscriber extends GrpcStream {
   }
 
   @Override
-  public void onReady() {
+  void resumeSubscriptions() {
     if (subscription != null) {
       subscription.resume();
     }
   }
 
   @Override
-  public void onCancel() {
+  void cancelSubscriptions() {
     if (subscription != null) {
       subscription.cancel();
     }

@@ -1,5 +1,7 @@
 package io.raftgraph.server.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -25,6 +27,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.http.HttpResponses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -48,6 +51,7 @@ public final class HttpSubscriber implements StreamSubscriber {
 
   private final Channel channel;
   private final int shard;
+  private final StreamReservation reservation;
 
   /** The first is being converted or written. One fetch gives at most three. */
   private final ArrayDeque<byte[]> unsentBatches = new ArrayDeque<>();
@@ -59,15 +63,16 @@ public final class HttpSubscriber implements StreamSubscriber {
   /** The token of the last converted batch. Used only by the running conversion. */
   private String precedingToken = "";
 
-  private HttpSubscriber(Channel channel, int shard) {
+  private HttpSubscriber(Channel channel, int shard, SendBudget budget) {
+    this.reservation = new StreamReservation(budget);
     this.channel = channel;
     this.shard = shard;
   }
 
   /** Implements {@link HttpStreamHandler}. */
-  public static void openStream(Channel channel, QueryStringDecoder uri) {
+  public static void openStream(Channel channel, QueryStringDecoder uri, SendBudget budget) {
     SubscribeRequest request = StreamQuery.parseRequest(uri);
-    HttpSubscriber subscriber = new HttpSubscriber(channel, request.getShard());
+    HttpSubscriber subscriber = new HttpSubscriber(channel, request.getShard(), budget);
     Subscription subscription = GrpcStream.getStreamService().subscribe(request, subscriber);
     subscriber.subscription = subscription;
     channel.closeFuture().addListener(_ -> subscription.cancel());
@@ -80,6 +85,14 @@ public final class HttpSubscriber implements StreamSubscriber {
 
   @Override
   public void onBatch(Slice batch) {
+    if (lastContent != null) {
+      return;
+    }
+    if (!reservation.tryReserve(batch.length())) {
+      requireNonNull(subscription).cancel();
+      onClose(StreamReservation.REFUSAL);
+      return;
+    }
     if (!hasSentHeaders) {
       hasSentHeaders = true;
       channel.write(createHeaders());
@@ -92,6 +105,9 @@ public final class HttpSubscriber implements StreamSubscriber {
 
   @Override
   public void onClose(@Nullable ErrorDetail error) {
+    if (lastContent != null) {
+      return;
+    }
     lastContent = error == null ? LastHttpContent.EMPTY_LAST_CONTENT : createErrorContent(error);
     if (unsentBatches.isEmpty()) {
       sendNextContent();
@@ -100,6 +116,9 @@ public final class HttpSubscriber implements StreamSubscriber {
 
   private void sendNextContent() {
     byte[] batch = unsentBatches.peek();
+    if (batch == null) {
+      reservation.releaseAll();
+    }
     if (batch != null) {
       CompletableFuture.supplyAsync(
               () -> encodeLines(writer -> writeBatch(writer, StreamBatch.parseFrom(batch))))
@@ -114,9 +133,13 @@ public final class HttpSubscriber implements StreamSubscriber {
   private void sendLines(ByteBuf lines, @Nullable Throwable failure) {
     if (failure != null) {
       LOG.error("shard {}: cannot convert a stream batch to JSON", shard, failure);
+      reservation.releaseAll();
       channel.close();
       return;
     }
+    // The lines replace the batch while they wait for the client.
+    unsentBatches.remove();
+    unsentBatches.addFirst(new byte[0]);
     channel
         .writeAndFlush(new DefaultHttpContent(lines))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)

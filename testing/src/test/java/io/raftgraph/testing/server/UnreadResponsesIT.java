@@ -18,6 +18,7 @@ import io.raftgraph.protocol.v1.GraphServiceGrpc;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +134,37 @@ class UnreadResponsesIT {
       assertThat(RawGrpcClient.sendBatch(stream, List.of(call.toBuilder())).getFirst().hasGet())
           .isTrue();
     }
+  }
+
+  @Test
+  void stalledStreamsOfLargeChangesOverloadTheNodeUntilTheyClose() throws IOException {
+    int shard = cluster.getClient().getTopology().getShard(createVertexId("account", "escaped"));
+    String path = "/v1/shards/" + shard + "/changes?from=earliest&follow=false";
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() < 2 * MAX_CALL_COUNT) {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(1024);
+        socket.connect(
+            new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), cluster.getHttpUri(1, "").getPort()));
+        socket
+            .getOutputStream()
+            .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+        assertThat(socket.getInputStream().read()).isPositive();
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.sendGet(1, path).body().contains(REFUSAL));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.sendGet(1, path).body().contains("escaped"));
   }
 
   @Test

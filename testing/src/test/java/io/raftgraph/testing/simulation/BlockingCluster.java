@@ -19,6 +19,7 @@ import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
@@ -150,6 +151,10 @@ public final class BlockingCluster implements AutoCloseable {
                 .allMatch(
                     shard ->
                         machine.process != null && machine.process.findReplica(shard) != null));
+  }
+
+  RecordingSubscriber subscribe(int nodeId, SubscribeRequest.Builder request) {
+    return new RecordingSubscriber(cluster.getMachine(nodeId), request);
   }
 
   public void healNetwork() {
