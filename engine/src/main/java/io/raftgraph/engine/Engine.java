@@ -3,6 +3,7 @@ package io.raftgraph.engine;
 import io.raftgraph.engine.background.BackgroundScheduler;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.lifecycle.EdgeExpiry;
+import io.raftgraph.engine.lifecycle.RestoreStates;
 import io.raftgraph.engine.membership.MembershipService;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.metadata.MetadataImage;
@@ -92,6 +93,7 @@ public final class Engine implements AutoCloseable {
       Writes.install(loop, loopReplicas, clock, mirrors, getCapacity.apply(loop), memoryLimit);
       EdgeExpiry.install(loop, loopReplicas, clock, controlPlane.getStore(loop), mirrors);
       LeaderOverride.install(loop, loopReplicas, controlPlane);
+      RestoreStates.install(loop);
       Verification.install(loop, loopReplicas, mirrors);
       MembershipService.install(loop, loopReplicas, controlPlane, getCapacity.apply(loop));
     }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.raftgraph.cli.backup.Manifest.ShardFile;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,7 +40,7 @@ record BackupDirectory(Path path) {
 
   /** Prepares {@code path}, which must be missing or empty, for access by its owner only. */
   static BackupDirectory create(Path path) throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(path))) {
+    try (Stream<Path> files = Files.list(PrivateFiles.createDurableDirectories(path))) {
       if (files.findAny().isPresent()) {
         throw new CommandException(path + " is not empty; give each backup a new directory");
       }
@@ -60,7 +60,7 @@ record BackupDirectory(Path path) {
 
   /** Makes the closed file of {@code shard} durable, and returns its checksum. */
   String sealShardFile(int shard) throws IOException {
-    syncFile(getShardPath(shard));
+    PrivateFiles.syncPath(getShardPath(shard));
     return computeChecksum(getShardPath(shard));
   }
 
@@ -70,8 +70,7 @@ record BackupDirectory(Path path) {
         file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(manifest));
     PrivateFiles.replaceFile(
         path.resolve(MANIFEST_CHECKSUM), computeChecksum(file).getBytes(UTF_8));
-    syncFile(path);
-    syncFile(path.resolve(".."));
+    PrivateFiles.syncPath(path.resolve(".."));
   }
 
   /** Checks every checksum, decodes every row, and returns the manifest. */
@@ -95,6 +94,11 @@ record BackupDirectory(Path path) {
         handler.accept(row);
       }
     }
+  }
+
+  /** Returns a number other than 0 that identifies this backup, also in a copy of the directory. */
+  long computeBackupId() throws IOException {
+    return HashCode.fromString(computeChecksum(path.resolve(MANIFEST))).asLong() | 1;
   }
 
   private Manifest readManifest() throws IOException {
@@ -138,11 +142,5 @@ record BackupDirectory(Path path) {
 
   private static String computeChecksum(Path file) throws IOException {
     return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
-  }
-
-  private static void syncFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
-    }
   }
 }

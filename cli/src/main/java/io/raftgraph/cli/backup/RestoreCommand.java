@@ -6,7 +6,9 @@ import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.ParallelTasks;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.GetRestoreStateRequest;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import io.raftgraph.protocol.v1.RestoreState;
 import io.raftgraph.protocol.v1.ShardStatus;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -29,9 +31,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The backup.")
   Path path = Path.of("");
 
-  @Option(
-      names = "--resume",
-      description = "Accept a cluster that has data, to repeat an interrupted restore.")
+  @Option(names = "--resume", description = "Complete an interrupted restore of the same backup.")
   boolean isResume;
 
   @Mixin ClientOptions connection = new ClientOptions();
@@ -42,38 +42,70 @@ public final class RestoreCommand implements Callable<Integer> {
     BackupDirectory directory = new BackupDirectory(path);
     Manifest manifest = directory.verifyFiles();
     try (RaftGraphClient client = connection.connect()) {
-      checkTarget(client, manifest);
-      AtomicInteger restoredCount = new AtomicInteger();
-      ParallelTasks.runForEach(
-          manifest.shards(),
-          PARALLEL_FILE_COUNT,
-          file -> {
-            RowWriter writer = new RowWriter(client);
-            directory.readRows(file.shard(), writer::addRow);
-            writer.flushRows();
-            output
-                .getErrorWriter()
-                .printf(
-                    "Restored %d of %d files%n",
-                    restoredCount.incrementAndGet(), manifest.shards().size());
-          });
-      manifest
-          .ttlMsByLabel()
-          .forEach(
-              (label, ttlMs) ->
-                  client.call(
-                      MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
-                      EdgeTtl.newBuilder()
-                          .setLabel(label)
-                          .setTtlMs(ttlMs)
-                          .setConfirmDeletes(true)
-                          .build()));
+      long backupId = directory.computeBackupId();
+      RestoreState stored = readState(client);
+      boolean isSameBackup = stored.getBackupId() == backupId;
+      checkTarget(client, manifest, isSameBackup);
+      if (isSameBackup && stored.getComplete()) {
+        output.getErrorWriter().println("The restore was already complete; nothing was written.");
+      } else {
+        RestoreState started =
+            stored.toBuilder()
+                .setBackupId(backupId)
+                .setEpoch(stored.getEpoch() + 1)
+                .setComplete(false)
+                .build();
+        client.call(MaintenanceServiceGrpc.getSetRestoreStateMethod(), started);
+        writeBackup(client, directory, manifest, started);
+        client.call(
+            MaintenanceServiceGrpc.getSetRestoreStateMethod(),
+            started.toBuilder()
+                .setComplete(true)
+                .setVersion(readState(client).getVersion())
+                .build());
+      }
     }
     manifest.printSummary("Restored", output);
     return 0;
   }
 
-  private void checkTarget(RaftGraphClient client, Manifest manifest) {
+  private static RestoreState readState(RaftGraphClient client) {
+    return client.call(
+        MaintenanceServiceGrpc.getGetRestoreStateMethod(),
+        GetRestoreStateRequest.getDefaultInstance());
+  }
+
+  private void writeBackup(
+      RaftGraphClient client, BackupDirectory directory, Manifest manifest, RestoreState state)
+      throws Exception {
+    AtomicInteger restoredCount = new AtomicInteger();
+    ParallelTasks.runForEach(
+        manifest.shards(),
+        PARALLEL_FILE_COUNT,
+        file -> {
+          RowWriter writer = new RowWriter(client, state);
+          directory.readRows(file.shard(), writer::addRow);
+          writer.flushRows();
+          output
+              .getErrorWriter()
+              .printf(
+                  "Restored %d of %d files%n",
+                  restoredCount.incrementAndGet(), manifest.shards().size());
+        });
+    manifest
+        .ttlMsByLabel()
+        .forEach(
+            (label, ttlMs) ->
+                client.call(
+                    MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
+                    EdgeTtl.newBuilder()
+                        .setLabel(label)
+                        .setTtlMs(ttlMs)
+                        .setConfirmDeletes(true)
+                        .build()));
+  }
+
+  private void checkTarget(RaftGraphClient client, Manifest manifest, boolean isSameBackup) {
     if (client.getTopology().routing().getClusterMap().getHistoryId() == manifest.historyId()) {
       throw new CommandException(
           "--address names the cluster that this backup came from; restore into a new cluster");
@@ -83,10 +115,12 @@ public final class RestoreCommand implements Callable<Integer> {
         throw new CommandException(
             "shard " + shard.getShard() + " has no leader; see raftgraph status");
       }
-      if (!isResume
+      if (!(isResume && isSameBackup)
           && shard.getReplicasList().stream().anyMatch(replica -> replica.getSequence() > 0)) {
         throw new CommandException(
-            "the cluster already has data; use a new cluster, or --resume after an interrupted restore");
+            isSameBackup
+                ? "the cluster already has data of this backup; add --resume to complete an interrupted restore"
+                : "the cluster already has data, and no restore of this backup was started in it; use a new cluster");
       }
     }
   }

@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.RestoreState;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.WriteRequest;
 
@@ -15,11 +16,17 @@ final class RowWriter {
   private static final int TIMEOUT_MS = 120_000;
 
   private final RaftGraphClient client;
-  private final WriteRequest.Builder batch =
-      WriteRequest.newBuilder().setTimeoutMs(TIMEOUT_MS).setAllowLargeTimestamps(true);
+  private final WriteRequest.Builder batch;
   private int byteCount;
 
-  RowWriter(RaftGraphClient client) {
+  /** The batches fence those of the earlier runs of {@code restore}. */
+  RowWriter(RaftGraphClient client, RestoreState restore) {
+    batch =
+        WriteRequest.newBuilder()
+            .setTimeoutMs(TIMEOUT_MS)
+            .setAllowLargeTimestamps(true)
+            .setWriterId(restore.getBackupId())
+            .setWriterEpoch(restore.getEpoch());
     this.client = client;
   }
 

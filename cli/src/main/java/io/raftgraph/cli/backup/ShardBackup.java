@@ -23,6 +23,8 @@ final class ShardBackup implements ChangeHandler {
 
   private final OutputStream output;
   private final AtomicBoolean hasProgress = new AtomicBoolean();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean isComplete;
   private long vertexCount;
   private long edgeCount;
 
@@ -53,7 +55,6 @@ final class ShardBackup implements ChangeHandler {
 
   /** The consumer retries forever, but a scheduled backup must end if a shard is unavailable. */
   private void awaitCompletion(ChangeConsumer consumer, int shard) throws InterruptedException {
-    CountDownLatch ended = new CountDownLatch(1);
     var _ = consumer.getCompletion().whenComplete((_, _) -> ended.countDown());
     while (!ended.await(STALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       if (!hasProgress.getAndSet(false)) {
@@ -62,7 +63,9 @@ final class ShardBackup implements ChangeHandler {
                 .formatted(shard, STALL_TIMEOUT_SECONDS));
       }
     }
-    consumer.awaitCompletion();
+    if (!isComplete) {
+      consumer.awaitCompletion();
+    }
   }
 
   @Override
@@ -77,7 +80,12 @@ final class ShardBackup implements ChangeHandler {
   }
 
   @Override
-  public void onChange(ChangeEvent event) {
-    throw new IllegalStateException("a snapshot stream with follow=false delivered a change");
+  public void onSnapshotEnd(int shard, String token) {
+    isComplete = true;
+    ended.countDown();
   }
+
+  /** A resumed stream continues with the changes after its snapshot, which the backup omits. */
+  @Override
+  public void onChange(ChangeEvent event) {}
 }

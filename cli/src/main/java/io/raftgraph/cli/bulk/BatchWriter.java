@@ -11,6 +11,7 @@ import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.server.json.ProtoJson;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class BatchWriter {
   private final RaftGraphClient client;
   private final ImportTotals totals;
   private final RejectsFile rejects;
+  private final byte[] requestHeader;
   private final int batchBytes;
   private final long maxInFlightBytes;
   private final @Nullable RowBatch[] unsentBatches;
@@ -68,7 +70,10 @@ final class BatchWriter {
     }
   }
 
-  BatchWriter(RaftGraphClient client, ImportTotals totals, RejectsFile rejects) {
+  BatchWriter(
+      RaftGraphClient client, WriteRequest writerFields, ImportTotals totals, RejectsFile rejects) {
+    requestHeader =
+        RowBatch.REQUEST_OPTIONS.toBuilder().mergeFrom(writerFields).build().toByteArray();
     this.client = client;
     this.totals = totals;
     this.rejects = rejects;
@@ -85,7 +90,7 @@ final class BatchWriter {
     int shard = getShard(row.vertexHash());
     RowBatch batch = unsentBatches[shard];
     if (batch == null) {
-      batch = new RowBatch(row, batchBytes + batchBytes / 16);
+      batch = new RowBatch(requestHeader, row, batchBytes + batchBytes / 16);
       unsentBatches[shard] = batch;
     }
     batch.addRow(row);
@@ -194,7 +199,7 @@ final class BatchWriter {
       return;
     }
     for (List<Accepted> half : Lists.partition(rows, Math.ceilDiv(rows.size(), 2))) {
-      RowBatch batch = new RowBatch(row, 0);
+      RowBatch batch = new RowBatch(requestHeader, row, 0);
       half.forEach(batch::addRow);
       awaitResponse(sendRequest(batch));
     }

@@ -9,6 +9,7 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,20 @@ import org.jspecify.annotations.Nullable;
  * @param quoting null for doubled quotes that the user has not confirmed
  */
 record CsvDialect(char delimiter, @Nullable Quoting quoting) {
+  /** The supported field delimiters, in order of preference. */
+  enum Delimiter {
+    COMMA(','),
+    SEMICOLON(';'),
+    TAB('\t'),
+    PIPE('|');
+
+    final char character;
+
+    Delimiter(char character) {
+      this.character = character;
+    }
+  }
+
   /** How a quoted field escapes a quote. */
   enum Quoting {
     DOUBLED,
@@ -86,6 +101,17 @@ record CsvDialect(char delimiter, @Nullable Quoting quoting) {
     return (delimiter == '\t' || delimiter == '|')
         ? rowCount >= 2
         : rowCount == delimiterCounts.length && (rowCount > 2 || columnCount > 3);
+  }
+
+  /** Passes the start and end offset of each quoted field, with its quotes, to {@code consumer}. */
+  void forEachQuotedField(String text, BiConsumer<Integer, Integer> consumer) {
+    int offset = 0;
+    for (int quote = findOpeningQuote(text, 0);
+        quote >= 0;
+        quote = findOpeningQuote(text, offset)) {
+      offset = skipQuotedField(text, quote);
+      consumer.accept(quote, offset);
+    }
   }
 
   private String replaceBackslashEscapes(String text) {

@@ -2,22 +2,24 @@ package io.raftgraph.cli.bulk;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.raftgraph.cli.bulk.CsvDialect.Delimiter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the delimiter and the columns of a delimited text file.
- *
- * @param columnNames empty if the file has a header row
- */
+/** Finds the delimiter and the columns of a delimited text file. */
 record CsvHeaderSearch(
-    InputFile file, CsvDialect.@Nullable Quoting quoting, List<String> columnNames) {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+    InputFile file, CsvDialect.@Nullable Quoting quoting, MappingOptions options) {
+  /** A few invalid rows must not decide between two delimiters that fit all the others. */
+  private static final double MIN_AMBIGUOUS_LINE_RATIO = 0.75;
+
   private static final int MAX_HEADER_LINE = 100;
 
   /**
@@ -28,8 +30,8 @@ record CsvHeaderSearch(
   CsvTable findTable(Predicate<List<String>> isHeader, String expectation) {
     List<String> lines = file.runPass(text -> text.lines().limit(MAX_HEADER_LINE).toList());
     List<CsvTable> candidates = splitLines(lines);
-    if (!columnNames.isEmpty()) {
-      if (!isHeader.test(columnNames)) {
+    if (!options.columnNames.isEmpty()) {
+      if (!isHeader.test(options.columnNames)) {
         throw file.createError("--columns must include " + expectation);
       }
       return createHeaderlessTable(lines, candidates);
@@ -52,6 +54,7 @@ record CsvHeaderSearch(
 
   /** Chooses the delimiter with which the most lines have one field per column. */
   private CsvTable createHeaderlessTable(List<String> lines, List<CsvTable> candidates) {
+    List<String> columnNames = options.columnNames;
     int commentCount = (int) lines.stream().takeWhile(line -> line.startsWith("# ")).count();
     List<CsvTable> matches =
         candidates.stream()
@@ -65,23 +68,47 @@ record CsvHeaderSearch(
       throw file.createError(
           "--columns names " + columnNames.size() + " columns" + describeWidestLine(candidates));
     }
+    Map<Delimiter, Long> lineCounts = new EnumMap<>(Delimiter.class);
+    for (Delimiter delimiter : Delimiter.values()) {
+      lineCounts.put(
+          delimiter,
+          matches.stream()
+              .filter(line -> line.dialect().delimiter() == delimiter.character)
+              .count());
+    }
+    char delimiter = chooseDelimiter(lineCounts).character;
     CsvTable best =
-        Collections.max(
-            matches,
-            Comparator.comparingLong(
-                line ->
-                    matches.stream()
-                        .filter(other -> other.dialect().equals(line.dialect()))
-                        .count()));
+        matches.stream()
+            .filter(line -> line.dialect().delimiter() == delimiter)
+            .findFirst()
+            .orElseThrow();
     return new CsvTable(
         file, best.dialect(), commentCount, false, columnNames, best.maxFieldCount());
   }
 
+  private Delimiter chooseDelimiter(Map<Delimiter, Long> lineCounts) {
+    // A single column has no delimiter, so the one that occurs least is right.
+    double minLineCount =
+        Collections.max(lineCounts.values())
+            * (options.columnNames.size() == 1 ? 1 : MIN_AMBIGUOUS_LINE_RATIO);
+    List<Delimiter> delimiters = new ArrayList<>(lineCounts.keySet());
+    delimiters.removeIf(delimiter -> lineCounts.getOrDefault(delimiter, 0L) < minLineCount);
+    if (delimiters.size() > 1 && options.columnNames.size() > 1) {
+      throw file.createError(
+          "the rows have %d fields with each of the delimiters %s; choose one with --delimiter"
+              .formatted(
+                  options.columnNames.size(), delimiters.toString().toLowerCase(Locale.ROOT)));
+    }
+    return delimiters.getFirst();
+  }
+
   private List<CsvTable> splitLines(List<String> lines) {
+    List<Delimiter> delimiters =
+        options.delimiter == null ? List.of(Delimiter.values()) : List.of(options.delimiter);
     List<CsvTable> candidates = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
-      for (char delimiter : DELIMITERS) {
-        CsvDialect dialect = new CsvDialect(delimiter, quoting);
+      for (Delimiter delimiter : delimiters) {
+        CsvDialect dialect = new CsvDialect(delimiter.character, quoting);
         List<String> fields = splitLine(lines.get(index), dialect);
         candidates.add(
             new CsvTable(

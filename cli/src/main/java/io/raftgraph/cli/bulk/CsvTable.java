@@ -109,6 +109,9 @@ record CsvTable(
         || usedFieldCount > headers.size()) {
       return "the header has " + headers.size() + " fields, but the row has " + fields.size();
     }
+    if (fields.getFirst().startsWith(InputFile.BYTE_ORDER_MARK)) {
+      return "the row starts with a byte order mark, as the header of a concatenated file does";
+    }
     boolean repeatsHeader =
         fields.getFirst().equals(headers.getFirst())
             && fields.subList(0, headers.size()).equals(headers);

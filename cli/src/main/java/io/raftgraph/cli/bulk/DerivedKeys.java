@@ -25,6 +25,7 @@ final class DerivedKeys implements AutoCloseable {
   private static final int KEY_BYTES = 12;
   private static final long OCCURRENCE_FLAG = 1L << 39;
   private static final long NUMBER_MASK = (1L << 40) - 1;
+  private static final long MAX_PLAUSIBLE_NUMBER = 1L << 28;
   private static final Pattern KEY_SYNTAX = Pattern.compile("[\\w-]{16}");
 
   /** A group is the rows with equal fields and an equal label. */
@@ -36,6 +37,11 @@ final class DerivedKeys implements AutoCloseable {
 
   /** The number of a positional key plus 1, by group and occurrence. */
   private final MappedLongMap storedNumbers = new MappedLongMap();
+
+  private final MappedLongMap assignedHashesByRowId = new MappedLongMap();
+
+  /** The number of an assigned key plus 1. */
+  private final MappedLongMap assignedNumbersByRowId = new MappedLongMap();
 
   /**
    * Returns the hash function for the rows of {@code table}. It depends on neither the column order
@@ -99,7 +105,32 @@ final class DerivedKeys implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code key} is almost certainly derived, rather than an application's id. */
+  static boolean isDerivedKey(String key) {
+    return KEY_SYNTAX.matcher(key).matches()
+        && (readNumber(decodeKey(key)) & ~OCCURRENCE_FLAG) < MAX_PLAUSIBLE_NUMBER;
+  }
+
+  /** Returns the row hash of a derived {@code key}. */
+  static long readRowHash(String key) {
+    return decodeKey(key).getLong(0) & ~0xFFL;
+  }
+
+  static long readNumber(String key) {
+    return readNumber(decodeKey(key));
+  }
+
+  /** Makes the row with {@code rowId} use the key of a stored edge. Call it once per row. */
+  void assignKey(long rowId, long rowHash, long number) {
+    assignedHashesByRowId.getAndAdd(rowId, rowHash);
+    assignedNumbersByRowId.getAndAdd(rowId, number + 1);
+  }
+
   String getKey(long rowHash, String label, long rowId) {
+    long assigned = assignedNumbersByRowId.getValue(rowId);
+    if (assigned > 0) {
+      return encodeKey(assignedHashesByRowId.getValue(rowId), assigned - 1);
+    }
     long occurrence = occurrencesByRowId.getValue(rowId);
     long stored =
         storedNumbers.getValue(HASHER.hashLongLongToLong(getGroup(rowHash, label), occurrence));
@@ -113,8 +144,18 @@ final class DerivedKeys implements AutoCloseable {
             occurrencesByRowId,
             storedCountsByGroup,
             storedCountsByKey,
-            storedNumbers)
+            storedNumbers,
+            assignedHashesByRowId,
+            assignedNumbersByRowId)
         .forEach(MappedLongMap::close);
+  }
+
+  private static ByteBuffer decodeKey(String key) {
+    return ByteBuffer.wrap(Base64.getUrlDecoder().decode(key));
+  }
+
+  private static long readNumber(ByteBuffer key) {
+    return key.getLong(KEY_BYTES - Long.BYTES) & NUMBER_MASK;
   }
 
   private record PositionalKey(long group, long rowIndex) {}
@@ -123,9 +164,8 @@ final class DerivedKeys implements AutoCloseable {
     if (!KEY_SYNTAX.matcher(edge.getKey()).matches()) {
       return null;
     }
-    ByteBuffer key = ByteBuffer.wrap(Base64.getUrlDecoder().decode(edge.getKey()));
-    long group = getGroup(key.getLong(0) & ~0xFFL, edge.getLabel());
-    long number = key.getLong(KEY_BYTES - Long.BYTES) & NUMBER_MASK;
+    long group = getGroup(readRowHash(edge.getKey()), edge.getLabel());
+    long number = readNumber(edge.getKey());
     return number < OCCURRENCE_FLAG && rowCountsByGroup.getValue(group) > 0
         ? new PositionalKey(group, number)
         : null;

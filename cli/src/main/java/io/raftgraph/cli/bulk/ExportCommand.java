@@ -9,13 +9,13 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -58,7 +58,7 @@ public final class ExportCommand implements Callable<Integer> {
       counts = exportRows(client, Channels.newOutputStream(channel));
       channel.force(false);
     }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.renameFile(temporaryFile, file);
     output
         .getWriter()
         .println(

@@ -34,7 +34,8 @@ final class ImportAnalysis implements Closeable {
 
   /**
    * Returns the sources in import order: vertex files first, so that each vertex is written once.
-   * They are valid until {@link #close}.
+   * No file moves past an export, which has both vertices and edges. They are valid until {@link
+   * #close}.
    */
   List<ImportSource> analyzeFiles(List<Path> paths, ExpiryCheck expiry, Consumer<String> warnings)
       throws IOException, InterruptedException {
@@ -53,11 +54,20 @@ final class ImportAnalysis implements Closeable {
         graph.readSnapshot(
             Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
       }
+      try (StoredEdgeMatcher matcher = new StoredEdgeMatcher(graph, indexes.keys())) {
+        matcher.assignStoredKeys(tables.stream().filter(TableSource::hasDerivedKeys).toList());
+      }
       for (TableSource table : tables) {
         expiry.checkMissingTimestamps(table, graph);
       }
     }
-    sources.sort(Comparator.comparing(source -> !source.hasOnlyVertices()));
+    int start = 0;
+    for (int end = 0; end <= sources.size(); end++) {
+      if (end == sources.size() || sources.get(end) instanceof ExportSource) {
+        sources.subList(start, end).sort(Comparator.comparing(source -> !source.hasOnlyVertices()));
+        start = end + 1;
+      }
+    }
     return sources;
   }
 
@@ -92,6 +102,9 @@ final class ImportAnalysis implements Closeable {
       TableAnalysis table =
           new TableAnalysis(layout, options, indexes, (long) tables.size() << ROW_INDEX_BITS);
       table.analyzeRows(warnings);
+      if (options.quoting == null && layout.table() instanceof CsvTable csv) {
+        BackslashCheck.requireUnambiguousQuoting(csv);
+      }
       tables.put(layout.table().file(), table);
     }
     indexes.labels().buildTable();
@@ -114,7 +127,7 @@ final class ImportAnalysis implements Closeable {
           new CsvHeaderSearch(
               file,
               filesWithBackslashes.contains(file) ? CsvDialect.Quoting.BACKSLASH : options.quoting,
-              options.columnNames);
+              options);
       if (isMapped) {
         layouts.add(MappedLayout.readLayout(search, options));
       } else if (!JsonLinesTable.isJsonLines(file)) {

@@ -4,7 +4,6 @@ import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.server.json.ProtoJson;
@@ -89,10 +88,13 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private int importIntoCluster(RaftGraphClient client) throws IOException, InterruptedException {
-    long historyId = client.getTopology().routing().getClusterMap().getHistoryId();
     ProgressFile progress =
         new ProgressFile(
-            getProgressPath(), getInputs(), mapping, historyId, output.getErrorWriter());
+            getProgressPath(),
+            getInputs(),
+            mapping,
+            client.getTopology().routing(),
+            output.getErrorWriter());
     Optional<ProgressFile.SavedProgress> saved =
         resumes ? progress.loadProgress() : Optional.empty();
     ImportTotals totals =
@@ -107,9 +109,14 @@ public final class ImportCommand implements Callable<Integer> {
       output
           .getErrorWriter()
           .println(
-              e.getCode() == ErrorCode.PERMISSION_DENIED
-                  ? "An import compares its files with the stored data, so its token needs the roles read and write, and for some files stream."
-                  : "The import is incomplete. Repeat the command with --resume to continue it.");
+              switch (e.getCode()) {
+                case PERMISSION_DENIED ->
+                    "An import compares its files with the stored data, so its token needs the roles read and write, and for some files stream.";
+                case FENCED ->
+                    "Another run of this import started later and has taken over. If there is none, a clock was wrong: touch the first file and repeat the command.";
+                default ->
+                    "The import is incomplete. Repeat the command with --resume to continue it.";
+              });
       throw e;
     }
   }

@@ -2,7 +2,9 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,7 +13,10 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,6 +99,23 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
         : Iterables.any(value, JsonLinesTable::hasInexactNumber);
   }
 
+  /** Returns the source text of each decimal field of {@code json}, which is valid. */
+  private static Map<String, String> readDecimals(String json) {
+    Map<String, String> decimalsByName = new HashMap<>();
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+          decimalsByName.put(name, parser.getText());
+        }
+        parser.skipChildren();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return decimalsByName;
+  }
+
   private static Row rejectLine(Row line, String detail) {
     return new Row(
         line.line(), line.values(), List.of(), "the line is not one valid JSON object" + detail);
@@ -103,8 +125,11 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     String json = line.values().getFirst();
     JsonNode object;
     JsonNode exactObject;
+    Map<String, String> decimalsByName;
     try {
       object = MAPPER.readTree(json);
+      decimalsByName =
+          Iterables.any(object, JsonNode::isFloatingPointNumber) ? readDecimals(json) : Map.of();
       exactObject =
           LONG_NUMBER.matcher(json).find()
               ? MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).readTree(json)
@@ -120,20 +145,24 @@ record JsonLinesTable(InputFile file, List<String> headers) implements Table {
     List<String> values = new ArrayList<>(headers.size());
     List<@Nullable FieldType> types = new ArrayList<>(headers.size());
     for (String header : headers) {
-      JsonNode value = object.path(header);
-      String text = value.isContainerNode() ? value.toString() : value.asText("");
-      JsonNode exactValue = exactObject.path(header);
-      if (hasInexactNumber(exactValue)) {
-        if (exactValue.isContainerNode()) {
-          return new Row(
-              line.line(),
-              line.values(),
-              List.of(),
-              "field "
-                  + quoteText(header)
-                  + " contains a number that a double cannot hold; write it as a string");
-        }
-        text = exactValue.asText();
+      JsonNode value = object.get(header);
+      if (value == null) {
+        values.add("");
+        types.add(null);
+        continue;
+      }
+      String text =
+          value.isContainerNode()
+              ? value.toString()
+              : decimalsByName.getOrDefault(header, value.asText(""));
+      if (value.isContainerNode() && hasInexactNumber(exactObject.path(header))) {
+        return new Row(
+            line.line(),
+            line.values(),
+            List.of(),
+            "field "
+                + quoteText(header)
+                + " contains a number that a double cannot hold; write it as a string");
       }
       // Encoding would replace an unpaired surrogate, and so make different keys equal.
       if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {

@@ -2,11 +2,12 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Warns of valid keys that a spreadsheet or a data frame probably produced by accident. */
+/** Finds valid keys that a spreadsheet or a data frame probably produced by accident. */
 final class KeyWarnings {
   private static final Pattern INTEGER_WITH_POINT = Pattern.compile("\\d+\\.0");
   private static final Pattern TOTAL = Pattern.compile("(?i)((grand )?totals?|sum):?");
@@ -21,30 +22,32 @@ final class KeyWarnings {
     if (sample.getRowsByIndex().isEmpty()) {
       return;
     }
-    checkKeys(
-        sample.getRowsByIndex().firstEntry().getValue(),
-        INTEGER_WITH_POINT,
-        "has a decimal point, and so differs from the same integer without one",
-        warnings);
-    checkKeys(
-        sample.getRowsByIndex().lastEntry().getValue(),
-        TOTAL,
-        "looks like a totals row, which is imported like any other",
-        warnings);
-  }
-
-  private void checkKeys(Row row, Pattern pattern, String problem, Consumer<String> warnings) {
-
-    IntStream.range(0, layout.table().headers().size())
-        .filter(index -> layout.properties().stream().noneMatch(column -> column.index() == index))
-        .mapToObj(row.values()::get)
-        .filter(pattern.asMatchPredicate())
-        .findFirst()
+    Row row = sample.getRowsByIndex().firstEntry().getValue();
+    findKey(row, INTEGER_WITH_POINT)
         .ifPresent(
             key ->
                 warnings.accept(
-                    "%s:%d: the key %s %s"
-                        .formatted(
-                            layout.table().file().path(), row.line(), quoteText(key), problem)));
+                    "%s:%d: the key %s has a decimal point, and so differs from the same integer without one"
+                        .formatted(layout.table().file().path(), row.line(), quoteText(key))));
+  }
+
+  /**
+   * Throws an {@link InvalidRowException} if {@code lastRow} looks like a sum of the other rows.
+   */
+  void rejectTotalsRow(Row lastRow) {
+    Optional<String> key = findKey(lastRow, TOTAL);
+    if (key.isPresent()) {
+      throw new InvalidRowException(
+          "the key %s looks like a totals row; if it is data, move it above another row or import it alone"
+              .formatted(quoteText(key.get())));
+    }
+  }
+
+  private Optional<String> findKey(Row row, Pattern pattern) {
+    return IntStream.range(0, layout.table().headers().size())
+        .filter(index -> layout.properties().stream().noneMatch(column -> column.index() == index))
+        .mapToObj(row.values()::get)
+        .filter(pattern.asMatchPredicate())
+        .findFirst();
   }
 }

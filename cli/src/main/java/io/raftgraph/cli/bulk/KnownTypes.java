@@ -1,6 +1,9 @@
 package io.raftgraph.cli.bulk;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
 import io.raftgraph.client.Elements;
+import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
@@ -9,23 +12,27 @@ import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.ScanVerticesRequest;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types that properties already have, in a sample of the cluster's elements or in the earlier
- * files of an import. The cluster keeps no schema.
+ * The types that properties already have, in the cluster or in the earlier files of an import. The
+ * cluster keeps no schema.
  */
 final class KnownTypes {
-  private static final int MAX_SCANNED_VERTICES = 10_000;
-  private static final int VERTICES_PER_PROPERTY = 20;
+  /** These two are within the server's limits on the property names and the filter of a read. */
+  private static final int MAX_NAMES_PER_READ = 256;
+
+  private static final int MAX_NAME_BYTES_PER_READ = 48 << 10;
+
+  private static final int VERTICES_PER_READ = 20;
 
   private final @Nullable StoredGraph graph;
   private final Map<TypeKey, Set<FieldType>> typesByKey = new HashMap<>();
@@ -51,60 +58,104 @@ final class KnownTypes {
    * sample}.
    */
   void loadTypes(ElementLabel label, List<String> properties, List<Mutation> sample) {
-    List<String> unknown =
-        properties.stream().filter(name -> getTypes(label, name).isEmpty()).toList();
-    if (graph == null || unknown.isEmpty()) {
+    if (graph == null) {
       return;
     }
-    if (label.isEdge) {
-      loadEdgeTypes(graph, label, unknown, sample.stream().map(Mutation::getPutEdge).toList());
-    } else if (graph
-        .streamVertices(createScan(label.name, unknown).setPageSize(1))
-        .findAny()
-        .isPresent()) {
-      for (String name : unknown) {
-        graph
-            .streamVertices(
-                createScan(label.name, List.of(name))
-                    .setPageSize(VERTICES_PER_PROPERTY)
-                    .setFilter(Filter.newBuilder().setProperty(name).setExists(true)))
-            .limit(VERTICES_PER_PROPERTY)
-            .forEach(vertex -> addTypes(label, vertex.getProperties().getPropertiesList()));
+    // The conversion rejects the rows that have a longer name.
+    List<String> validNames =
+        findUnknownProperties(label, properties).stream()
+            .filter(name -> Utf8.encodedLength(name) <= Limits.MAX_PROPERTY_NAME_BYTES)
+            .toList();
+    int maxNameBytes = validNames.stream().mapToInt(Utf8::encodedLength).max().orElse(1);
+    int namesPerRead = Math.min(MAX_NAMES_PER_READ, MAX_NAME_BYTES_PER_READ / maxNameBytes);
+    for (List<String> names : Lists.partition(validNames, namesPerRead)) {
+      if (label.isEdge) {
+        loadEdgeTypes(graph, label, names, sample.stream().map(Mutation::getPutEdge).toList());
+      } else {
+        loadVertexTypes(graph, label, names);
+      }
+    }
+  }
+
+  private void loadVertexTypes(StoredGraph graph, ElementLabel label, List<String> properties) {
+    for (List<String> unknown = properties;
+        !unknown.isEmpty();
+        unknown = findUnknownProperties(label, unknown)) {
+      List<Vertex> vertices =
+          graph
+              .streamVertices(
+                  createScan(label.name, unknown)
+                      .setPageSize(VERTICES_PER_READ)
+                      .setFilter(createExistenceFilter(unknown)))
+              .limit(VERTICES_PER_READ)
+              .toList();
+      vertices.forEach(vertex -> addTypes(label, vertex.getProperties().getPropertiesList()));
+      if (vertices.size() < VERTICES_PER_READ) {
+        return;
       }
     }
   }
 
   private void loadEdgeTypes(
       StoredGraph graph, ElementLabel label, List<String> properties, List<PutEdge> sample) {
-    BiFunction<VertexId, Direction, TraverseRequest> createRead =
-        (vertex, direction) ->
-            StoredGraph.createEdgeRead(
-                    vertex, Step.newBuilder().addLabels(label.name).setDirection(direction))
-                .addAllEdgeProperties(properties)
-                .build();
-    Stream<TraverseRequest> endpointReads =
+    Stream<Map.Entry<VertexId, Direction>> endpoints =
         sample.stream()
             .flatMap(
                 edge ->
                     Stream.of(
-                        createRead.apply(edge.getSource(), Direction.OUT),
-                        createRead.apply(edge.getTarget(), Direction.IN)));
-    Stream<TraverseRequest> otherReads =
-        graph
-            .streamVertices(createScan(sample.getFirst().getSource().getLabel(), properties))
-            .limit(MAX_SCANNED_VERTICES)
-            .map(
-                vertex ->
-                    createRead.apply(
-                        Elements.createVertexId(vertex.getLabel(), vertex.getKey()),
-                        Direction.OUT));
-    for (Stream<TraverseRequest> reads : List.of(endpointReads.distinct(), otherReads)) {
-      graph
-          .streamEdges(
-              reads.takeWhile(
-                  _ -> properties.stream().anyMatch(name -> getTypes(label, name).isEmpty())))
-          .forEach(edge -> addTypes(label, edge.getPropertiesList()));
+                        Map.entry(edge.getSource(), Direction.OUT),
+                        Map.entry(edge.getTarget(), Direction.IN)))
+            .distinct();
+    readEdgeTypes(graph, label, properties, endpoints);
+    for (String sourceLabel :
+        sample.stream().map(edge -> edge.getSource().getLabel()).distinct().toList()) {
+      readEdgeTypes(
+          graph,
+          label,
+          properties,
+          graph
+              .streamVertices(createScan(sourceLabel, properties))
+              .map(
+                  vertex ->
+                      Map.entry(
+                          Elements.createVertexId(sourceLabel, vertex.getKey()), Direction.OUT)));
     }
+  }
+
+  /** Reads {@code edgeLists} until each of {@code properties} has a type. */
+  private void readEdgeTypes(
+      StoredGraph graph,
+      ElementLabel label,
+      List<String> properties,
+      Stream<Map.Entry<VertexId, Direction>> edgeLists) {
+    Stream<TraverseRequest> reads =
+        edgeLists
+            .takeWhile(_ -> !findUnknownProperties(label, properties).isEmpty())
+            .map(
+                list -> {
+                  List<String> unknown = findUnknownProperties(label, properties);
+                  Step.Builder step =
+                      Step.newBuilder()
+                          .addLabels(label.name)
+                          .setDirection(list.getValue())
+                          .setEdgeFilter(createExistenceFilter(unknown));
+                  return StoredGraph.createEdgeRead(list.getKey(), step)
+                      .addAllEdgeProperties(unknown)
+                      .build();
+                });
+    graph.streamEdges(reads).forEach(edge -> addTypes(label, edge.getPropertiesList()));
+  }
+
+  private List<String> findUnknownProperties(ElementLabel label, List<String> properties) {
+    return properties.stream().filter(name -> getTypes(label, name).isEmpty()).toList();
+  }
+
+  /** Matches the elements that have any of {@code properties}. */
+  private static Filter createExistenceFilter(List<String> properties) {
+    Filter.Builder filter = Filter.newBuilder();
+    properties.forEach(
+        name -> filter.getOrBuilder().addFiltersBuilder().setProperty(name).setExists(true));
+    return filter.build();
   }
 
   private static ScanVerticesRequest.Builder createScan(String label, List<String> properties) {

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.BiConsumer;
 
 /** A map of longs in a temporary file. Reads are thread-safe while no thread writes. */
 final class MappedLongMap implements AutoCloseable {
@@ -20,7 +21,8 @@ final class MappedLongMap implements AutoCloseable {
   }
 
   /**
-   * Adds the positive {@code amount} to the value of {@code key}, and returns the previous value.
+   * Adds {@code amount} to the value of {@code key}, and returns the previous value. The value of a
+   * present key must not become 0.
    */
   long getAndAdd(long key, long amount) {
     long index = findKeyIndex(key);
@@ -31,6 +33,15 @@ final class MappedLongMap implements AutoCloseable {
       doubleCapacity();
     }
     return previous;
+  }
+
+  void forEachEntry(BiConsumer<Long, Long> consumer) {
+    for (long index = 0; index < 2 * slotCount; index += 2) {
+      long value = slots.getAtIndex(JAVA_LONG, index + 1);
+      if (value != 0) {
+        consumer.accept(slots.getAtIndex(JAVA_LONG, index), value);
+      }
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -102,6 +103,12 @@ final class MappingOptions {
   List<String> columnNames = new ArrayList<>();
 
   @Option(
+      names = "--delimiter",
+      paramLabel = "comma|semicolon|tab|pipe",
+      description = "The field delimiter of CSV files. Default: detected.")
+  CsvDialect.@Nullable Delimiter delimiter;
+
+  @Option(
       names = "--quoting",
       paramLabel = "doubled|backslash|none",
       description =
@@ -179,23 +186,24 @@ final class MappingOptions {
   /** Returns text that is equal for two invocations only if they convert rows alike. */
   String describeConversion() {
     return Arrays.toString(
-        new @Nullable Object[] {
-          label,
-          source,
-          target,
-          keyColumn,
-          timestampColumn,
-          epochUnit,
-          types,
-          ignoredColumns,
-          decimalSeparator,
-          vertexLabel,
-          prefixesIdSpaces,
-          columnNames,
-          quoting,
-          nullMarkers,
-          dateOrder
-        });
+            new @Nullable Object[] {
+              label,
+              source,
+              target,
+              keyColumn,
+              timestampColumn,
+              epochUnit,
+              types,
+              ignoredColumns,
+              decimalSeparator,
+              vertexLabel,
+              prefixesIdSpaces,
+              columnNames,
+              quoting,
+              nullMarkers,
+              dateOrder
+            })
+        + Objects.toString(delimiter, "");
   }
 
   private static @Nullable ColumnType parseType(String option) {

@@ -3,8 +3,12 @@ package io.raftgraph.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.protocol.v1.RoutingResponse;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,30 +19,73 @@ import java.util.Optional;
 
 /** Records how many leading rows of an import have a final result, for {@code --resume}. */
 final class ProgressFile {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  /** Has no epoch, and counts the rows of an export after those of all vertex files. */
+  private static final int PREVIOUS_FORMAT_VERSION = 2;
 
   /** The content of the file. The sum of {@code totals} is the number of rows to skip. */
   record SavedProgress(
-      int formatVersion, String fingerprint, ImportTotals totals, long rejectsBytes) {}
+      int formatVersion,
+      String fingerprint,
+      ImportTotals totals,
+      long rejectsBytes,
+      long writerEpoch) {}
 
   private final Path path;
   private final String fingerprint;
   private final PrintWriter errorOutput;
+  private final boolean mayMixExportsAndTables;
+  private final long writerEpoch;
   private boolean hasWarned;
 
-  /** Progress is valid only for equal {@code inputs}, {@code options} and {@code historyId}. */
+  /** Progress is valid only for equal {@code inputs}, {@code options} and history ids. */
   ProgressFile(
-      Path path, List<Path> inputs, MappingOptions options, long historyId, PrintWriter errorOutput)
+      Path path,
+      List<Path> inputs,
+      MappingOptions options,
+      RoutingResponse routing,
+      PrintWriter errorOutput)
       throws IOException {
     this.path = path;
     this.errorOutput = errorOutput;
     StringBuilder identity =
-        new StringBuilder().append(historyId).append(options.describeConversion());
+        new StringBuilder()
+            .append(routing.getClusterMap().getHistoryId())
+            .append(options.describeConversion());
     for (Path input : inputs) {
       identity.append(
           List.of(input.toRealPath(), Files.size(input), Files.getLastModifiedTime(input)));
     }
     fingerprint = Hashing.sha256().hashString(identity, UTF_8).toString();
+    mayMixExportsAndTables =
+        options.getMappedFiles().isEmpty()
+            && inputs.size() > 1
+            && inputs.stream().map(InputFile::new).anyMatch(JsonLinesTable::isJsonLines);
+    // The time orders the runs if the file is lost, and the file orders them if a clock is wrong.
+    long timeMs =
+        routing.getClusterTimeMs() == 0 ? System.currentTimeMillis() : routing.getClusterTimeMs();
+    writerEpoch = Math.max(timeMs, readSavedEpoch() + 1);
+  }
+
+  /** Returns the fields with which this run's requests fence those of earlier runs. */
+  WriteRequest createWriterFields() {
+    return WriteRequest.newBuilder()
+        .setWriterId(HashCode.fromString(fingerprint).asLong() | 1)
+        .setWriterEpoch(writerEpoch)
+        .build();
+  }
+
+  /** Returns 0 unless the file holds the progress of this import. */
+  private long readSavedEpoch() {
+    try {
+      JsonNode saved = JsonLinesTable.MAPPER.readTree(Files.readAllBytes(path));
+      return fingerprint.equals(saved.path("fingerprint").asText())
+          ? saved.path("writer_epoch").asLong()
+          : 0;
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   /** Returns empty if there is no file, as after a crash before the first save. */
@@ -53,7 +100,10 @@ final class ProgressFile {
     } catch (JsonProcessingException _) {
       throw new CommandException(path + " is damaged; run the import without --resume");
     }
-    if (saved.formatVersion != FORMAT_VERSION || !fingerprint.equals(saved.fingerprint)) {
+    boolean isCompatible =
+        saved.formatVersion == FORMAT_VERSION
+            || (saved.formatVersion == PREVIOUS_FORMAT_VERSION && !mayMixExportsAndTables);
+    if (!isCompatible || !fingerprint.equals(saved.fingerprint)) {
       throw new CommandException(
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
@@ -69,7 +119,7 @@ final class ProgressFile {
       PrivateFiles.replaceFile(
           path,
           JsonLinesTable.MAPPER.writeValueAsBytes(
-              new SavedProgress(FORMAT_VERSION, fingerprint, totals, rejectsBytes)));
+              new SavedProgress(FORMAT_VERSION, fingerprint, totals, rejectsBytes, writerEpoch)));
 
     } catch (IOException e) {
       if (!hasWarned) {

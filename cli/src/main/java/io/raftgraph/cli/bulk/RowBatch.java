@@ -19,15 +19,17 @@ final class RowBatch {
 
   private final InputFile file;
   private final long vertexHash;
+  private final int headerBytes;
   private final WireWriter request;
   private final LongArrayList lines = new LongArrayList();
   private final LongArrayList identityHashes = new LongArrayList();
 
   /** Creates an empty batch for the file and shard of {@code row}. */
-  RowBatch(Accepted row, int capacityBytes) {
+  RowBatch(byte[] requestHeader, Accepted row, int capacityBytes) {
+    headerBytes = requestHeader.length;
     file = row.file();
     vertexHash = row.vertexHash();
-    request = new WireWriter(capacityBytes).writeRaw(REQUEST_OPTIONS.toByteArray());
+    request = new WireWriter(capacityBytes).writeRaw(requestHeader);
   }
 
   void addRow(Accepted row) {
@@ -59,7 +61,7 @@ final class RowBatch {
 
   List<Accepted> decodeRows() {
     WireReader input = new WireReader(request.array(), 0, request.size());
-    input.skip(REQUEST_OPTIONS.getSerializedSize());
+    input.skip(headerBytes);
     List<Accepted> rows = new ArrayList<>();
     for (int index = 0; index < getRowCount(); index++) {
       input.readVarint32();

@@ -21,6 +21,7 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 final class StoredGraph {
   private static final int MAX_CONCURRENT_READS = 64;
   private static final int MAX_EDGES_PER_READ = 100;
-  private static final int MIN_SCAN_PAGES = 256;
+  private static final int EDGE_PAGE_SIZE = 1000;
 
   private final RaftGraphClient client;
 
@@ -48,10 +49,39 @@ final class StoredGraph {
         .setResult(TraverseRequest.Result.EDGES);
   }
 
-  /** Runs the requests of {@link #createEdgeRead} as the result is consumed. */
+  /** Reads all edges of {@code step}, in pages. */
+  static TraverseRequest createPagedEdgeRead(VertexId vertex, Step step) {
+    return TraverseRequest.newBuilder()
+        .addStart(vertex)
+        .addSteps(step)
+        .setResult(TraverseRequest.Result.EDGES)
+        .setPageSize(EDGE_PAGE_SIZE)
+        .build();
+  }
+
+  /** Runs {@code requests}, and reads their further pages, as the result is consumed. */
   Stream<Edge> streamEdges(Stream<TraverseRequest> requests) {
-    return runConcurrently(requests, this::readEdges)
-        .flatMap(response -> response.getEdgesList().stream());
+    return runConcurrently(
+            requests, request -> readEdges(request).thenApply(page -> Map.entry(request, page)))
+        .flatMap(first -> streamPages(first.getKey(), first.getValue()))
+        .flatMap(page -> page.getEdgesList().stream());
+  }
+
+  private Stream<TraverseResponse> streamPages(TraverseRequest request, TraverseResponse first) {
+    return Stream.iterate(
+            Optional.of(first),
+            Optional::isPresent,
+            previous ->
+                previous
+                    .filter(TraverseResponse::hasNextPageToken)
+                    .map(
+                        page ->
+                            awaitResult(
+                                readEdges(
+                                    request.toBuilder()
+                                        .setPageToken(page.getNextPageToken())
+                                        .build()))))
+        .map(Optional::orElseThrow);
   }
 
   /** Returns whether each of {@code edges} is stored, reading as the result is consumed. */
@@ -71,7 +101,7 @@ final class StoredGraph {
         .map(GetResponse::getFound);
   }
 
-  /** Scans as the result is consumed, and stops after a bounded number of pages. */
+  /** Scans as the result is consumed. */
   Stream<Vertex> streamVertices(ScanVerticesRequest.Builder request) {
     return Stream.iterate(
             Optional.of(client.scanVertices(request.build())),
@@ -83,7 +113,6 @@ final class StoredGraph {
                         page ->
                             client.scanVertices(
                                 request.setPageToken(page.getNextPageToken()).build())))
-        .limit(Math.max(MIN_SCAN_PAGES, 2 * client.getTopology().getShardCount()))
         .flatMap(page -> page.orElseThrow().getVerticesList().stream());
   }
 
@@ -111,7 +140,7 @@ final class StoredGraph {
     }
   }
 
-  /** Reads one edge instead if the edges are too large for one response. */
+  /** Reads one edge instead if the request exceeds the response size or the work budget. */
   private CompletableFuture<TraverseResponse> readEdges(TraverseRequest request) {
     return client
         .traverseAsync(request)
@@ -119,11 +148,16 @@ final class StoredGraph {
             failure ->
                 Throwables.getRootCause(failure) instanceof RaftGraphException error
                         && error.getCode() == ErrorCode.LIMIT_EXCEEDED
-                    ? client.traverseAsync(
-                        request.toBuilder()
-                            .setSteps(0, request.getSteps(0).toBuilder().setLimit(1))
-                            .build())
+                    ? client.traverseAsync(limitToOneEdge(request))
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  private static TraverseRequest limitToOneEdge(TraverseRequest request) {
+    return request.getPageSize() > 0
+        ? request.toBuilder().setPageSize(1).build()
+        : request.toBuilder()
+            .setSteps(0, request.getSteps(0).toBuilder().setLimit(1).clearEdgeFilter())
+            .build();
   }
 
   private static <Q, R> Stream<R> runConcurrently(

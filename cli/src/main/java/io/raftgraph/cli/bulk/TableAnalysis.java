@@ -5,6 +5,7 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -30,6 +31,7 @@ final class TableAnalysis {
   private final TableStatistics statistics;
   private @Nullable Column timestamp;
   private long rowCount;
+  private final boolean hasIgnoredColumns;
 
   /** {@code indexRows} adds the chunk's rows to the indexes, and must run in file order. */
   private record AnalyzedChunk(TableStatistics statistics, RowSample sample, Runnable indexRows) {}
@@ -49,6 +51,10 @@ final class TableAnalysis {
       timestamp = requireColumn(file, columns, options.timestampColumn);
       columns.remove(timestamp);
     }
+    hasIgnoredColumns =
+        !options.ignoredColumns.isEmpty()
+            || layout.table().headers().stream()
+                .anyMatch(header -> header.toLowerCase(Locale.ROOT).contains(":ignore"));
     options.ignoredColumns.forEach(
         name -> Column.findByName(columns, name).ifPresent(columns::remove));
     options
@@ -146,7 +152,8 @@ final class TableAnalysis {
         timestamp,
         parser,
         indexes,
-        new TableSource.Rows(firstRowId, rowCount, sample));
+        new TableSource.Rows(
+            firstRowId, rowCount, sample, new KeyWarnings(layout), hasIgnoredColumns));
   }
 
   private void checkConflict(Column column, ColumnType type, Set<FieldType> knownTypes) {

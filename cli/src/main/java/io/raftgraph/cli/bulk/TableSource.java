@@ -18,13 +18,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of a table whose columns all have types. */
 final class TableSource implements ImportSource {
   /** The rows of a table. The id of a row is {@code firstId} plus its index. */
-  record Rows(long firstId, long count, RowSample sample) {}
+  record Rows(
+      long firstId,
+      long count,
+      RowSample sample,
+      KeyWarnings keyWarnings,
+      boolean hasIgnoredColumns) {}
 
   private final TableLayout layout;
   private final @Nullable Column timestamp;
@@ -91,6 +97,9 @@ final class TableSource implements ImportSource {
     if (row.syntaxError() != null) {
       throw new InvalidRowException(row.syntaxError());
     }
+    if (rowIndex > 0 && rowIndex == rows.sample.getRowsByIndex().lastKey()) {
+      rows.keyWarnings.rejectTotalsRow(row);
+    }
     int start =
         output.beginDelimitedField(
             hasOnlyVertices() ? Mutation.PUT_VERTEX_FIELD_NUMBER : Mutation.PUT_EDGE_FIELD_NUMBER);
@@ -132,6 +141,39 @@ final class TableSource implements ImportSource {
   @Override
   public boolean hasDerivedKeys() {
     return layout.element() instanceof TableLayout.EdgeMapping edge && edge.key() == null;
+  }
+
+  /** The valid edge of one row. */
+  record EdgeRow(long rowId, Row row, PutEdge edge) {}
+
+  /** Passes the valid edges of this table to {@code consumer}, in file order. */
+  void readEdges(Consumer<List<EdgeRow>> consumer) {
+    ParallelPass.mapFile(
+        layout.table(),
+        (chunk, firstRowIndex) -> {
+          List<EdgeRow> edges = new ArrayList<>();
+          WireWriter buffer = new WireWriter();
+          for (int index = 0; index < chunk.size(); index++) {
+            Row row = chunk.get(index);
+            if (ConversionPipeline.convertRow(
+                    this, row, firstRowIndex + index, _ -> {}, buffer.clear())
+                instanceof ConvertedRow.Accepted accepted) {
+              edges.add(
+                  new EdgeRow(
+                      rows.firstId + firstRowIndex + index,
+                      row,
+                      accepted.decodeMutation().getPutEdge()));
+            }
+          }
+          return edges;
+        },
+        consumer);
+  }
+
+  /** Returns whether the edge of {@code row} lacks something that may distinguish two rows. */
+  boolean dropsInformation(Row row) {
+    return rows.hasIgnoredColumns
+        || (timestamp != null && parser.mayTruncateTimestamp(timestamp.readText(row)));
   }
 
   /** Returns the valid edges of the sample, each with the positional key of its row. */
@@ -206,6 +248,13 @@ final class TableSource implements ImportSource {
   private String checkKey(String key) {
     if (parser.isNullMarker(key)) {
       throw new InvalidRowException("a key is " + quoteText(key) + ", which marks a missing value");
+    }
+    // "Null" is a surname.
+    if (parser.isNullWord(key) && (key.equals("NULL") || key.equals("null"))) {
+      throw new InvalidRowException(
+          "a key is "
+              + quoteText(key)
+              + ", which marks a missing value; with --null '\\N' it is text");
     }
     return key;
   }

@@ -3,9 +3,11 @@ package io.raftgraph.cli.bulk;
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Longs;
 import io.raftgraph.cli.common.CommandException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,10 @@ final class TypeInference {
     /** More digits than a double holds. */
     INEXACT,
     NULL_WORD,
+    /** A JSON {@code ""}, which is a value only in a string column. */
+    EMPTY_STRING,
+    /** {@code 192.168.100.200}, which digit grouping also makes a number. */
+    IP_ADDRESS,
     TEXT
   }
 
@@ -54,6 +60,7 @@ final class TypeInference {
   private final Map<ValueForm, Example> firstExamples = new EnumMap<>(ValueForm.class);
   private long valueCount;
   private long ambiguousCount;
+  private long ipAddressCount;
   private boolean hasOnlyQuantities = true;
 
   TypeInference(InputFile file, ValueParser parser, Column column) {
@@ -66,13 +73,19 @@ final class TypeInference {
     Arrays.setAll(counts, index -> counts[index] + later.counts[index]);
     valueCount += later.valueCount;
     ambiguousCount += later.ambiguousCount;
+    ipAddressCount += later.ipAddressCount;
     hasOnlyQuantities &= later.hasOnlyQuantities;
     later.firstExamples.forEach(firstExamples::putIfAbsent);
   }
 
   void addRow(Row row) {
     String text = column.readText(row);
-    if (text.isEmpty() || parser.isNullMarker(text)) {
+    if (parser.isNullMarker(text)) {
+      return;
+    } else if (text.isEmpty()) {
+      if (row.hasValue(column.index())) {
+        addExample(ValueForm.EMPTY_STRING, row);
+      }
       return;
     } else if (parser.isNullWord(text)) {
       addExample(ValueForm.NULL_WORD, row);
@@ -86,7 +99,15 @@ final class TypeInference {
     counts[type.ordinal()]++;
     if (type.isNumeric()) {
       addNumber(number, type, row);
+      if (text.length() > number.length() && InetAddresses.isInetAddress(text)) {
+        ipAddressCount++;
+        addExample(ValueForm.IP_ADDRESS, row);
+      }
     } else if (type == FieldType.STRING) {
+      // A numeric column would parse this JSON string, so its form matters as in CSV.
+      if (!isUntyped && classifyText(number).isNumeric()) {
+        addNumber(number, classifyText(number), row);
+      }
       hasOnlyQuantities = hasOnlyQuantities && QUANTITY.matcher(text).matches();
       addExample(ValueForm.TEXT, row);
       if (isUntyped && parser.isAmbiguousNumber(number)) {
@@ -97,7 +118,7 @@ final class TypeInference {
   }
 
   boolean hasValues() {
-    return valueCount > 0;
+    return valueCount > 0 || hasForm(ValueForm.EMPTY_STRING);
   }
 
   /**
@@ -130,7 +151,11 @@ final class TypeInference {
    */
   private FieldType inferType(Set<FieldType> knownTypes, Consumer<String> warnings) {
     long numberCount = getCount(FieldType.INTEGER) + getCount(FieldType.DOUBLE);
-    if (hasForm(ValueForm.IDENTIFIER)
+    if (valueCount == 0) {
+      return knownTypes.isEmpty() || knownTypes.contains(FieldType.STRING)
+          ? FieldType.STRING
+          : Collections.min(knownTypes);
+    } else if (hasForm(ValueForm.IDENTIFIER)
         || (hasDialingCodes() && knownTypes.stream().noneMatch(FieldType::isNumeric))) {
       return FieldType.STRING;
     } else if (knownTypes.equals(Set.of(FieldType.STRING))
@@ -176,7 +201,8 @@ final class TypeInference {
             && Longs.tryParse(sign == '+' ? number.substring(1) : number) == null)) {
       addExample(ValueForm.IDENTIFIER, row);
     } else if (type == FieldType.DOUBLE) {
-      addExample(classifyDecimal(number), row);
+      boolean isJsonNumber = !row.types().isEmpty() && row.types().get(column.index()) == type;
+      addExample(isJsonNumber ? ValueForm.PLAIN_DECIMAL : classifyDecimal(number), row);
       if (!ValueParser.fitsDouble(number)) {
         addExample(ValueForm.INEXACT, row);
       }
@@ -209,6 +235,12 @@ final class TypeInference {
         ValueForm.COMMA_OR_GROUPING,
         "has the number %s with a decimal comma or digit grouping",
         "--decimal-separator ',' or '.', or " + asString);
+    if (isMajority(ipAddressCount)) {
+      refuseForm(
+          ValueForm.IP_ADDRESS,
+          "has the value %s, which may be an IP address or a number",
+          asString + " or --type " + column.name() + ":integer");
+    }
     refuseForm(
         ValueForm.INEXACT,
         "has the number %s, which a double cannot hold",

@@ -25,6 +25,8 @@ final class ValueParser {
   private static final Pattern ARRAY_SEPARATOR = Pattern.compile("(?<!\\\\);");
   private static final Pattern POINT_NUMBER = createNumberPattern("\\.", ",");
   private static final Pattern COMMA_NUMBER = createNumberPattern(",", ".");
+  private static final Pattern SUBMILLISECOND_TIME =
+      Pattern.compile("(?:\\d{10}|:\\d\\d)[.,]\\d{3,}[1-9]|\\d{13}[.,]?\\d*[1-9]");
   private static final int MAX_GROUPED_LENGTH = 40;
 
   /** U+2212, with which locales such as Swedish format negative numbers. */
@@ -147,6 +149,11 @@ final class ValueParser {
     return NumberSyntax.classifyText(number) == NumberSyntax.INVALID
         ? dateParser.parseDate(text, zone)
         : TimestampParser.parseNumber(number, epochUnit);
+  }
+
+  /** Returns whether the timestamp {@code text} may be more precise than a millisecond. */
+  boolean mayTruncateTimestamp(String text) {
+    return SUBMILLISECOND_TIME.matcher(text).find();
   }
 
   private Object parseElement(String text, ColumnType type) {

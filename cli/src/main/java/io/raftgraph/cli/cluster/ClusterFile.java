@@ -3,10 +3,9 @@ package io.raftgraph.cli.cluster;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.storage.file.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +36,8 @@ record ClusterFile(
   void write(Path directory) throws IOException {
     Path temporaryFile = directory.resolve(NAME + ".new");
     MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
-    Files.move(temporaryFile, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    PrivateFiles.syncPath(temporaryFile);
+    PrivateFiles.renameFile(temporaryFile, directory.resolve(NAME));
   }
 
   String toJson() {

@@ -117,7 +117,9 @@ final class CertificateAuthority {
       PrivateFiles.replaceFile(
           getKeyFile(name),
           encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)).getBytes(UTF_8));
-      Files.writeString(getCertificateFile(name), signed);
+      Path temporaryFile = directory.resolve(name + ".pem.new");
+      PrivateFiles.syncPath(Files.writeString(temporaryFile, signed));
+      PrivateFiles.renameFile(temporaryFile, getCertificateFile(name));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

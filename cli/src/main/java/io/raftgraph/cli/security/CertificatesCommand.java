@@ -63,7 +63,7 @@ public final class CertificatesCommand implements Callable<Integer> {
     CertificateAuthority authority = new CertificateAuthority(directory);
     List<List<String>> hostsByNode =
         nodes.stream().map(node -> parseHosts(node, authority)).toList();
-    Files.createDirectories(directory);
+    PrivateFiles.createDurableDirectories(directory);
     Path authorityFile = authority.getCertificateFile(CertificateAuthority.AUTHORITY_NAME);
     PrintWriter output = command.commandLine().getOut();
     if (!Files.exists(authorityFile)

@@ -194,6 +194,83 @@ class ColumnTypeImportTest {
         .containsExactly(Map.of("mcc", "0742"), Map.of("mcc", "7995"));
   }
 
+  @Test
+  void jsonStringsThatAreCodesStayStrings() throws IOException {
+    String content = "{\"id\":1,\"x\":94105}\n{\"id\":2,\"x\":10001}\n{\"id\":3,\"x\":\"%s\"}";
+    for (String code : List.of("02134", "+4930123456")) {
+      assertThat(importText(content.formatted(code), "").getVertexProperties())
+          .containsExactly(Map.of("x", "94105"), Map.of("x", "10001"), Map.of("x", code));
+    }
+    importText(content.formatted("12E3"), "").assertRefusal(":3:", "a code or a number");
+  }
+
+  @Test
+  void jsonDecimalsKeepTheirText() throws IOException {
+    DryRun result =
+        importText(
+            "{\"id\":12345678.0,\"nested\":{\"x\":1.5},\"x\":10.50,\"y\":1E5}", "--type x:string ");
+    assertThat(result.getVertices().getFirst().getVertex().getKey()).isEqualTo("12345678.0");
+    assertThat(result.getVertexProperties())
+        .containsExactly(Map.of("nested", "{\"x\":1.5}", "x", "10.50", "y", 1e5));
+    assertThat(result.errorOutput()).contains("has a decimal point");
+  }
+
+  @Test
+  void ipAddressesAreNotReadAsGroupedNumbers() throws IOException {
+    String content = "id;x\na;192.168.100.200\n";
+    importText(content, "--decimal-separator , ").assertRefusal(":2:", "IP address");
+    assertThat(importText(content + "b;1.500\nc;7", "--decimal-separator , ").getVertexProperties())
+        .contains(Map.of("x", 192_168_100_200L));
+  }
+
+  @Test
+  void fileWithoutAHeaderThatFitsTwoDelimitersIsRefused() throws IOException {
+    String content = "a;1000,10\nb;2,50\n";
+    String options = "--columns id,x --decimal-separator , ";
+    importText(content, options).assertRefusal("comma, semicolon", "--delimiter");
+    importText(content.repeat(5) + "invalid,row\n", options).assertRefusal("--delimiter");
+    assertThat(importText(content, options + "--delimiter semicolon ").getVertexProperties())
+        .containsExactly(Map.of("x", 1000.1), Map.of("x", 2.5));
+  }
+
+  @Test
+  void backslashPairThatAnAddedRowWouldReinterpretIsRefused() throws IOException {
+    String content = "id,x\na,\"CORP\\\\ann\"\n";
+    importText(content, "").assertRefusal(":2:", "--quoting backslash");
+    assertThat(importText(content, "--quoting backslash ").getVertexProperties())
+        .containsExactly(Map.of("x", "CORP\\ann"));
+
+    String doubled = content + "b,\"24\"\" screen\"\n";
+    assertThat(importText(doubled, "").getVertexProperties()).contains(Map.of("x", "CORP\\\\ann"));
+    importText(doubled + "c,\"a \\\"b\\\" c\"\n", "").assertRefusal(":2:", "--quoting");
+  }
+
+  @Test
+  void nullKeyConcatenatedHeaderAndTotalsRowAreRejected() throws IOException {
+    DryRun result = importText("id,x\nNULL,a\nNull,b\n\uFEFFid,x\nTotal,c\nGrand total,d\n", "");
+    assertThat(result.getVertices())
+        .extracting(put -> put.getVertex().getKey())
+        .containsExactly("Null", "Total");
+    assertThat(result.errorOutput()).contains("missing value", "byte order mark", "totals row");
+    assertThat(importText("id,x\nNULL,a\n", "--null \\N ").getVertices()).hasSize(1);
+  }
+
+  @Test
+  void exportKeepsItsPositionAmongTheFiles() throws IOException {
+    Path export =
+        Files.writeString(
+            directory.resolve("graph.jsonl"),
+            """
+            {"raftgraph_export":1}
+            {"put_vertex":{"vertex":{"label":"account","key":"a"},"properties":{"risk":1}}}
+            {"end":{"vertex_count":1,"edge_count":0}}
+            """);
+    Path corrections = Files.writeString(directory.resolve("v.csv"), ":ID,risk:int\na,99\n");
+    assertThat(
+            DryRun.runImport("--vertex-label account", export, corrections).getVertexProperties())
+        .containsExactly(Map.of("risk", 1L), Map.of("risk", 99L));
+  }
+
   private DryRun importText(String content, String extraOptions) throws IOException {
     return DryRun.runImport(
         extraOptions + "--label account --key id --vertices",

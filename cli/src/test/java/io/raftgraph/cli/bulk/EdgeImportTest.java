@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Bytes;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.v1.PutEdge;
 import java.io.IOException;
@@ -216,6 +217,21 @@ class EdgeImportTest {
     importText(CLEAN + "invalid\n", "");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(rejects)))
         .isEqualTo("rw-------");
+  }
+
+  @Test
+  void damagedHeaderOfALaterGzipMemberIsRefused() throws IOException {
+    Path file = directory.resolve("edges.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(CLEAN.getBytes(UTF_8));
+    }
+    byte[] member = Files.readAllBytes(file);
+    byte[] damaged = member.clone();
+    damaged[0] ^= 1;
+    for (byte[] suffix : List.of(damaged, Arrays.copyOf(member, 5))) {
+      Files.write(file, Bytes.concat(member, suffix));
+      DryRun.runImport(MAPPING + " --edges", file).assertRefusal("cannot be read");
+    }
   }
 
   private DryRun importText(String content, String extraOptions) throws IOException {

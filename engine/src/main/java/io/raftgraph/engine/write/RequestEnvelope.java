@@ -17,6 +17,8 @@ final class RequestEnvelope {
   int mutationCount;
   long timeoutMs;
   long firstAttemptTimeMs;
+  long writerId;
+  long writerEpoch;
   boolean allowsPartial;
   boolean isIdUnique;
   boolean allowsLargeTimestamps;
@@ -63,6 +65,8 @@ final class RequestEnvelope {
     mutationCount = 0;
     timeoutMs = 0;
     firstAttemptTimeMs = 0;
+    writerId = 0;
+    writerEpoch = 0;
     allowsPartial = false;
     isIdUnique = false;
     allowsLargeTimestamps = false;
@@ -79,6 +83,8 @@ final class RequestEnvelope {
         case WriteRequest.REQUEST_ID_IS_UNIQUE_FIELD_NUMBER -> isIdUnique = fields.number() != 0;
         case WriteRequest.ALLOW_LARGE_TIMESTAMPS_FIELD_NUMBER ->
             allowsLargeTimestamps = fields.number() != 0;
+        case WriteRequest.WRITER_ID_FIELD_NUMBER -> writerId = fields.number();
+        case WriteRequest.WRITER_EPOCH_FIELD_NUMBER -> writerEpoch = fields.number();
         default ->
             throw new IllegalStateException(
                 "field number " + fields.fieldNumber() + " is not decoded");

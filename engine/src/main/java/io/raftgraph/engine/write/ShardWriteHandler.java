@@ -93,6 +93,8 @@ final class ShardWriteHandler {
     boolean isIdReused = request.readBoolean();
     long firstAttemptTimeMs = request.readVarint();
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
+    long writerId = request.readVarint();
+    long writerEpoch = writerId == 0 ? 0 : request.readVarint();
     mutations.wrap(request.array(), request.position(), request.remaining());
     MutationSummary summary = MutationSummary.read(mutations, mutation, leader.getState());
     MirrorSender sender = mirrors.getSender(leader);
@@ -110,6 +112,10 @@ final class ShardWriteHandler {
       if (summary.deletesInEdges() && !isFlushed) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
         handleAfterFlush(leader, caller, new WireReader(copy), deadlineNs);
+        return;
+      }
+      if (!WriterFences.acceptEpoch(leader, writerId, writerEpoch)) {
+        refuseFencedWriter(leader, caller);
         return;
       }
       outcome = evaluateRequest(leader, identity, request);
@@ -151,6 +157,17 @@ final class ShardWriteHandler {
   /** Depends on the body, because the request that owns the id may still reach this shard. */
   private static RequestKey getRefusalKey(RequestIdentity identity) {
     return new RequestKey(~identity.key().high(), identity.key().low() + identity.bodyHash());
+  }
+
+  /** The commit proves that no later leader has applied another attempt. */
+  private static void refuseFencedWriter(Replica leader, Caller caller) {
+    leader.getEvaluator().openEntry();
+    LeaderCalls.awaitCommit(
+        leader,
+        caller,
+        () ->
+            caller.fail(
+                ErrorCode.FENCED, "a request with this writer_id had a higher writer_epoch"));
   }
 
   private static @Nullable RequestOutcome evaluateRequest(

@@ -83,6 +83,7 @@ final class WriteCoordinator {
     mutationCounter.increment(request.mutationCount);
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+    operation.setWriter(request.writerId, request.writerEpoch);
     operation.setIdentity(identity, firstAttemptTimeMs, loop.getNowNs() + timeoutNs);
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);

@@ -33,6 +33,8 @@ final class WriteOperation {
   private @Nullable RequestIdentity identity;
   private long firstAttemptTimeMs;
   private long deadlineNs;
+  private long writerId;
+  private long writerEpoch;
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
@@ -63,6 +65,11 @@ final class WriteOperation {
       byteCount += part.getByteCount();
     }
     return byteCount;
+  }
+
+  void setWriter(long writerId, long writerEpoch) {
+    this.writerId = writerId;
+    this.writerEpoch = writerEpoch;
   }
 
   void setIdentity(RequestIdentity identity, long firstAttemptTimeMs, long deadlineNs) {
@@ -114,6 +121,10 @@ final class WriteOperation {
     output.writeBoolean(isIdReused);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
     output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
+    output.writeVarint(writerId);
+    if (writerId != 0) {
+      output.writeVarint(writerEpoch);
+    }
   }
 
   void readReplyHeader(ShardPart part, WireReader reply) {

@@ -39,14 +39,38 @@ public final class PrivateFiles {
     }
   }
 
-  /** Creates or atomically replaces {@code file}, so a crash leaves the old or the new content. */
+  /** Makes the content of a file, or the entries of a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** Like {@link Files#createDirectories}, and makes the entry of each new directory durable. */
+  public static Path createDurableDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurableDirectories(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+    return directory;
+  }
+
+  /** Atomically and durably renames {@code source}, whose content is durable, to {@code target}. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(target.toAbsolutePath().resolveSibling("."));
+  }
+
+  /** Creates or replaces {@code file} durably. A crash leaves the old or the new content. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile =
         Files.createTempFile(
             file.toAbsolutePath().getParent(), "." + file.getFileName(), ".new", FILE_MODE);
     try {
       Files.write(temporaryFile, content, StandardOpenOption.DSYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      renameFile(temporaryFile, file);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }

@@ -16,6 +16,7 @@ import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +228,24 @@ class ImportExportIT {
           .singleElement()
           .asString()
           .containsSubsequence("country", "US", "contains", "airport", "ATL");
+    }
+  }
+
+  @Test
+  void lateBatchOfAnInterruptedImportIsFenced() throws IOException {
+    Path transfers = writeTransfers(50_000);
+    try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"))) {
+      CompletableFuture<CommandResult> interrupted =
+          CompletableFuture.supplyAsync(
+              () -> importTransfers(cluster, transfers, "--rate=200"), Thread::startVirtualThread);
+      awaitSavedProgress();
+
+      // The first run still sends batches, as a paused node or a retransmitting kernel would.
+      assertThat(
+              importTransfers(cluster, transfers, "--resume").parseJson().get("row_count").asInt())
+          .isEqualTo(50_001);
+      await().atMost(Duration.ofSeconds(20)).until(interrupted::isDone);
+      assertThat(interrupted.join().errorOutput()).contains("Another run of this import");
     }
   }
 

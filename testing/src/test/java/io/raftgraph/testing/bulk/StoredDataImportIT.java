@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -16,6 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -145,6 +150,121 @@ class StoredDataImportIT {
     assertThat(readEdges("late"))
         .extracting(Edge::getTimestampMs)
         .containsExactly(1_700_000_000_000_000L);
+  }
+
+  @Test
+  void emptyJsonStringsKeepStoredValuesOfOtherTypes() throws IOException {
+    List<String> options = List.of("--label=customer", "--key=id", "--vertices");
+    runImport("id,risk,blocked,note\na,97,true,x", options).requireSuccess();
+    runImport("{\"id\":\"a\",\"risk\":\"\",\"blocked\":\"\",\"note\":\"\"}", options)
+        .requireSuccess();
+
+    assertThat(
+            Elements.toMap(
+                cluster
+                    .getClient()
+                    .get(Elements.createVertexId("customer", "a"))
+                    .getPropertiesList()))
+        .isEqualTo(Map.of("risk", 97L, "blocked", true, "note", ""));
+  }
+
+  @Test
+  void fileMayHaveMoreColumnsThanOneReadNames() throws IOException {
+    String content =
+        IntStream.range(0, 600)
+                .mapToObj(index -> ",c" + index)
+                .collect(Collectors.joining("", "from,to", "\nann,bob"))
+            + ",1".repeat(600);
+    importEdges("wide", content).requireSuccess();
+    runImport(content, List.of("--label=wide", "--key=from", "--vertices")).requireSuccess();
+    assertThat(readEdges("wide").getFirst().getPropertiesCount()).isEqualTo(600);
+  }
+
+  @Test
+  void rowsInAnotherSpellingKeepTheirEdges() throws IOException {
+    String header = "from,to,time,amount\n";
+    importEdges(
+            "spent",
+            header + "ann,bob,2024-03-15,12.50\n".repeat(1500) + "ann,bob,2024-03-16,7.00",
+            "--timestamp=time")
+        .requireSuccess();
+
+    String respelled = header + "ann,bob,15 Mar 2024,12.5\n".repeat(1501) + "ann,bob,2024/3/16,7";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      importEdges("spent", respelled, "--timestamp=time").requireSuccess();
+      assertThat(readEdges("spent")).hasSize(1502);
+    }
+  }
+
+  @Test
+  void rowsThatDifferOnlyInWhatIsNotStoredStaySeparate() throws IOException {
+    for (int number = 1; number <= 2; number++) {
+      importEdges("ignored", "from,to,id\nann,bob," + number, "--ignore=id").requireSuccess();
+      importEdges(
+              "precise",
+              "from,to,time\nann,bob,2024-03-15T10:00:00.00000" + number,
+              "--timestamp=time")
+          .requireSuccess();
+    }
+    assertThat(readEdges("ignored")).hasSize(2);
+    assertThat(readEdges("precise")).hasSize(2);
+  }
+
+  @Test
+  void positionalKeyOutsideTheSampleIsReused() throws IOException {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "wired", BOB, "u4-nc-EDwQAAAAAB", 0, Map.of("amount", 900)));
+    String otherRow = "eve,bob,1\n";
+    importEdges(
+            "wired",
+            "from,to,amount\n" + otherRow.repeat(5001) + "ann,bob,900\n" + otherRow.repeat(5000))
+        .requireSuccess();
+    assertThat(readEdges("wired")).hasSize(1);
+  }
+
+  @Test
+  void typeOfAPropertyThatOnlyAnOldEdgeHasIsFound() throws IOException {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "bought", BOB, "old", -1, Map.of("mcc", 7995)));
+    importEdges("bought", "from,to\n" + "ann,bob\n".repeat(200)).requireSuccess();
+    assertThat(importEdges("bought", "from,to,mcc\nann,bob,0742").errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
+  @ExpectedFailure("An import misses the types of edges whose source label is not in its file")
+  void typeOfAnEdgeFromAnotherSourceLabelIsFound() throws IOException {
+    VertexId card = Elements.createVertexId("card", "c");
+    cluster.getClient().write(Mutations.putEdge(card, "charged", card, "", 0, Map.of("mcc", 7995)));
+    assertThat(importEdges("charged", "from,to,mcc\nann,bob,0742").errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
+  @ExpectedFailure("Equal keyless rows of two import commands become one edge")
+  void equalRowsOfTwoCommandsAreSeparateEdges() throws IOException {
+    importEdges("tipped", "from,to\nann,bob\nann,monday").requireSuccess();
+    importEdges("tipped", "from,to\nann,bob\nann,tuesday").requireSuccess();
+    assertThat(readEdges("tipped")).hasSize(4);
+  }
+
+  @Test
+  void exportAndCertificatesAreDurableWhenTheCommandEnds() throws IOException {
+    Path exports = Files.createDirectory(directory.resolve("exports"));
+    Path secrets = directory.resolve("secrets");
+    Path events = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      cluster.runCommand("export", exports.resolve("graph.jsonl").toString()).requireSuccess();
+      CommandResult.run("admin", "certificates", "--dir=" + secrets, "--host=db1").requireSuccess();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> Path.of(event.getString("path")).normalize())
+        .contains(exports, directory, secrets, secrets.resolve("db1.pem.new"));
   }
 
   private static List<Edge> readEdges(String label) {

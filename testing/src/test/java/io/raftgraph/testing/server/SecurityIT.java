@@ -244,7 +244,7 @@ class SecurityIT {
   @ParameterizedTest
   @CsvSource({
     "read, get traverse find_paths subgraph scan_vertices multi_read",
-    "write, write",
+    "write, write get_restore_state set_restore_state",
     "stream, subscribe subscribe_many join_group leave_group acknowledge list_groups describe_group"
   })
   void roleGrantsOnlyItsEndpoints(String role, String expectedEndpoints) throws IOException {

@@ -2,20 +2,30 @@ package io.raftgraph.testing.write;
 
 import static io.raftgraph.testing.write.GraphFixture.createAccount;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.Direction;
 import io.raftgraph.protocol.v1.Edge;
+import io.raftgraph.protocol.v1.GetRestoreStateRequest;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
+import io.raftgraph.protocol.v1.RestoreState;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -84,6 +94,76 @@ class BackupIT {
       assertThat(target.runCommand("admin", "ttl", "list").output()).contains("live: 30d");
       assertThat(target.sendGet(1, "/v1/shards/0/changes?follow=false&token=" + token).body())
           .contains("TOKEN_HISTORY_MISMATCH");
+    }
+  }
+
+  @Test
+  void backupSurvivesARestartAfterAWrite() throws Exception {
+    Path backupPath = directory.resolve("backup");
+    try (TestCluster source =
+        TestCluster.start(directory.resolve("source"), options -> options.setShardCount(1))) {
+      Random random = new Random(1);
+      byte[] value = new byte[300_000];
+      for (int number = 0; number < 100; number++) {
+        random.nextBytes(value);
+        source
+            .getClient()
+            .write(
+                Mutations.putVertex(
+                    createAccount("a" + number), Map.of("value", HexFormat.of().formatHex(value))));
+      }
+      var backup =
+          CompletableFuture.supplyAsync(
+              () -> source.runCommand("backup", "--dir=" + backupPath, "--format=json"));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> backupPath.resolve("shard-0.zst").toFile().length() > 0);
+      source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
+      source.killNodes(1, 2, 3);
+      source.startNodes(1, 2, 3);
+
+      assertThat(backup.get().requireSuccess().parseJson().get("vertex_count").asInt())
+          .isEqualTo(100);
+    }
+  }
+
+  @Test
+  void resumeCompletesOnlyAnInterruptedRestoreOfTheSameBackup() {
+    String firstOption = "--dir=" + directory.resolve("first");
+    String secondOption = "--dir=" + directory.resolve("second");
+    try (TestCluster source = TestCluster.start(directory.resolve("source"))) {
+      source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
+      source.runCommand("backup", firstOption).requireSuccess();
+      source.getClient().write(Mutations.putVertex(HUB, Map.of("risk", 1.0)));
+      source.runCommand("backup", secondOption).requireSuccess();
+    }
+    try (TestCluster target = TestCluster.start(directory.resolve("target"))) {
+      RaftGraphClient client = target.getClient();
+      target.runCommand("restore", firstOption).requireSuccess();
+      assertFails(
+          target.runCommand("restore", secondOption, "--resume"), "no restore of this backup");
+
+      client.write(Mutations.putVertex(HUB, Map.of("blocked", true)));
+      target.runCommand("restore", firstOption, "--resume").requireSuccess();
+      assertThat(Elements.toMap(client.get(HUB).getPropertiesList())).containsKey("blocked");
+
+      RestoreState firstRun =
+          client.call(
+              MaintenanceServiceGrpc.getGetRestoreStateMethod(),
+              GetRestoreStateRequest.getDefaultInstance());
+      client.call(
+          MaintenanceServiceGrpc.getSetRestoreStateMethod(),
+          firstRun.toBuilder().setComplete(false).build());
+      target.runCommand("restore", firstOption, "--resume").requireSuccess();
+      WriteRequest lateBatch =
+          WriteRequest.newBuilder()
+              .setWriterId(firstRun.getBackupId())
+              .setWriterEpoch(firstRun.getEpoch())
+              .addMutations(Mutations.putVertex(HUB, Map.of("late", true)))
+              .build();
+      assertThatThrownBy(() -> client.write(lateBatch)).hasMessageContaining("writer_epoch");
+      assertThat(Elements.toMap(client.get(HUB).getPropertiesList())).isEqualTo(PROPERTIES);
     }
   }
 

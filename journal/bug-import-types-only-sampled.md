@@ -1,0 +1,8 @@
+# Stored types were only sampled
+
+- Found by: earlier work on the importer (model), as a documented limit.
+- Shown by: a property that only old edges or few vertices had was stored with a second type.
+- Cause: the search stopped after 256 pages, 10,000 vertices or 100 edges of a vertex.
+- Fix: it filters for the missing properties and runs until each is found. Open: edges whose source label is not in the file, because a scan needs a label, and vertices whose edges exceed the work budget. A snapshot would cover both, but needs the stream role and would read all edges for each new property.
+- Test: `StoredDataImportIT.typeOfAPropertyThatOnlyAnOldEdgeHasIsFound`; `typeOfAnEdgeFromAnotherSourceLabelIsFound` is expected to fail.
+- Cost: a new edge property costs one read per vertex with the source label, unless `--type` names it.
