@@ -1,6 +1,10 @@
 package io.raftgraph.engine.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.engine.mirror.Mirrors;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
@@ -9,13 +13,20 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.state.SystemValueListener;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the deletions that a shard's system values name, a few at a time, during one term. */
+/**
+ * Runs the deletions that a shard's system values name, a few at a time, during one term.
+ *
+ * <p>A shard that took part in a failed step is blocked until it answers a probe. A deletion that
+ * needs a blocked shard is suspended, and holds no slot meanwhile.
+ */
 final class DeletionQueue implements SystemValueListener {
   private static final int MAX_RUNNING_TASKS = 8;
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -27,6 +38,11 @@ final class DeletionQueue implements SystemValueListener {
   private final Mirrors mirrors;
   private final ArrayDeque<String> queuedKeys = new ArrayDeque<>();
   private final Map<String, List<Wait>> waitsByKeyPrefix = new TreeMap<>();
+
+  /** Has an entry for each blocked shard. */
+  private final Map<Integer, List<String>> suspendedKeysByShard = new HashMap<>();
+
+  private long suspendedBytes;
   private int runningCount;
   private boolean isClosed;
 
@@ -72,7 +88,36 @@ final class DeletionQueue implements SystemValueListener {
     startTasks();
   }
 
-  /** Frees the task's slot, so that a deletion that needs an unavailable shard blocks no other. */
+  boolean isBlocked(int shard) {
+    return !suspendedKeysByShard.isEmpty() && suspendedKeysByShard.containsKey(shard);
+  }
+
+  /** Returns the size of the system values of the suspended deletions. */
+  long getSuspendedBytes() {
+    return suspendedBytes;
+  }
+
+  void blockShards(BitSet shards) {
+    for (int shard : shards.stream().toArray()) {
+      if (shard != leader.getShard() && !isBlocked(shard)) {
+        suspendedKeysByShard.put(shard, new ArrayList<>());
+        probeShard(shard);
+      }
+    }
+  }
+
+  /** Ends a task, and starts it again once {@code shard} is not blocked. */
+  void suspendTask(String key, int shard) {
+    List<String> keys = suspendedKeysByShard.get(shard);
+    if (keys == null) {
+      queuedKeys.add(key);
+    } else {
+      keys.add(key);
+      suspendedBytes += getValueBytes(key);
+    }
+    onTaskEnded();
+  }
+
   void onTaskFailed(String key) {
     leader.getLoop().schedule(RETRY_DELAY_NS, () -> enqueueKey(key));
     onTaskEnded();
@@ -83,6 +128,37 @@ final class DeletionQueue implements SystemValueListener {
     state.removeSystemValueListener(this);
     waitsByKeyPrefix.values().forEach(waits -> waits.forEach(wait -> wait.waiter.onAborted()));
     waitsByKeyPrefix.clear();
+  }
+
+  /** An empty batch is answered once the shard has committed all that it has accepted. */
+  private void probeShard(int shard) {
+    if (isClosed) {
+      return;
+    }
+    EngineLoop loop = leader.getLoop();
+    loop.getCalls()
+        .callLeader(
+            shard,
+            Deletions.DELETE_BATCH,
+            loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
+            ShardCall.of(
+                _ -> {},
+                _ -> unblockShard(shard),
+                _ -> loop.schedule(RETRY_DELAY_NS, () -> probeShard(shard))));
+  }
+
+  private void unblockShard(int shard) {
+    if (isClosed) {
+      return;
+    }
+    for (String key : requireNonNull(suspendedKeysByShard.remove(shard))) {
+      suspendedBytes -= getValueBytes(key);
+      enqueueKey(key);
+    }
+  }
+
+  private int getValueBytes(String key) {
+    return requireNonNull(state.getSystemValue(key)).bytes().length;
   }
 
   private void notifyWaiters(String keyPrefix) {

@@ -18,6 +18,7 @@ import io.raftgraph.graph.store.Slice;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +43,12 @@ final class DeletionTask {
   /** The version received from each unflushed source shard when the scan began. */
   private final Map<Integer, Long> unflushedVersions = new HashMap<>();
 
+  /** The shards of the neighbors in the current step. */
+  private final BitSet stepShards = new BitSet();
+
+  /** The blocked shards whose edges this attempt has left. */
+  private final BitSet skippedShards = new BitSet();
+
   private SelectedEdgeCursor cursor;
   private boolean isScanComplete;
   private boolean hasFailedCall;
@@ -65,7 +72,10 @@ final class DeletionTask {
       return;
     }
     if (hasFailedCall) {
+      queue.blockShards(stepShards);
       failAttempt();
+    } else if (isScanComplete && !skippedShards.isEmpty()) {
+      queue.suspendTask(key, skippedShards.nextSetBit(0));
     } else if (isScanComplete && hasLateMirrors()) {
       mirrors.getInboundFlush(leader).awaitMirrors(InboundFlush.TIMEOUT_NS, this::restartScan);
     } else if (isScanComplete) {
@@ -112,6 +122,7 @@ final class DeletionTask {
 
   private SortedMap<Integer, EdgeDeleteBatch> scanEdges() {
     SortedMap<Integer, EdgeDeleteBatch> batchesBySourceShard = new TreeMap<>();
+    stepShards.clear();
     int byteCount = 0;
     for (int count = 0;
         count < MAX_STEP_EDGES && byteCount < EdgeDeleteBatch.MAX_STEP_BYTES;
@@ -125,7 +136,14 @@ final class DeletionTask {
       Slice source = isOut ? cursor.vertex() : edge.neighbor();
       Slice target = isOut ? edge.neighbor() : cursor.vertex();
       int sourceShard = leader.getState().getShardOf(source);
-      if (deletion.includesVersion(sourceShard, edge.version())) {
+      if (!deletion.includesVersion(sourceShard, edge.version())) {
+        continue;
+      }
+      int neighborShard = leader.getState().getShardOf(edge.neighbor());
+      if (queue.isBlocked(neighborShard)) {
+        skippedShards.set(neighborShard);
+      } else {
+        stepShards.set(neighborShard);
         byteCount +=
             batchesBySourceShard
                 .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(deletion.getEdgeCause()))
@@ -153,11 +171,21 @@ final class DeletionTask {
   private void finishDeletion() {
     MirrorSender sender = mirrors.getSender(leader);
     BitSet targets = sender.findUnsavedDeletes(Set.of(deletion.getVertex()));
+    OptionalInt blockedShard = targets.stream().filter(queue::isBlocked).findFirst();
+    if (blockedShard.isPresent()) {
+      queue.suspendTask(key, blockedShard.getAsInt());
+      return;
+    }
     Waiter lastStep = Waiter.of(this::logLastStep, this::failAttempt);
     sender.awaitSaved(
         targets,
         loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
-        Waiter.of(() -> leader.awaitWritable(lastStep), this::failAttempt));
+        Waiter.of(
+            () -> leader.awaitWritable(lastStep),
+            () -> {
+              queue.blockShards(targets);
+              failAttempt();
+            }));
   }
 
   private void logLastStep() {

@@ -14,9 +14,15 @@ import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.MutationSummary;
+import io.raftgraph.graph.state.SelectedEdgeCursor;
+import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.DeleteEdges;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.BitSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 
 /** One loop's part in {@code delete_vertex} and {@code delete_edges}. */
 public final class Deletions {
@@ -26,10 +32,16 @@ public final class Deletions {
   /** The timeout of a {@link #DELETE_BATCH} call. */
   static final long STEP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
+  private static final long MAX_QUEUE_BYTES = 4 << 20;
+  private static final int MAX_SAMPLED_EDGES = 64;
+
   private final Mirrors mirrors;
+  private final BiConsumer<Replica, BitSet> outboxCheck;
   private final LeaderScope<DeletionQueue> queues;
 
-  public Deletions(Replicas replicas, Mirrors mirrors) {
+  /** {@code outboxCheck} throws if a leader's outboxes for the given target shards are full. */
+  public Deletions(Replicas replicas, Mirrors mirrors, BiConsumer<Replica, BitSet> outboxCheck) {
+    this.outboxCheck = outboxCheck;
     this.mirrors = mirrors;
     queues =
         new LeaderScope<>(
@@ -45,6 +57,38 @@ public final class Deletions {
     queues.get(leader).awaitCompletion(Deletion.getKeyPrefix(request), deadlineNs, waiter);
   }
 
+  /**
+   * Returns whether the queue admits deletions of {@code vertices}. If suspended deletions fill it,
+   * it still admits those that need no blocked shard.
+   */
+  public boolean hasCapacity(Replica leader, Set<Slice> vertices) {
+    long queueBytes = leader.getEvaluator().getDeletionBytes();
+    if (queueBytes < MAX_QUEUE_BYTES) {
+      return true;
+    }
+    DeletionQueue queue = queues.get(leader);
+    return queueBytes - queue.getSuspendedBytes() < MAX_QUEUE_BYTES
+        && queue.getSuspendedBytes() < 4 * MAX_QUEUE_BYTES
+        && vertices.stream().noneMatch(vertex -> hasBlockedNeighbor(leader, queue, vertex));
+  }
+
+  /** Reads only the first edges, which are spread over the shards like the others. */
+  private static boolean hasBlockedNeighbor(Replica leader, DeletionQueue queue, Slice vertex) {
+    SelectedEdgeCursor cursor =
+        new SelectedEdgeCursor(
+            leader.getState().getGraph(),
+            DeleteEdges.newBuilder()
+                .setVertex(vertex.parseMessage(VertexId.parser()))
+                .setDirection(DeleteEdges.Direction.BOTH)
+                .build());
+    for (int count = 0; count < MAX_SAMPLED_EDGES && cursor.next(); count++) {
+      if (queue.isBlocked(leader.getState().getShardOf(cursor.edge().neighbor()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   static TaskGuard createGuard(Replica leader) {
     return new TaskGuard(leader, "a stepwise delete");
   }
@@ -53,6 +97,7 @@ public final class Deletions {
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();
+    outboxCheck.accept(leader, targets);
     MirrorSender sender = mirrors.getSender(leader);
     long deadlineNs = leader.getLoop().getNowNs() + STEP_TIMEOUT_NS;
     if (!createGuard(leader)

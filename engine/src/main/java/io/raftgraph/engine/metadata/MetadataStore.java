@@ -5,9 +5,9 @@ import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +33,11 @@ public final class MetadataStore {
   }
 
   public SortedMap<String, SystemValue> list(String prefix) {
-    return Collections.unmodifiableSortedMap(
-        image.values().subMap(prefix, prefix + Character.MAX_VALUE));
+    SortedMap<String, SystemValue> matches = new TreeMap<>();
+    image.values().tailMap(prefix).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        .forEach(entry -> matches.put(entry.getKey(), entry.getValue()));
+    return matches;
   }
 
   /** Returns false until a new or wiped node has received the values for the first time. */

@@ -120,6 +120,26 @@ final class FloorAdvancer {
         _ -> isSearching = false);
   }
 
+  /**
+   * Moves the floor to {@code index} if that expires no change.
+   *
+   * @param sequence the sequence of the first change at or after {@code index}
+   */
+  void skipEntriesWithoutChanges(long index, long sequence) {
+    RetentionFloor current =
+        RetentionFloor.decode(replica.getEvaluator().getSystemValue(RetentionFloor.KEY));
+    if (sequence == current.sequence()
+        && index > current.index()
+        && index
+            <= Math.min(replica.getAppliedIndex() + 1, getPinnedIndex(clock.getExpiryTimeMs()))) {
+      replica
+          .getEvaluator()
+          .setSystemValue(
+              RetentionFloor.KEY,
+              new RetentionFloor(index, sequence, current.expiredTimeMs()).encode());
+    }
+  }
+
   private boolean canLogFloor(RetentionFloor floor, long timeMs) {
     return replica.isWritable() && floor.index() <= getPinnedIndex(timeMs) && isWorthLogging(floor);
   }
@@ -148,7 +168,8 @@ final class FloorAdvancer {
     SegmentLog log = replica.getLog();
     RetentionFloor lowest = RetentionFloor.read(replica.getState());
     RetentionFloor highest =
-        new RetentionFloor(log.getLastIndex() + 1, replica.getState().getNextSequence());
+        new RetentionFloor(
+            log.getLastIndex() + 1, replica.getState().getNextSequence(), Long.MAX_VALUE);
     replica
         .getFileTasks()
         .run(() -> findFloor(log, isExpired, lowest, highest), onFound, onFailure);
@@ -166,14 +187,22 @@ final class FloorAdvancer {
       return lowest;
     }
     long floorIndex = lastExpired.index() + 1;
-    for (long index = floorIndex; index < highest.index(); index++) {
+    long sequence = findSequence(log, floorIndex, highest);
+    return new RetentionFloor(
+        floorIndex,
+        sequence,
+        sequence == lowest.sequence() ? lowest.expiredTimeMs() : lastExpired.timeMs());
+  }
+
+  /** Returns the sequence of the first change at or after {@code firstIndex}. */
+  private static long findSequence(SegmentLog log, long firstIndex, RetentionFloor highest) {
+    for (long index = firstIndex; index < highest.index(); index++) {
       LogEntry entry = log.readEntries(index, 1).getFirst();
       if (entry.type() == Entry.COMMAND) {
-        return new RetentionFloor(
-            floorIndex, new EntryReader().wrap(entry.payload()).firstSequence());
+        return new EntryReader().wrap(entry.payload()).firstSequence();
       }
     }
-    return new RetentionFloor(floorIndex, highest.sequence());
+    return highest.sequence();
   }
 
   /** A new floor is itself an entry, so an idle shard stops once no change or segment expires. */

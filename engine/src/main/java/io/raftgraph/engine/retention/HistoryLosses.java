@@ -49,14 +49,16 @@ public final class HistoryLosses {
                 .writeVarint(term)
                 .writeVarint(configurationIndex)
                 .writeVarint(floor.index())
-                .writeVarint(floor.sequence()),
+                .writeVarint(floor.sequence())
+                .writeLong(floor.expiredTimeMs()),
         _ -> {});
   }
 
   private void raiseFloor(int shard, WireReader report) {
     long term = report.readVarint();
     long configurationIndex = report.readVarint();
-    RetentionFloor floor = new RetentionFloor(report.readVarint(), report.readVarint());
+    RetentionFloor floor =
+        new RetentionFloor(report.readVarint(), report.readVarint(), report.readLong());
     Replica leader = replicas.get(shard);
     // A reporter with another configuration has not asked every member.
     if (leader == null

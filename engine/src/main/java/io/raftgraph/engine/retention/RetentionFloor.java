@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the first retained entry
  * @param sequence the first retained change, or the next change if none is retained
+ * @param expiredTimeMs no earlier change has a later commit time
  */
-public record RetentionFloor(long index, long sequence) {
+public record RetentionFloor(long index, long sequence, long expiredTimeMs) {
   public static final String KEY = "retention/floor";
 
   public static RetentionFloor read(ShardState state) {
@@ -27,13 +28,21 @@ public record RetentionFloor(long index, long sequence) {
 
   static RetentionFloor decode(@Nullable SystemValue value) {
     if (value == null) {
-      return new RetentionFloor(1, 1);
+      return new RetentionFloor(1, 1, Long.MIN_VALUE);
     }
     WireReader input = new WireReader(value.bytes());
-    return new RetentionFloor(input.readLong(), input.readLong());
+    // Release 0.2.0 stored no time.
+    return new RetentionFloor(
+        input.readLong(),
+        input.readLong(),
+        input.hasRemaining() ? input.readLong() : Long.MAX_VALUE);
   }
 
   byte[] encode() {
-    return new WireWriter().writeLong(index).writeLong(sequence).toByteArray();
+    return new WireWriter()
+        .writeLong(index)
+        .writeLong(sequence)
+        .writeLong(expiredTimeMs)
+        .toByteArray();
   }
 }

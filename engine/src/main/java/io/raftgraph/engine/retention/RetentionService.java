@@ -3,16 +3,19 @@ package io.raftgraph.engine.retention;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.metadata.ControlPlane;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.protocol.v1.RetentionPolicy;
+import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 
 /** Applies the retention policy to the replicas of one loop. */
@@ -69,6 +72,13 @@ public final class RetentionService implements ReplicaListener {
           new RetentionService(loop, diskSpace, transferPins, clock, capacity, policies);
       servicesByLoop.add(service);
       replicas.get(loop).addListener(service);
+      service.registerLeaderRequest(
+          SegmentCleaner.FLOOR_REQUEST,
+          (leader, body) ->
+              leader.advancer().skipEntriesWithoutChanges(body.readVarint(), body.readVarint()));
+      service.registerLeaderRequest(
+          SegmentCleaner.CHECKPOINT_REQUEST,
+          (leader, body) -> leader.cleaner().logCheckpoint(body.readVarint()));
       loop.scheduleRepeating(INTERVAL_NS, service::applyPolicy);
     }
     return servicesByLoop;
@@ -107,6 +117,22 @@ public final class RetentionService implements ReplicaListener {
     }
   }
 
+  /** Drops a request unless the writable leader of the sender's term receives it. */
+  private void registerLeaderRequest(
+      MessageType type, BiConsumer<ReplicaRetention, WireReader> handler) {
+    loop.getMessenger()
+        .register(
+            type,
+            (_, _, shard, body) -> {
+              ReplicaRetention retention = retentionByShard.get(shard);
+              if (retention != null
+                  && retention.replica().isWritable()
+                  && retention.replica().getTerm() == body.readVarint()) {
+                handler.accept(retention, body);
+              }
+            });
+  }
+
   /**
    * The log of a follower, or of a leader that still copies its history, also grows by old changes.
    * Without spare space it grows only by deletes, which must not displace older changes.
@@ -114,9 +140,7 @@ public final class RetentionService implements ReplicaListener {
   private long updateAutoSize(ReplicaRetention retention, long logBytes, long spareBytes) {
     Replica replica = retention.replica();
     long writtenBytes = retention.advancer().takeWrittenBytes();
-    return replica.isLeader()
-            && spareBytes > 0
-            && replica.getLog().getFirstIndex() <= RetentionFloor.read(replica.getState()).index()
+    return replica.isLeader() && spareBytes > 0 && !RetentionFloor.needsBackfill(replica)
         ? retention.autoSize().updateLimit(loop.getNowNs(), logBytes, spareBytes, writtenBytes)
         : retention.autoSize().suspendLimit(loop.getNowNs(), logBytes, spareBytes);
   }

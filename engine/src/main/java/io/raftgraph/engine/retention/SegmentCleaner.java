@@ -1,13 +1,30 @@
 package io.raftgraph.engine.retention;
 
+import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.Configuration;
+import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Deletes the segments of one replica that are below the floor, its snapshot and every pin. */
+/**
+ * Deletes the segments of one replica that are below the floor, its snapshot and every pin.
+ *
+ * <p>Replicas seal their segments at different indexes, so each asks the leader for the floor and
+ * the checkpoint that it needs. It repeats a request until that has taken effect.
+ */
 final class SegmentCleaner {
+  /** Holds the sender's term, and the index and sequence of a floor that expires no change. */
+  static final MessageType FLOOR_REQUEST = new MessageType(173);
+
+  /** Holds the sender's term, and the index that a checkpoint must include. */
+  static final MessageType CHECKPOINT_REQUEST = new MessageType(174);
+
   /** Checkpoints that only serve retention write at most this much per shard on average. */
   private static final long CHECKPOINT_BYTES_PER_SECOND = 256 << 10;
 
@@ -21,6 +38,15 @@ final class SegmentCleaner {
   private long blockedSinceNs = Long.MAX_VALUE;
   private long requestedCheckpointIndex;
 
+  /** The floor that follows the segment that ends at {@link #searchedEnd}. */
+  private @Nullable RetentionFloor floorAfterSegment;
+
+  private @Nullable LogPosition searchedEnd;
+  private boolean hasExpiredMirrors;
+
+  /** Earlier snapshots may hold expired changes in an outbox; 0 if none does. */
+  private long outboxTrimIndex;
+
   SegmentCleaner(Replica replica) {
     this.replica = replica;
     this.log = replica.getLog();
@@ -29,6 +55,7 @@ final class SegmentCleaner {
   /** With {@code isDiskLow}, a checkpoint that lets much log be deleted is requested at once. */
   void clean(long pinnedIndex, boolean isDiskLow) {
     RetentionFloor floor = RetentionFloor.read(replica.getState());
+    replaceSnapshotWithExpiredMirrors(floor);
     long retainedIndex = Math.min(floor.index(), pinnedIndex);
     if (isBusy || retainedIndex <= log.getFirstIndex() || replica.getRaft().isRepairing()) {
       return;
@@ -45,6 +72,9 @@ final class SegmentCleaner {
     long oldestEndIndex = ranges.getFirst().end().index();
     long snapshotIndex = replica.getAppliedState().getSnapshotId().index();
     if (oldestEndIndex >= retainedIndex) {
+      if (oldestEndIndex >= floor.index()) {
+        requestFloorAfter(ranges.getFirst().end(), floor);
+      }
       return;
     }
     if (oldestEndIndex <= snapshotIndex) {
@@ -70,17 +100,69 @@ final class SegmentCleaner {
     requestedCheckpointIndex = 0;
   }
 
+  /** Logs a checkpoint unless an earlier one includes {@code neededIndex}. Only on the leader. */
+  void logCheckpoint(long neededIndex) {
+    if (requestedCheckpointIndex < neededIndex) {
+      replica.requestCheckpoint();
+      requestedCheckpointIndex = replica.getLastEvaluatedIndex();
+    }
+  }
+
+  /** A change whose target shard was unavailable outlasts its segment in the snapshot's outbox. */
+  private void replaceSnapshotWithExpiredMirrors(RetentionFloor floor) {
+    boolean hadExpiredMirrors = hasExpiredMirrors;
+    hasExpiredMirrors = replica.getState().getFirstOutboxSequence() < floor.sequence();
+    if (hadExpiredMirrors && !hasExpiredMirrors) {
+      outboxTrimIndex = replica.getAppliedIndex();
+    }
+    if (outboxTrimIndex > replica.getAppliedState().getSnapshotId().index()) {
+      requestCheckpointIfDue(outboxTrimIndex, false);
+    } else if (outboxTrimIndex != 0) {
+      outboxTrimIndex = 0;
+      blockedSinceNs = Long.MAX_VALUE;
+    }
+  }
+
+  /** The entries after a segment's last change, such as the floor itself, need not age. */
+  private void requestFloorAfter(LogPosition end, RetentionFloor floor) {
+    RetentionFloor next = floorAfterSegment;
+    if (next == null || !end.equals(searchedEnd)) {
+      isBusy = true;
+      FloorAdvancer.searchFloor(
+          replica,
+          position -> position.index() <= end.index(),
+          found -> {
+            isBusy = false;
+            searchedEnd = end;
+            floorAfterSegment = found;
+          },
+          _ -> isBusy = false);
+    } else if (next.sequence() == floor.sequence()) {
+      sendToLeader(
+          FLOOR_REQUEST, body -> body.writeVarint(next.index()).writeVarint(next.sequence()));
+    }
+  }
+
   private void requestCheckpointIfDue(long neededIndex, boolean isUrgent) {
     long nowNs = replica.getLoop().getNowNs();
     blockedSinceNs = Math.min(blockedSinceNs, nowNs);
     long delayNs =
         TimeUnit.SECONDS.toNanos(
             replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);
-    if (replica.isWritable()
-        && requestedCheckpointIndex < neededIndex
-        && (isUrgent || nowNs - blockedSinceNs >= delayNs)) {
-      replica.requestCheckpoint();
-      requestedCheckpointIndex = replica.getLastEvaluatedIndex();
+    if (isUrgent || nowNs - blockedSinceNs >= delayNs) {
+      sendToLeader(CHECKPOINT_REQUEST, body -> body.writeVarint(neededIndex));
+    }
+  }
+
+  private void sendToLeader(MessageType type, Consumer<WireWriter> bodyWriter) {
+    int leaderId = replica.getRaft().leaderId();
+    if (leaderId != Configuration.NO_NODE && replica.isCurrent()) {
+      bodyWriter.accept(
+          replica
+              .getLoop()
+              .getMessenger()
+              .sendToShard(leaderId, replica.getShard(), type)
+              .writeVarint(replica.getTerm()));
     }
   }
 

@@ -108,7 +108,11 @@ final class PositionFinder {
         () -> findTime(segments, timeMs, nowMs, latest),
         position -> {
           if (fetches.checkServing(replica, caller)) {
-            replyIfRetained(replica, caller, position);
+            // The log may start after timeMs although every change since then is retained.
+            boolean isAtFloor =
+                position.index() == 0
+                    && RetentionFloor.read(replica.getState()).expiredTimeMs() < timeMs;
+            replyIfRetained(replica, caller, isAtFloor ? getEarliest(replica) : position);
           }
         },
         _ -> caller.redirect(unavailable));

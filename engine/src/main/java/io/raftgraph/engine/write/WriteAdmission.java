@@ -1,5 +1,6 @@
 package io.raftgraph.engine.write;
 
+import io.raftgraph.engine.lifecycle.Deletions;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.retention.ClusterCapacity;
 import io.raftgraph.engine.runtime.Settings;
@@ -12,15 +13,16 @@ import java.util.BitSet;
 
 /** Decides whether a shard's leader evaluates a request that has no outcome yet. */
 final class WriteAdmission {
-  private static final long MAX_DELETION_BYTES = 4 << 20;
 
   private final ClusterCapacity capacity;
+  private final Deletions deletions;
 
   private final long maxOutcomeBytes;
   private final long maxUncommittedBytes;
   private final long maxOutboxBytes;
 
-  WriteAdmission(Settings settings, ClusterCapacity capacity) {
+  WriteAdmission(Settings settings, ClusterCapacity capacity, Deletions deletions) {
+    this.deletions = deletions;
     this.capacity = capacity;
 
     maxOutcomeBytes = settings.get(Writes.DEDUPLICATION_MEMORY);
@@ -34,13 +36,10 @@ final class WriteAdmission {
       summary.targetShards().stream().forEach(this::checkStorage);
     }
     checkOutcomeCapacity(leader);
-    if (summary.hasDeletion() && leader.getEvaluator().getDeletionBytes() >= MAX_DELETION_BYTES) {
+    if (summary.hasDeletion() && !deletions.hasCapacity(leader, summary.deletionVertices())) {
       throw createOverloadError(leader, "the queue of delete_vertex and delete_edges is full");
     }
-    if (summary.hasPut()) {
-
-      checkOutbox(leader, sender, summary.targetShards());
-    }
+    checkOutbox(leader, sender, summary.targetShards(), maxOutboxBytes);
   }
 
   void checkOutcomeCapacity(Replica leader) {
@@ -60,7 +59,8 @@ final class WriteAdmission {
   }
 
   /** A target within its equal share is always admitted, so a failed shard blocks no other. */
-  private void checkOutbox(Replica leader, MirrorSender sender, BitSet targetShards) {
+  static void checkOutbox(
+      Replica leader, MirrorSender sender, BitSet targetShards, long maxOutboxBytes) {
     if (sender.getBacklogBytes() < maxOutboxBytes) {
       return;
     }

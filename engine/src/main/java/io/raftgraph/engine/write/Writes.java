@@ -42,7 +42,7 @@ public final class Writes {
       Setting.ofSize(
           "write.outbox.size",
           "4MiB",
-          "Edge changes per shard that their target shards have not saved; beyond it new edges to"
+          "Edge changes per shard that their target shards have not saved; beyond it changes of edges to"
               + " the lagging shards get OVERLOADED.");
 
   public static final List<Setting<?>> SETTINGS =
@@ -73,7 +73,14 @@ public final class Writes {
       ClusterCapacity capacity,
       MemoryLimit memoryLimit) {
     EntryCompression.loadLibrary();
-    Deletions deletions = new Deletions(replicas, mirrors);
+    long maxOutboxBytes = loop.getSettings().get(OUTBOX_SIZE);
+    Deletions deletions =
+        new Deletions(
+            replicas,
+            mirrors,
+            (leader, targets) ->
+                WriteAdmission.checkOutbox(
+                    leader, mirrors.getSender(leader), targets, maxOutboxBytes));
     WriteCoordinator coordinator = new WriteCoordinator(loop, clock, capacity);
     loop.getEndpoints()
         .registerEncoded(
@@ -82,7 +89,7 @@ public final class Writes {
                 coordinator.handleRequest(bytes, offset, length, context));
     memoryLimit.monitorLoop(loop, replicas);
     capacity.setMemoryCheck(memoryLimit::isExceeded);
-    WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity);
+    WriteAdmission admission = new WriteAdmission(loop.getSettings(), capacity, deletions);
     ShardWriteHandler writeHandler =
         new ShardWriteHandler(loop, clock, replicas, admission, mirrors, deletions);
     ClaimHandler claimHandler = new ClaimHandler(admission, writeHandler);

@@ -209,6 +209,11 @@ public final class ShardState implements AutoCloseable {
     return deleteCount;
   }
 
+  /** Returns a lower bound of the sequences of the changes that the outboxes hold. */
+  public long getFirstOutboxSequence() {
+    return getLinks().getFirstUntrimmedBound();
+  }
+
   public long getLoggedTimeMs() {
     return loggedTimeMs;
   }

@@ -25,7 +25,10 @@ final class ClockQuorumTest {
       cluster.crashNode(2, ERROR);
       cluster.crashNode(1, Duration.ofSeconds(5));
       cluster.crashNode(3, Duration.ofSeconds(5));
-      cluster.runFor(Duration.ofMinutes(12));
+      cluster.runFor(Duration.ofMinutes(11));
+      // A correct clock also varies by some milliseconds.
+      cluster.setClockError(1, Duration.ofMillis(-5));
+      cluster.runFor(Duration.ofSeconds(10));
 
       assertTimesAreCorrect(cluster, 1);
       assertTimesAreCorrect(cluster, 3);

@@ -79,6 +79,28 @@ final class DeletionPolicyTest {
     }
   }
 
+  @Test
+  void readReturnsAnAcknowledgedRetentionAtOnce() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      for (int hours = 1; hours <= 3; hours++) {
+        RetentionPolicy policy = RetentionPolicy.newBuilder().setTimeMs(hours * 3_600_000L).build();
+        cluster.call(
+            hours,
+            UpdateRetentionRequest.newBuilder().setPolicy(policy).build(),
+            RetentionPolicy.parser());
+
+        assertThat(
+                cluster
+                    .call(
+                        hours,
+                        UpdateRetentionRequest.getDefaultInstance(),
+                        RetentionPolicy.parser())
+                    .getTimeMs())
+            .isEqualTo(policy.getTimeMs());
+      }
+    }
+  }
+
   private static void putOldEdges(BlockingCluster cluster, int shard, int edgeCount) {
     VertexId vertex = BlockingCluster.findVertex("account", shard);
     WriteRequest.Builder request = WriteRequest.newBuilder();

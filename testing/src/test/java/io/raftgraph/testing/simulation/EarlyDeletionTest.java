@@ -78,11 +78,12 @@ final class EarlyDeletionTest {
 
   @Test
   void briefLackOfSpaceExpiresNoChange() {
-    writeFor(20);
-    setFreeBytes(3, RESERVE_BYTES + 8192);
-    writeFor(3);
+    writeFor(200);
+    setFreeBytes(3, RESERVE_BYTES + 65_536);
+    cluster.runFor(Duration.ofSeconds(2));
+    writeFor(1);
     setFreeBytes(3, 1 << 30);
-    writeFor(3);
+    cluster.runFor(Duration.ofSeconds(2));
 
     assertNothingIsDeleted();
   }

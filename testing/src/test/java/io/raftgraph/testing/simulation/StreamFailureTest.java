@@ -214,6 +214,17 @@ class StreamFailureTest {
   }
 
   @Test
+  void startFromATimeAfterTheLastExpiredChangeIsAccepted() {
+    putVertex("a");
+    long timeMs = scheduler.getTrueTimeMs() + 2000;
+    scheduler.runFor(3 * RETENTION_NS);
+    putVertex("b");
+
+    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFromTimeMs(timeMs))))
+        .containsExactly("b");
+  }
+
+  @Test
   void filterThatMatchesNothingForLongerThanRetentionKeepsItsTokenValid() {
     RecordingSubscriber subscriber =
         new RecordingSubscriber(
