@@ -130,6 +130,9 @@ final class NodeReadHandler {
   /** The term that the leader of {@link #item} claims, or 0. */
   private long claimedTerm;
 
+  /** The applied index of the last answer. */
+  private long answeredIndex;
+
   private boolean isBatchScheduled;
 
   NodeReadHandler(EngineLoop loop, ReplicaViews views, ReadBarrier barrier, int sliceCost) {
@@ -286,6 +289,8 @@ final class NodeReadHandler {
   }
 
   private void writeAnswerStatus(ReplicaView view, long appliedIndex) {
+    needsHeader |= appliedIndex != answeredIndex;
+    answeredIndex = appliedIndex;
     reply.writeByte(needsHeader ? ANSWERED_WITH_HEADER : ANSWERED);
     if (needsHeader) {
       reply.writeBoolean(claimedTerm > 0);

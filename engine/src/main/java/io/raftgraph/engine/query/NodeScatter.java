@@ -317,18 +317,24 @@ final class NodeScatter implements Runnable {
     LeaderClaims.Claim claim = null;
     long appliedIndex = 0;
     boolean isHeaderUnused = false;
+    boolean isOutdated = false;
     for (int item = part.firstItem; reply.hasRemaining(); item = part.nextItems[item]) {
       int status = reply.readByte();
       if (status == NodeReadHandler.ANSWERED_WITH_HEADER) {
         claim = reply.readBoolean() ? readClaim(getShard(item), part.node, reply) : null;
         appliedIndex = reply.readVarint();
         isHeaderUnused = true;
+        isOutdated = appliedIndex < execution.getObservedIndexes().getMinIndex(getShard(item));
+        if (isOutdated) {
+          resources.replicaSelector.recordLaggingReplica(getShard(item), part.node);
+        }
         status = NodeReadHandler.ANSWERED;
       }
       if (status == NodeReadHandler.ANSWERED) {
-        if (readRecord(item, reply) && isHeaderUnused) {
+        if (readRecord(item, isOutdated, reply) && isHeaderUnused) {
           isHeaderUnused = false;
           execution.addShardRead(getShard(item), appliedIndex, 0, 0);
+          execution.getObservedIndexes().addIndex(getShard(item), appliedIndex);
           if (claim != null) {
             execution.addOpenClaim(claim);
           }
@@ -352,12 +358,14 @@ final class NodeScatter implements Runnable {
         .readClaim(shard, node, execution.getStart().round(), reply);
   }
 
-  /** Returns false if another reply has already answered {@code item}. */
-  private boolean readRecord(int item, WireReader reply) {
+  /**
+   * Returns false if the record is outdated, or another reply has already answered {@code item}.
+   */
+  private boolean readRecord(int item, boolean isOutdated, WireReader reply) {
     int examinedEdgeCount = reply.readInt();
     int length = reply.readInt();
     int offset = reply.skip(length);
-    if (scatter.hasRecord(item)) {
+    if (isOutdated || scatter.hasRecord(item)) {
       return false;
     }
     execution.getBudget().addExaminedEdges(examinedEdgeCount);

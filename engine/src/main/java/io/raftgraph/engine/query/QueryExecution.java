@@ -51,6 +51,7 @@ final class QueryExecution {
   private final QueryBudget budget;
 
   private final ShardReadReport shardReads = new ShardReadReport();
+  private final ObservedIndexes observedIndexes = new ObservedIndexes();
   private final @Nullable QueryProfiler profiler;
 
   private final ReadBarrier.RequestStart start;
@@ -160,6 +161,10 @@ final class QueryExecution {
     return deadlineNs;
   }
 
+  ObservedIndexes getObservedIndexes() {
+    return observedIndexes;
+  }
+
   QueryBudget getBudget() {
     return budget;
   }
@@ -206,9 +211,10 @@ final class QueryExecution {
     }
   }
 
-  /** Reads the position and the lag with which a shard's reply begins. */
+  /** Reads the first position, the lag and the last position with which a shard's reply begins. */
   void readReplyHeader(int shard, WireReader reply) {
     addShardRead(shard, reply.readVarint(), reply.readVarint(), reply.readVarint());
+    observedIndexes.addIndex(shard, reply.readVarint());
   }
 
   void addShardRead(int shard, long appliedIndex, long lagEntries, long lagMs) {

@@ -167,6 +167,7 @@ final class Scatter {
 
   /** Sends all items to {@code fixedShard}, which may be {@link #SHARD_OF_ITEM}. */
   void start(int fixedShard) {
+    execution.getObservedIndexes().beginHop();
     if (fixedShard == SHARD_OF_ITEM
         && execution.getOptions().consistency() == Consistency.LEADER
         && items.size() <= NodeScatter.MAX_ITEM_COUNT) {

@@ -38,6 +38,9 @@ final class ShardReadHandler {
   /** After this time a replica that is behind a bookmark lets another replica try. */
   private static final long BOOKMARK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** After this time a replica that is behind an earlier hop leaves the read to the leader. */
+  private static final long EARLIER_HOP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private static final int SHORT_SLICE_DIVISOR = 16;
 
   /** Admission control bounds the number of smaller replies, and so their memory. */
@@ -68,14 +71,17 @@ final class ShardReadHandler {
       this.request = request.readRaw(request.remaining());
     }
 
-    void awaitBarrier(long round, long timeoutNs) {
+    void awaitBarrier(long round, long minIndex, long timeoutNs) {
       isLeaderRead = true;
       resources.barrier.addRead(
           new PendingRead(replica.getShard(), round) {
             @Override
             void onWaitEnded() {
               if (decidedCount == 1 && views[0] != null) {
-                onReady();
+                replica.awaitApplied(
+                    minIndex,
+                    loop.getNowNs() + EARLIER_HOP_TIMEOUT_NS,
+                    Waiter.of(Task.this::onReady, Task.this::awaitLeaderRead));
               } else {
                 awaitLeaderRead();
               }
@@ -258,6 +264,7 @@ final class ShardReadHandler {
           .writeVarint(appliedIndex)
           .writeVarint(lagEntries)
           .writeVarint(lagMs)
+          .writeVarint(replica.getAppliedIndex())
           .writeVarint(read.getExaminedEdgeCount())
           .writeBoolean(read.hasExceededEdgeLimit())
           .writeRaw(read.getOutput().array(), 0, read.getOutput().size());
@@ -307,6 +314,7 @@ final class ShardReadHandler {
     if (execution.getOptions().consistency() == Consistency.LEADER) {
       output.writeByte(usesBarrier ? BARRIER_READ : READ_INDEX_READ);
       execution.getResources().barrier.writeRequestStart(execution.getStart(), output);
+      output.writeVarint(execution.getObservedIndexes().getMinIndex(shard));
     } else {
       output
           .writeByte(FOLLOWER_READ)
@@ -371,9 +379,10 @@ final class ShardReadHandler {
     int mode = request.readByte();
     if (mode != FOLLOWER_READ) {
       long round = resources.barrier.readRound(request);
+      long minIndex = request.readVarint();
       Task task = new Task(replica, caller, deadlineNs, ReadOptions.UNBOUNDED_LAG, request);
       if (mode == BARRIER_READ) {
-        task.awaitBarrier(round, ReadBarrier.getTimeoutNs(remainingNs));
+        task.awaitBarrier(round, minIndex, ReadBarrier.getTimeoutNs(remainingNs));
       } else {
         task.awaitLeaderRead();
       }

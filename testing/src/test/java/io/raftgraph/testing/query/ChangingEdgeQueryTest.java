@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.protocol.ShardRouting;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.Mutation;
@@ -14,6 +16,7 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
+import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
@@ -73,6 +76,32 @@ final class ChangingEdgeQueryTest {
     }
     cluster.write(List.of(createPayment(1, 0, 1_000_000_000_000L)));
     assertThat(cluster.traverse(traversal).getEdgesList()).hasSize(1);
+  }
+
+  /** The hops read the leader until it is cut off, and then a follower that lacks the write. */
+  @Test
+  void laterHopSeesNoOlderVersionThanAnEarlierHop() throws Exception {
+    cluster.write(List.of(createPayment(0, 1, 0)));
+    cluster.runFor(Duration.ofSeconds(3));
+    int shard = ShardRouting.getShard(START, BlockingCluster.SHARD_COUNT);
+    int leaderId = cluster.findLeader(shard).orElseThrow();
+    int followerId = leaderId % BlockingCluster.NODE_COUNT + 1;
+    cluster.stallWalSyncs(followerId, true);
+    CompletableFuture<byte[]> read =
+        cluster.send(
+            followerId,
+            parseTraversal("'result': 'PATHS', 'steps': [" + "{}, ".repeat(60) + "{}]"));
+    cluster.runFor(Duration.ofMillis(2));
+    cluster.call(leaderId, Mutations.createRequest(createPayment(0, 1, 1)), WriteResponse.parser());
+    cluster.runFor(Duration.ofMillis(2));
+    assertThat(read).isNotDone();
+    cluster.isolateNode(leaderId);
+    cluster.runFor(Duration.ofMillis(500));
+    cluster.stallWalSyncs(followerId, false);
+    cluster.runUntil(read::isDone);
+    List<Edge> edges = TraverseResponse.parseFrom(read.get()).getPaths(0).getEdgesList();
+    assertThat(edges).map(Edge::getVersion).isSorted();
+    assertThat(edges.getLast().getVersion()).isGreaterThan(edges.getFirst().getVersion());
   }
 
   @Test
