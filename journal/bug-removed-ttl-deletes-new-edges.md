@@ -15,4 +15,4 @@ older than the read, because an identical put keeps its version.
 **Cost.** A change needs every shard's leader, and otherwise gets `OUTCOME_UNKNOWN`. A running pass makes one metadata read per second.
 
 **Tests.** `DeletionPolicyTest.leaderWithAStaleCacheExpiresNoEdgeAfterTheRemovalOfItsTtl` and `changeIsNotAcknowledgedWithoutEveryShard`
-fail without the fix. The original case has not been repeated on real processes.
+fail without the fix. On real processes, the removal gets `OUTCOME_UNKNOWN` during the partition, and no edge is deleted once a repeat has succeeded.
