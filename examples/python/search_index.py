@@ -21,7 +21,9 @@ with Client(sys.argv[1]) as client:
         if batch.type == "SNAPSHOT_BEGIN":
             database.execute("DELETE FROM words WHERE shard = ?", [batch.shard])
         for event in batch.rows or batch.changes:
-            vertex = "{label}:{key}".format_map(event["vertex"])
+            # A label may contain the separator.
+            label = event["vertex"]["label"].replace("%", "%25").replace(":", "%3A")
+            vertex = f"{label}:{event['vertex']['key']}"
             database.execute("DELETE FROM words WHERE vertex = ?", [vertex])
             for word in str(event.get("after", {}).get("name", "")).lower().split():
                 database.execute("REPLACE INTO words VALUES (?, ?, ?)", [batch.shard, vertex, word])

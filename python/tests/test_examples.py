@@ -7,7 +7,7 @@ from contextlib import closing
 
 from local_cluster import ROOT_DIRECTORY, TIMEOUT_MS, run_cluster, wait_until, write_vertices
 
-from raftgraph import Client, RaftGraphError, delete_vertex
+from raftgraph import Client, RaftGraphError, delete_vertex, put_vertex
 
 
 def run_example(name, *arguments, input_text=""):
@@ -60,6 +60,14 @@ def test_search_index_recovers_from_an_expired_token_and_drops_deleted_vertices(
         [token] = query_column(database_file, f"SELECT token FROM tokens WHERE shard = {shard}")
         wait_until(lambda: is_expired(client, shard, token))
         assert update_and_search_index() == [f"shop:{keys[2]}"]
+
+
+def test_search_index_distinguishes_vertices_that_contain_its_separator(cluster, client, tmp_path):
+    for vertex in ("bank", "account:1"), ("bank:account", "1"):
+        client.write(mutations=[put_vertex(vertex=vertex, properties={"name": "separator"})])
+    run_example("search_index.py", cluster.get_addresses(), tmp_path / "index.db", "--no-follow")
+    query = "SELECT vertex FROM words WHERE word = 'separator'"
+    assert len(query_column(tmp_path / "index.db", query)) == 2
 
 
 def test_programs_of_the_reference_page_run(cluster, capsys):

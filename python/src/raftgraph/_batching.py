@@ -82,7 +82,7 @@ class BatchStream(NodeStream):
         return batch
 
     def _handle_response(self, response: Any) -> None:
-        self._router.observe_time(response.cluster_time_ms)
+        self._router.clock.observe_time(response.cluster_time_ms)
         if response.routing_version != self._routing_version:
             self._routing_version = response.routing_version
             self._router.request_refresh(self.address)

@@ -86,12 +86,15 @@ class Dispatcher:
             request.request_id = secrets.token_urlsafe(15)
             request.request_id_is_unique = True
         if not request.first_attempt_time_ms:
-            request.first_attempt_time_ms = self.router.get_cluster_time_ms()
+            request.first_attempt_time_ms = self.router.clock.get_time_ms()
+        get_start_time_ms = self.router.clock.capture_time()
         try:
             return await self._send_batched("write", request, is_resent)
         except RaftGraphError as error:
             if error.code not in ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED"):
                 raise
+            # A retry request without a time would count as a new write, however late it is sent.
+            request.first_attempt_time_ms = request.first_attempt_time_ms or get_start_time_ms()
             incomplete = IncompleteWriteError(error.code, error.message, error.detail)
             incomplete.retry_request = decode_message(request)
             raise incomplete from None

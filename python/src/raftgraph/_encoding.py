@@ -14,6 +14,8 @@ from raftgraph._errors import RaftGraphError
 
 Encoder = Callable[[Any], Any]
 
+# Below protobuf's limit of 100, which also counts the messages that enclose a batched request.
+_MAX_DEPTH = 96
 _INTEGER_RANGES = {
     FieldDescriptor.CPPTYPE_INT32: range(-(2**31), 2**31),
     FieldDescriptor.CPPTYPE_INT64: range(-(2**63), 2**63),
@@ -31,12 +33,25 @@ class _InvalidValueError(Exception):
 def encode_message(descriptor: Any, fields: Mapping[str, Any]) -> Any:
     """Raises INVALID_ARGUMENT with the path of a value that does not fit the schema."""
     try:
-        return message_factory.GetMessageClass(descriptor)(**_encode_fields(descriptor, fields))
+        encoded_fields = _encode_fields(descriptor, fields)
+        _check_depth(encoded_fields, _MAX_DEPTH)
+        return message_factory.GetMessageClass(descriptor)(**encoded_fields)
     except _InvalidValueError as error:
         path = error.path[1:] or "the request"
         raise RaftGraphError("INVALID_ARGUMENT", f"{path} {error}") from None
     except RecursionError:
         raise RaftGraphError("INVALID_ARGUMENT", "the request is nested too deeply") from None
+
+
+def _check_depth(fields: dict[str, Any], remaining_depth: int) -> None:
+    if remaining_depth == 0:
+        raise _InvalidValueError(f"is nested deeper than {_MAX_DEPTH} levels")
+    for value in fields.values():
+        if type(value) is dict:
+            _check_depth(value, remaining_depth - 1)
+        elif type(value) is list and value and type(value[0]) is dict:
+            for element in value:
+                _check_depth(element, remaining_depth - 1)
 
 
 def _create_type_error(expected: str, value: Any) -> _InvalidValueError:

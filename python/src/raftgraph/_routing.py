@@ -11,6 +11,7 @@ import xxhash
 
 from raftgraph import _schema
 from raftgraph._channels import Channels, TransportError
+from raftgraph._clock import ClusterClock
 from raftgraph._errors import RaftGraphError
 from raftgraph._tasks import TaskSet
 
@@ -30,6 +31,7 @@ class Router:
         if not addresses or not all(re.fullmatch(r"[^\s/]+:\d{1,5}", item) for item in addresses):
             raise ValueError(f"addresses must be one or more HOST:PORT, but is {addresses!r}")
         self.table: Any = None
+        self.clock = ClusterClock()
         self.addresses_by_node: dict[int, str] = {}
         # Why the last search failed, unless a node has sent its table since.
         self.search_error: RaftGraphError | None = None
@@ -37,7 +39,6 @@ class Router:
         self._channels = channels
         self._timeout_s = timeout_s
         self._update_time = 0.0
-        self._clock_offset_ms = 0.0
         # A failed refresh needs no handling: the failure of the next attempt starts another.
         self._tasks = TaskSet(on_failure=lambda _: None)
         self._refresh: asyncio.Task[Any] | None = None
@@ -101,13 +102,6 @@ class Router:
     def get_replicas(self, shard: int) -> list[int]:
         return list(self.table.cluster_map.shards[shard].nodes)
 
-    def get_cluster_time_ms(self) -> int:
-        return int(time.monotonic() * 1000 + self._clock_offset_ms) if self._clock_offset_ms else 0
-
-    def observe_time(self, cluster_time_ms: int) -> None:
-        if cluster_time_ms:
-            self._clock_offset_ms = cluster_time_ms - time.monotonic() * 1000
-
     async def close(self) -> None:
         await self._tasks.cancel_tasks()
 
@@ -132,7 +126,7 @@ class Router:
             self.addresses_by_node = {
                 node.id: node.grpc_address for node in table.cluster_map.nodes
             }
-            self.observe_time(table.cluster_time_ms)
+            self.clock.observe_time(table.cluster_time_ms)
         return address
 
 

@@ -42,6 +42,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -119,6 +120,10 @@ public final class Main {
             .setErr(errorOutput)
             // An argument that starts with '@' is data, such as a key.
             .setExpandAtFiles(false)
+            // picocli would take the value of --key=-h1 for the option -h.
+            .setAllowOptionsAsOptionParameters(
+                Arrays.stream(arguments)
+                    .anyMatch(argument -> argument.matches("(?s)--[\\w-]+=-.*")))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, createConverter(Setting::parseDuration))
             .registerConverter(HostPort.class, createConverter(HostPort::parse))
@@ -126,7 +131,11 @@ public final class Main {
             .setParameterExceptionHandler(Main::reportUsageError)
             .setExecutionExceptionHandler(Main::reportFailure)
             .execute(arguments);
-    output.flush();
+    // This flushes. A PrintWriter reports a failure in no other way.
+    if (output.checkError() && exitCode == CommandLine.ExitCode.OK) {
+      errorOutput.println("error: the command ran, but cannot write to standard output");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
     errorOutput.flush();
     return exitCode;
   }

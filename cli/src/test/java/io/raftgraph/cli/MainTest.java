@@ -56,6 +56,22 @@ class MainTest {
   }
 
   @Test
+  void unwritableOutputIsAFailure() {
+    PrintWriter closedOutput = new PrintWriter(output);
+    closedOutput.close();
+
+    assertThat(Main.execute(closedOutput, new PrintWriter(errorOutput), "--help")).isEqualTo(1);
+    assertThat(errorOutput.toString()).contains("cannot write to standard output");
+  }
+
+  @Test
+  void attachedValueMayLookLikeAnOption() {
+    execute("write", "--request-id=-hQm3kZr8TbW1aLc1", "--vertex=a:1", "--erase");
+
+    assertThat(errorOutput.toString()).contains("--erase does not apply");
+  }
+
+  @Test
   void missingOrUnknownCommandIsAUsageError() {
     assertThat(execute()).isEqualTo(2);
     assertThat(execute("statsu")).isEqualTo(2);

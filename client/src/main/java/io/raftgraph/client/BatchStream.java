@@ -90,6 +90,8 @@ final class BatchStream extends ClientCall.Listener<byte[]> {
     if (cancelled) {
       return;
     }
+    // gRPC counts even a demand of Integer.MAX_VALUE down.
+    call.request(1);
     long clusterTimeMs = 0;
     long routingVersion = 0;
     WireReader reader = new WireReader(batch);

@@ -8,7 +8,6 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.MetadataUtils;
 import io.raftgraph.protocol.ClusterIdHeader;
@@ -71,8 +70,7 @@ final class ChannelPool {
   }
 
   private ManagedChannel createChannel(String address) {
-    return ClientThreads.bindChannel(
-            NettyChannelBuilder.forTarget("dns:///" + address, credentials), loop)
+    return ClientThreads.bindChannel(HostResolver.createChannelBuilder(address, credentials), loop)
         .disableRetry()
         .disableServiceConfigLookUp()
         .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)

@@ -14,6 +14,11 @@ final class ClusterClock {
   private final LongSupplier wallClockMs;
   private volatile @Nullable Offsets offsets;
 
+  /** The first of the latest reports that were far behind the estimate and agreed. */
+  private @Nullable Offsets lateOffsets;
+
+  private long lateReportTimeMs;
+
   ClusterClock() {
     this(ClusterClock::getMonotonicMs, System::currentTimeMillis);
   }
@@ -23,13 +28,45 @@ final class ClusterClock {
     this.wallClockMs = wallClockMs;
   }
 
+  /**
+   * Must be called on the client's loop. A report far behind the estimate may have waited in a
+   * socket while this process was paused, so it counts only when a later one confirms it.
+   */
   void observeTime(long clusterTimeMs) {
-    if (clusterTimeMs != 0) {
-      offsets =
-          new Offsets(
-              clusterTimeMs - monotonicClockMs.getAsLong(),
-              clusterTimeMs - wallClockMs.getAsLong());
+    if (clusterTimeMs == 0) {
+      return;
     }
+    long nowMs = monotonicClockMs.getAsLong();
+    Offsets reported = new Offsets(clusterTimeMs - nowMs, clusterTimeMs - wallClockMs.getAsLong());
+    Offsets current = offsets;
+    if (current != null && current.monotonicMs - reported.monotonicMs > MAX_CLOCK_DIVERGENCE_MS) {
+      if (lateOffsets == null
+          || Math.abs(lateOffsets.monotonicMs - reported.monotonicMs)
+              > MAX_CLOCK_DIVERGENCE_MS / 2) {
+        lateOffsets = reported;
+        lateReportTimeMs = nowMs;
+      }
+      if (nowMs - lateReportTimeMs < MAX_CLOCK_DIVERGENCE_MS) {
+        return;
+      }
+    }
+    lateOffsets = null;
+    offsets = reported;
+  }
+
+  /**
+   * Returns a supplier of a positive lower bound of the present cluster time, which also uses the
+   * reports that arrive until it is called.
+   */
+  LongSupplier captureTime() {
+    long monotonicMs = monotonicClockMs.getAsLong();
+    long wallMs = wallClockMs.getAsLong();
+    return () -> {
+      Offsets current = offsets;
+      return current == null
+          ? 1
+          : Math.max(1, Math.min(monotonicMs + current.monotonicMs, wallMs + current.wallMs));
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raftgraph.client;
 
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.raftgraph.protocol.Errors;
@@ -68,6 +69,9 @@ final class NodeConnection implements BatchStream.Listener {
   /** True from a failure until a new stream is established. */
   private boolean failed;
 
+  /** Whether the channel has given up the stream's connection, so that probes use another one. */
+  private boolean isDetached;
+
   private boolean probing;
   private boolean fetchingTopology;
 
@@ -100,6 +104,7 @@ final class NodeConnection implements BatchStream.Listener {
     this.tracker = tracker;
     this.clock = clock;
     routingVersion = tracker.getTopology().routing().getRoutingVersion();
+    watchChannelState();
   }
 
   /** Returns whether calls may be routed here. If not, reconnects in the background. */
@@ -132,6 +137,9 @@ final class NodeConnection implements BatchStream.Listener {
     }
     lastFlushNs = System.nanoTime();
     long nowMs = ClusterClock.getMonotonicMs();
+    if (isDetached && sentCalls.isEmpty()) {
+      closeStream();
+    }
     BatchStream current = stream == null ? openStream(nowMs) : stream;
     while (established && !unsentCalls.isEmpty() && current.isWritable()) {
       PendingCall call = unsentCalls.remove();
@@ -314,10 +322,31 @@ final class NodeConnection implements BatchStream.Listener {
         .whenComplete(
             (unused, failure) -> {
               probing = false;
-              if (failure != null && !failed && receiveTimeMs == previousReceiveTimeMs) {
+              if (failed || receiveTimeMs != previousReceiveTimeMs) {
+                return;
+              }
+              if (failure != null) {
                 onClose(failure);
+              } else if (isDetached) {
+                failConnection(
+                    Errors.createDetail(
+                        ErrorCode.UNAVAILABLE,
+                        "no answer from " + address + " on a replaced connection"));
+                // The node itself has answered.
+                failed = false;
               }
             });
+  }
+
+  /** Consumers and unary calls share the channel, and replace a connection that they find dead. */
+  private void watchChannelState() {
+    ConnectivityState state = channel.getState(false);
+    channel.notifyWhenStateChanged(
+        state,
+        () -> {
+          isDetached |= state == ConnectivityState.READY && stream != null;
+          watchChannelState();
+        });
   }
 
   private BatchStream openStream(long nowMs) {
@@ -332,6 +361,7 @@ final class NodeConnection implements BatchStream.Listener {
       stream.cancel();
     }
     stream = null;
+    isDetached = false;
     established = false;
   }
 }

@@ -254,7 +254,12 @@ public final class RaftGraphClient implements AutoCloseable {
 
   /** Fetches the routing table again. The future completes on the I/O thread. */
   public CompletableFuture<Topology> refreshTopology() {
-    return runOnLoop(tracker::refreshTopology).thenApply(address -> tracker.getTopology());
+    return runOnLoop(
+            () -> {
+              tracker.reconnectFailedChannels();
+              return tracker.refreshTopology();
+            })
+        .thenApply(address -> tracker.getTopology());
   }
 
   /** Returns the channel to a node, with the client's TLS and token. See {@link #getExecutor}. */
@@ -327,7 +332,7 @@ public final class RaftGraphClient implements AutoCloseable {
             ShardRouting.hashVertex(vertex, 0, vertex.length),
             call.request().toByteArray(),
             call.timeoutMs() == 0 ? timeoutMs : Integer.toUnsignedLong(call.timeoutMs()),
-            call.createHandler(result, executor));
+            call.createHandler(result, executor, clock));
     pendingCall.isFollowerRead = call.consistency() == Consistency.FOLLOWER;
     if (call.isResent()) {
       pendingCall.markResent();

@@ -30,6 +30,8 @@ final class TopologyTracker {
   /** A table of this age is replaced even by a lower version: versions restart with a cluster. */
   private static final long VERSION_VALIDITY_MS = 2000;
 
+  private static final long RECONNECT_INTERVAL_MS = 100;
+
   private final EventLoop loop;
   private final ChannelPool channels;
   private final ClusterClock clock;
@@ -37,6 +39,7 @@ final class TopologyTracker {
   private final long timeoutMs;
   private volatile Topology topology = new Topology(RoutingResponse.getDefaultInstance());
   private long updateTimeMs;
+  private long nextReconnectMs = Long.MIN_VALUE;
   private @Nullable ErrorDetail searchError;
   private CompletableFuture<String> search = CompletableFuture.completedFuture("");
 
@@ -74,7 +77,26 @@ final class TopologyTracker {
 
   /** Returns the address of a node that has just answered, preferring the seed addresses. */
   CompletableFuture<String> findResponsiveAddress() {
+    reconnectFailedChannels();
     return new Search(listAddresses()).askNextNode();
+  }
+
+  /**
+   * Makes the next call to each failed node wait for a new connection. gRPC would fail it at once,
+   * and its backoff grows to two minutes.
+   */
+  void reconnectFailedChannels() {
+    long nowMs = ClusterClock.getMonotonicMs();
+    if (nowMs < nextReconnectMs) {
+      return;
+    }
+    for (String address : listAddresses()) {
+      ManagedChannel channel = channels.getChannel(address);
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        nextReconnectMs = nowMs + RECONNECT_INTERVAL_MS;
+        channel.enterIdle();
+      }
+    }
   }
 
   /** Fetches the table from the node at {@code address}. */

@@ -24,6 +24,8 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request message with what is needed to route it and to parse its response.
@@ -122,7 +124,13 @@ record TypedCall<R>(
   }
 
   /** Returns a handler that completes {@code future} on {@code executor}. */
-  ResponseHandler createHandler(CompletableFuture<R> future, Executor executor) {
+  ResponseHandler createHandler(
+      CompletableFuture<R> future, Executor executor, ClusterClock clock) {
+    // A retry request without a time would count as a new write, however late it is sent.
+    LongSupplier startTimeMs =
+        request instanceof WriteRequest write && write.getFirstAttemptTimeMs() == 0
+            ? clock.captureTime()
+            : null;
     return new ResponseHandler() {
       @Override
       public void onResponse(byte[] bytes, int offset, int length) {
@@ -132,7 +140,7 @@ record TypedCall<R>(
 
       @Override
       public void onError(ErrorDetail error) {
-        runCompletion(() -> future.completeExceptionally(createException(error)));
+        runCompletion(() -> future.completeExceptionally(createException(error, startTimeMs)));
       }
 
       private void runCompletion(Runnable completion) {
@@ -153,12 +161,17 @@ record TypedCall<R>(
     }
   }
 
-  private RaftGraphException createException(ErrorDetail error) {
+  private RaftGraphException createException(
+      ErrorDetail error, @Nullable LongSupplier startTimeMs) {
     boolean incomplete =
         error.getCode() == ErrorCode.OUTCOME_UNKNOWN
             || error.getCode() == ErrorCode.PARTIALLY_APPLIED;
     return incomplete && request instanceof WriteRequest write
-        ? new IncompleteWriteException(error, write)
+        ? new IncompleteWriteException(
+            error,
+            startTimeMs == null
+                ? write
+                : write.toBuilder().setFirstAttemptTimeMs(startTimeMs.getAsLong()).build())
         : new RaftGraphException(error);
   }
 }

@@ -51,23 +51,35 @@ final class FakeNode implements ServerInterceptor {
   volatile boolean paused;
   volatile String requiredAuthorization;
   private final Supplier<RoutingResponse> routing;
-  private final Server server;
+  private final int port;
+  private Server server;
 
   FakeNode(int id, Supplier<RoutingResponse> routing) throws IOException {
     this.id = id;
     this.routing = routing;
-    server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .directExecutor()
-            .addService(new Graph())
-            .addService(new Cluster())
-            .intercept(this)
-            .build()
-            .start();
+    server = startServer(0);
+    port = server.getPort();
+  }
+
+  /** Listens on the same port again after {@link #crash}. */
+  void restart() throws IOException, InterruptedException {
+    server.awaitTermination();
+    server = startServer(port);
+  }
+
+  private Server startServer(int listenPort) throws IOException {
+    return NettyServerBuilder.forAddress(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), listenPort))
+        .directExecutor()
+        .addService(new Graph())
+        .addService(new Cluster())
+        .intercept(this)
+        .build()
+        .start();
   }
 
   String getAddress() {
-    return "127.0.0.1:" + server.getPort();
+    return "127.0.0.1:" + port;
   }
 
   List<BatchCall> getCalls() {

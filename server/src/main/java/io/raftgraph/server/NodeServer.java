@@ -173,11 +173,14 @@ public final class NodeServer {
     handover.completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS).join();
     grpcServer.stopAccepting();
     api.dispatchers().forEach(RequestDispatcher::stopAdmitting);
-    while (requestMetrics.getPendingCount() > 0 && System.nanoTime() - deadlineNs < 0) {
+    // A response is uncounted between two of its stages, and a small one always, so one idle poll
+    // is not enough.
+    int idlePollCount = 0;
+    do {
       LockSupport.parkNanos(DRAIN_POLL_NS);
-    }
-    // The last answers are still on their way to the sockets.
-    LockSupport.parkNanos(DRAIN_POLL_NS);
+      boolean isIdle = requestMetrics.getPendingCount() == 0 && api.sendBudget().isUnused();
+      idlePollCount = isIdle ? idlePollCount + 1 : 0;
+    } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
     LOG.info("stopped");
   }
 

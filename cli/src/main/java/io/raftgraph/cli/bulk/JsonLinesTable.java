@@ -2,6 +2,7 @@ package io.raftgraph.cli.bulk;
 
 import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** A file with one flat JSON object per line. Its columns are the field names of all objects. */
 record JsonLinesTable(InputFile file, List<String> headers) implements Table {
   static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              // Similar field names would overflow the table that all lines share.
+              JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

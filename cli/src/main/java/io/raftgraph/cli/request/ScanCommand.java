@@ -37,6 +37,6 @@ public final class ScanCommand extends ReadCommand {
         request.setPageToken(page.getNextPageToken());
       } while (!request.getPageToken().isEmpty() && !output.getWriter().checkError());
     }
-    return output.getWriter().checkError() ? 1 : 0;
+    return 0;
   }
 }

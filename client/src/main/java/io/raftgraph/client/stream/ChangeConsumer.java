@@ -2,6 +2,8 @@ package io.raftgraph.client.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
+import io.grpc.netty.shaded.io.netty.util.concurrent.FutureListener;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -142,6 +144,7 @@ public final class ChangeConsumer implements AutoCloseable {
 
   /**
    * Returns a future that completes when the consumer has stopped, or fails with its final error.
+   * It completes on the client's I/O thread.
    */
   public CompletableFuture<@Nullable Void> getCompletion() {
     return completion.copy();
@@ -165,7 +168,7 @@ public final class ChangeConsumer implements AutoCloseable {
 
   /**
    * Stops the consumer after the batches in progress; a group member also acknowledges them and
-   * leaves. Waits for that, unless called from a handler.
+   * leaves. Waits for that, unless called from a handler or on the client's I/O thread.
    */
   @Override
   public void close() {
@@ -177,12 +180,29 @@ public final class ChangeConsumer implements AutoCloseable {
     } catch (RejectedExecutionException e) {
       complete();
     }
-    if (!ConsumerContext.isInHandler()) {
+    if (!ConsumerContext.isInHandler() && !getLoop().inEventLoop()) {
       completion.handle((result, error) -> true).join();
     }
   }
 
+  private EventExecutor getLoop() {
+    return (EventExecutor) context.getIoExecutor();
+  }
+
+  /** The I/O thread drops its timers when it ends, so no shard would ever stop. */
+  private void failAfterTermination() {
+    context.hasHandlerFailed().set(true);
+    if (failure == null) {
+      failure = ConsumerContext.createClosedError();
+    }
+    complete();
+  }
+
   private void startShards() {
+    FutureListener<Object> onTerminated = future -> failAfterTermination();
+    getLoop().terminationFuture().addListener(onTerminated);
+    completion.whenComplete(
+        (result, error) -> getLoop().terminationFuture().removeListener(onTerminated));
     try {
       shards =
           context.options().hasGroup()

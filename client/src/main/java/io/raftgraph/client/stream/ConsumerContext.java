@@ -70,6 +70,10 @@ record ConsumerContext(
     }
   }
 
+  static IllegalStateException createClosedError() {
+    return new IllegalStateException("the consumer's client is closed");
+  }
+
   static boolean isInHandler() {
     return IN_HANDLER.get();
   }
@@ -79,10 +83,7 @@ record ConsumerContext(
     Channel channel = client.getChannel(nodeId);
     if (channel instanceof ManagedChannel managedChannel) {
       if (managedChannel.isShutdown()) {
-        getIoExecutor()
-            .execute(
-                () ->
-                    onFailure.accept(new IllegalStateException("the consumer's client is closed")));
+        getIoExecutor().execute(() -> onFailure.accept(createClosedError()));
       } else if (managedChannel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
         // The consumer has its own backoff; that of gRPC grows to two minutes.
         managedChannel.resetConnectBackoff();

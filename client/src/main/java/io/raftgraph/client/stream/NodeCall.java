@@ -91,6 +91,8 @@ final class NodeCall extends ClientCall.Listener<byte[]> {
 
   @Override
   public void onMessage(byte[] response) {
+    // gRPC counts even a demand of Integer.MAX_VALUE down.
+    call.request(1);
     isOverdue = false;
     WireReader reader = new WireReader(response);
     while (reader.hasRemaining()) {

@@ -1,6 +1,7 @@
 package io.raftgraph.engine.write;
 
 import io.raftgraph.engine.clock.ClusterClock;
+import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.state.ShardState;
@@ -8,6 +9,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Expires the outcomes of a leader's shard, and refuses the retries that may have lost theirs. */
 final class DeduplicationWindow {
@@ -16,6 +18,9 @@ final class DeduplicationWindow {
 
   private final ClusterClock clock;
   private final long windowMs;
+
+  /** Cluster time without the forward steps since this process first saw it confirmed. */
+  private LongSupplier steplessClockMs = () -> Long.MAX_VALUE;
 
   DeduplicationWindow(ClusterClock clock, Duration window) {
     this.clock = clock;
@@ -33,7 +38,7 @@ final class DeduplicationWindow {
         firstAttemptTimeMs <= state.getOutcomesExpiredThroughMs()
             && firstAttemptTimeMs <= clock.getTimeMs() - Math.min(MAX_SKEW_MS, windowMs);
     if (firstAttemptTimeMs != 0
-        && (mayHaveExpired || firstAttemptTimeMs <= clock.getExpiryTimeMs() - windowMs)) {
+        && (mayHaveExpired || firstAttemptTimeMs <= getRetryTimeMs() - windowMs)) {
       throw new RaftGraphException(
           ErrorCode.OUTCOME_UNKNOWN,
           "first_attempt_time_ms is older than write.deduplication.window, so this attempt was"
@@ -46,6 +51,9 @@ final class DeduplicationWindow {
    * time, so a leader also keeps it until it has itself held it for the window.
    */
   void expireOutcomes(Replica replica) {
+    if (clock.isConfirmed() && clock.getTimeMs() < steplessClockMs.getAsLong()) {
+      startSteplessClock(replica.getLoop().getNode().getPlatform());
+    }
     long nowNs = replica.getLoop().getNowNs();
     OutcomeTable outcomes = replica.getState().getOutcomes();
     outcomes.recordAge(nowNs);
@@ -63,5 +71,22 @@ final class DeduplicationWindow {
     if (clock.isConfirmed()) {
       leader.getEvaluator().resetFutureTimes(MAX_SKEW_MS);
     }
+  }
+
+  private void startSteplessClock(Platform platform) {
+    long startTimeMs = clock.getTimeMs();
+    long startNs = platform.getMonotonicTimeNs();
+    steplessClockMs =
+        () -> startTimeMs + TimeUnit.NANOSECONDS.toMillis(platform.getMonotonicTimeNs() - startNs);
+  }
+
+  /**
+   * Returns the time against which retries are aged. Like expiry time it delays a forward step,
+   * which would otherwise refuse the new writes of clients that have not seen it. Unlike expiry
+   * time it includes the downtime of all nodes.
+   */
+  private long getRetryTimeMs() {
+    long limitMs = steplessClockMs.getAsLong();
+    return Math.max(clock.getExpiryTimeMs(), Math.min(clock.getMedianCappedTimeMs(), limitMs));
   }
 }

@@ -33,6 +33,10 @@ public final class SendBudget {
     return new SendBudget(this, maxBytes / CONNECTION_DIVISOR);
   }
 
+  public boolean isUnused() {
+    return usedBytes.get() == 0;
+  }
+
   public boolean isExhausted() {
     return usedBytes.get() >= maxBytes || (nodeBudget != null && nodeBudget.isExhausted());
   }

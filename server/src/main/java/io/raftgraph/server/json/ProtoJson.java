@@ -22,6 +22,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 
 /**
  * Converts any protobuf message to and from JSON, driven by its descriptor.
@@ -37,8 +40,8 @@ public final class ProtoJson {
   private static final JsonFactory FACTORY =
       new JsonFactoryBuilder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          // Similar property names would overflow the table that all requests share.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .rootValueSeparator("")
           .streamReadConstraints(
@@ -63,7 +66,8 @@ public final class ProtoJson {
 
   /** Like {@link #parse}, but returns the bytes that protobuf would encode for the message. */
   public static byte[] toProtobuf(byte[] json, Descriptor type) {
-    try (JsonParser parser = FACTORY.createParser(json)) {
+    CharBuffer text = decodeUtf8(json);
+    try (JsonParser parser = FACTORY.createParser(text.array(), 0, text.limit())) {
       return new JsonMessageReader(parser).readDocument(MessageLayout.of(type));
     } catch (JsonProcessingException e) {
       // Jackson's message quotes the input, which may contain a key or a property value.
@@ -119,6 +123,17 @@ public final class ProtoJson {
   /** Returns a generator for {@link JsonMessageWriter} that leaves {@code output} open. */
   public static JsonGenerator createGenerator(OutputStream output) throws IOException {
     return FACTORY.createGenerator(output);
+  }
+
+  /** Without canonical names, Jackson would replace invalid bytes instead of refusing them. */
+  private static CharBuffer decodeUtf8(byte[] json) {
+    ByteBuffer input = ByteBuffer.wrap(json);
+    try {
+      return UTF_8.newDecoder().decode(input);
+    } catch (CharacterCodingException e) {
+      throw new RaftGraphException(
+          ErrorCode.INVALID_ARGUMENT, "malformed JSON: invalid UTF-8 at byte " + input.position());
+    }
   }
 
   private static byte[] encode(Message message, boolean indent) {

@@ -1,10 +1,14 @@
 package io.raftgraph.server.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -26,12 +30,26 @@ final class StreamQuery {
         SubscribeRequest.newBuilder().setShard(Integer.parseInt(path.group(1))).setRowTokens(true);
     Map<String, List<String>> parameters;
     try {
-      parameters = uri.parameters();
+      // One character per byte, as in the request line, so that both forms are decoded together.
+      parameters =
+          new QueryStringDecoder(
+                  uri.uri(), ISO_8859_1, true, Integer.MAX_VALUE, /* semicolonIsNormalChar= */ true)
+              .parameters();
     } catch (IllegalArgumentException e) {
       throw createError("the query string has invalid percent-encoding");
     }
-    parameters.forEach((name, values) -> setParameter(request, name, values));
+    parameters.forEach(
+        (name, values) ->
+            setParameter(request, name, values.stream().map(StreamQuery::decodeUtf8).toList()));
     return request.build();
+  }
+
+  private static String decodeUtf8(String bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw createError("the query string is not valid UTF-8");
+    }
   }
 
   private static void setParameter(

@@ -45,6 +45,24 @@ class ProtoJsonTest {
   }
 
   @Test
+  void similarNamesDoNotOverflowASharedTable() {
+    for (int index = 0; index < 8000; index++) {
+      String name =
+          "requests_from_10.%d.%d.%d"
+              .formatted(100 + index / 400, 100 + index / 20 % 20, 100 + index % 20);
+      assertThat(parse("{'" + name + "':1}", PropertyMap.newBuilder()).getProperties(0).getName())
+          .isEqualTo(name);
+    }
+  }
+
+  @Test
+  void invalidUtf8IsRefused() {
+    byte[] json = {'{', '"', 'a', '"', ':', '"', (byte) 0xE9, '"', '}'};
+    assertThatThrownBy(() -> ProtoJson.parse(json, PropertyMap.newBuilder()))
+        .hasMessageStartingWith("INVALID_ARGUMENT");
+  }
+
+  @Test
   void zeroSetsAnOptionalFieldAndNullDoesNot() {
     assertThat(parse("{'expected_version':0}", PutVertex.newBuilder()).hasExpectedVersion())
         .isTrue();

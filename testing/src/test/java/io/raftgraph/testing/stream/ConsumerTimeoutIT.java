@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.cli.cluster.NodeLayout;
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,6 +83,28 @@ class ConsumerTimeoutIT {
                 .hasSize(SHARD_COUNT)
                 .allMatch(lag -> lag.asLong() == 0);
           });
+    }
+  }
+
+  @Test
+  void writesLeaveAConnectionThatAConsumerHasReplaced() {
+    RecordingHandler handler = new RecordingHandler();
+    Mutation[] mutations =
+        IntStream.range(0, 40)
+            .mapToObj(
+                index ->
+                    Mutations.putVertex(Elements.createVertexId("written", "k" + index), Map.of()))
+            .toArray(Mutation[]::new);
+    try (RaftGraphClient client = connectClient();
+        ChangeConsumer consumer = createConsumer(client, "replaced").start(handler)) {
+      consumer.getStarted().join();
+      Arrays.stream(mutations).forEach(client::write);
+
+      proxy.dropEstablishedFlows();
+      List<String> keys = writeOverHttp("replaced");
+      waitUntilAsserted(() -> assertThat(handler.getVertexKeys()).hasSameElementsAs(keys));
+
+      assertThat(mutations).allMatch(mutation -> client.write(mutation).getResultsCount() == 1);
     }
   }
 

@@ -149,7 +149,6 @@ final class RequestIdReuseTest {
   }
 
   @Test
-  @ExpectedFailure("after all nodes restart, a retry older than the window is applied")
   void retryOlderThanTheWindowIsRefusedAfterAllNodesWereDown() {
     try (BlockingCluster cluster =
         new BlockingCluster(1, Map.of("write.deduplication.window", "10s"))) {

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.bench.operations;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Message;
 import io.grpc.Channel;
@@ -26,6 +27,7 @@ import io.raftgraph.server.json.ProtoJson;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -36,6 +38,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures the servers' CPU time per payment with a fixed number of payments in flight. The Java
@@ -57,6 +61,7 @@ public final class SaturationBenchmark implements AutoCloseable {
     CompletableFuture<Integer> sendRequest(Message request);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(SaturationBenchmark.class);
   private static final long TIMEOUT_MS = 10_000;
 
   private final BenchmarkSession session;
@@ -64,6 +69,7 @@ public final class SaturationBenchmark implements AutoCloseable {
   private final EventLoopGroup httpThreads;
   private final AtomicInteger nextPayment = new AtomicInteger();
   private final Map<Descriptor, ApiMethod> methodsByRequestType = new ConcurrentHashMap<>();
+  private final Set<String> loggedFailures = ConcurrentHashMap.newKeySet();
   private final LongAdder paymentCount = new LongAdder();
   private final LongAdder failureCount = new LongAdder();
   private final LongAdder responseBytes = new LongAdder();
@@ -138,11 +144,24 @@ public final class SaturationBenchmark implements AutoCloseable {
     }
     payment.whenComplete(
         (_, failure) -> {
+          if (failure != null) {
+            logFailure(failure);
+          }
           (failure == null ? paymentCount : failureCount).increment();
           // A failure can be immediate, and repeated ones would overflow the stack.
           Executor executor = failure == null ? Runnable::run : httpThreads;
           executor.execute(() -> sendPayments(sender, operation, runningCallers));
         });
+  }
+
+  /** Logs each kind of failure once. */
+  private void logFailure(Throwable failure) {
+    String message = Throwables.getRootCause(failure).toString();
+    // The body of a MultiRead response also has the results of the other reads.
+    String error = message.substring(Math.max(0, message.indexOf("{\"error\":"))).split("}", 2)[0];
+    if (loggedFailures.add(error.replaceAll("\\d+", ""))) {
+      LOG.warn("A payment failed: {}", error);
+    }
   }
 
   private Sender createSender(ClientInterfaces.Kind kind, int callerIndex) {

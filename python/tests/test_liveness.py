@@ -1,0 +1,46 @@
+"""Calls and consumers end in time, and a pause of the client fails no later write."""
+
+import functools
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from raftgraph import Client, IncompleteWriteError, RaftGraphError, _clock, put_vertex
+
+
+@pytest.mark.parametrize("condition_count", [45, 48, 49, 50, 51, 120])
+def test_deeply_nested_filter_is_refused(client, condition_count):
+    conditions = [{"property": "risk", "exists": True}] * condition_count
+    nested = functools.reduce(lambda first, second: {"or": [first, second]}, conditions)
+    executor = ThreadPoolExecutor(1)
+    call = executor.submit(client.scan_vertices, label="account", filter=nested)
+    executor.shutdown(wait=False)
+    with pytest.raises(RaftGraphError, match="INVALID_ARGUMENT"):
+        call.result(timeout=20)
+
+
+def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):
+    now_ms = 0
+    monkeypatch.setattr(_clock, "_read_clocks", lambda: (now_ms, now_ms))
+    clock = _clock.ClusterClock()
+    clock.observe_time(1_000_000)
+    now_ms = 600_000
+    clock.observe_time(1_000_001)
+    assert clock.get_time_ms() == 1_600_000
+
+    now_ms += 2000
+    clock.observe_time(1_002_001)
+    assert clock.get_time_ms() == 1_002_001
+
+
+def test_retry_request_has_a_time_after_a_step_of_the_wall_clock(cluster, monkeypatch):
+    with Client(cluster.get_addresses(), timeout_ms=1000) as client:
+        write = {"mutations": [put_vertex(vertex=("account", "stepped"))]}
+        start_time_ms = client.write(**write, timeout_ms=30_000)["cluster_time_ms"]
+        with cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes):
+            read_clocks = _clock._read_clocks
+            monkeypatch.setattr(_clock, "_read_clocks", lambda: (read_clocks()[0], 1e15))
+            with pytest.raises(IncompleteWriteError) as failure:
+                client.write(**write)
+    assert abs(failure.value.retry_request["first_attempt_time_ms"] - start_time_ms) < 10_000
