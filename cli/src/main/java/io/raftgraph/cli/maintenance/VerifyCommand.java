@@ -32,7 +32,10 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final Duration DIGEST_TIMEOUT = Duration.ofMinutes(6);
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(30);
 
-  @Option(names = "--shard", paramLabel = "N", description = "Check only this shard. Repeatable.")
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description = "Check only this shard, and the other halves of its edges. Repeatable.")
   List<Integer> shards = new ArrayList<>();
 
   @Option(
@@ -69,7 +72,7 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       ParallelTasks.runForEach(
           IntStream.range(0, shardCount)
-              .filter(shard -> shards.isEmpty() || shards.contains(shard))
+              .filter(shard -> isSelected(shard) || !isReplicasOnly)
               .boxed()
               .toList(),
           parallelism,
@@ -79,14 +82,20 @@ public final class VerifyCommand implements Callable<Integer> {
     return report.hasPassed() ? 0 : 1;
   }
 
+  private boolean isSelected(int shard) {
+    return shards.isEmpty() || shards.contains(shard);
+  }
+
   private void verifyShard(RaftGraphClient client, int shard, VerifyReport report) {
     try {
-      VerifyReplicasRequest request = VerifyReplicasRequest.newBuilder().setShard(shard).build();
-      report.addDigests(
-          shard,
-          client
-              .call(MaintenanceServiceGrpc.getVerifyReplicasMethod(), request, DIGEST_TIMEOUT)
-              .getReplicasList());
+      if (isSelected(shard)) {
+        VerifyReplicasRequest request = VerifyReplicasRequest.newBuilder().setShard(shard).build();
+        report.addDigests(
+            shard,
+            client
+                .call(MaintenanceServiceGrpc.getVerifyReplicasMethod(), request, DIGEST_TIMEOUT)
+                .getReplicasList());
+      }
       if (!isReplicasOnly) {
         verifyEdges(client, shard, report);
       }
@@ -101,6 +110,10 @@ public final class VerifyCommand implements Callable<Integer> {
   private void verifyEdges(RaftGraphClient client, int shard, VerifyReport report) {
     VerifyEdgesRequest.Builder request =
         VerifyEdgesRequest.newBuilder().setShard(shard).setRepair(isRepair);
+    // Only its other half shows that a selected shard has lost a half.
+    if (!isSelected(shard)) {
+      request.addAllPeerShards(shards);
+    }
     do {
       VerifyEdgesResponse page =
           client.call(MaintenanceServiceGrpc.getVerifyEdgesMethod(), request.build(), PAGE_TIMEOUT);

@@ -41,10 +41,7 @@ import java.util.function.Consumer;
  * </ol>
  */
 final class EdgePageCheck {
-  /**
-   * Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. Shard numbers after the
-   * request restrict the check to those peers.
-   */
+  /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
   /** Request: the asking shard, then halves. Reply: those without an equal other half. */
@@ -76,6 +73,7 @@ final class EdgePageCheck {
     this.leader = leader;
     this.caller = caller;
     this.request = request;
+    request.getPeerShardsList().forEach(selectedPeers::set);
   }
 
   static void install(Replicas replicas, Mirrors mirrors) {
@@ -85,9 +83,6 @@ final class EdgePageCheck {
           var check =
               new EdgePageCheck(
                   replica, caller, input.readMessage(VerifyEdgesRequest.parser()), mirrors);
-          while (input.hasRemaining()) {
-            check.selectedPeers.set(input.readVarint32());
-          }
           awaitLeaderRead(replica, caller, check::startCheck);
         });
     replicas.registerCallHandler(

@@ -95,15 +95,14 @@ final class HalfEdgeRepair {
     if (isClosed) {
       return;
     }
+    VerifyEdgesRequest.Builder request =
+        VerifyEdgesRequest.newBuilder().setRepair(true).setPosition(position);
+    if (!passEpochs.containsKey(leader.getShard())) {
+      request.addAllPeerShards(passEpochs.keySet());
+    }
     ShardCall call =
         ShardCall.of(
-            request -> {
-              request.writeMessage(
-                  VerifyEdgesRequest.newBuilder().setRepair(true).setPosition(position).build());
-              if (!passEpochs.containsKey(leader.getShard())) {
-                passEpochs.keySet().forEach(request::writeVarint);
-              }
-            },
+            output -> output.writeMessage(request.build()),
             reply -> onPageChecked(reply.readMessage(VerifyEdgesResponse.parser())),
             _ -> loop.schedule(POLL_INTERVAL_NS, () -> checkPage(position)));
     loop.getCalls()

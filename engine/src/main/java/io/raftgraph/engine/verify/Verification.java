@@ -39,6 +39,7 @@ public final class Verification {
 
   private static void verifyEdges(
       EngineLoop loop, VerifyEdgesRequest request, RequestContext context) {
+    request.getPeerShardsList().forEach(loop.getTopology()::checkShard);
     ShardCall call =
         ShardCall.of(
             output -> output.writeMessage(request),

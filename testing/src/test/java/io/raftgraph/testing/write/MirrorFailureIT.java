@@ -68,6 +68,26 @@ class MirrorFailureIT {
   }
 
   @Test
+  void verifyOfOneShardAlsoStartsFromTheOtherHalvesOfItsEdges() {
+    try (TestCluster cluster =
+        TestCluster.start(
+            directory, options -> options.setNodeCount(1).setReplicaCount(1).setShardCount(3))) {
+      GraphFixture graph = new GraphFixture(cluster);
+      VertexId source = graph.findAccount("a", 1);
+      cluster
+          .getClient()
+          .write(
+              Mutations.putEdge(source, "paid", graph.findAccount("a", 0), "", Map.of()),
+              Mutations.putEdge(source, "paid", graph.findAccount("a", 2), "", Map.of()));
+
+      var report = cluster.runCommand("verify", "--shard=0", "--format=json").parseJson();
+
+      assertThat(report.get("replica_count").asInt()).isEqualTo(1);
+      assertThat(report.get("checked_half_count").asInt()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void halvesThatAnOverrideLostAreRepaired() {
     try (TestCluster cluster =
         TestCluster.start(directory, options -> options.setNodeCount(6).setShardCount(2))) {
