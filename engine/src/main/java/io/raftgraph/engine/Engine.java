@@ -14,6 +14,7 @@ import io.raftgraph.engine.repair.LeaderOverride;
 import io.raftgraph.engine.repair.RepairService;
 import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.ClusterCapacity;
+import io.raftgraph.engine.retention.DiskSpace;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.retention.RetentionService;
 import io.raftgraph.engine.retention.RetentionSettings;
@@ -80,9 +81,15 @@ public final class Engine implements AutoCloseable {
     }
     clock = ClusterClock.install(node, isNewCluster);
     controlPlane = new ControlPlane(node, replicas, clock, image, RetentionFloor::needsBackfill);
+    DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
     List<RetentionService> retentionByLoop =
         RetentionService.install(
-            node, replicas, controlPlane, clock, RepairService.install(node, replicas, scheduler));
+            node,
+            replicas,
+            controlPlane,
+            clock,
+            diskSpace,
+            RepairService.install(node, replicas, scheduler, diskSpace));
     Function<EngineLoop, ClusterCapacity> getCapacity =
         loop -> retentionByLoop.get(loop.getIndex()).getCapacity();
     Queries.install(node, replicas);

@@ -72,6 +72,12 @@ public final class NodeStorage implements AutoCloseable {
       FileSystem.Lock lock) {
     this.host = host;
     this.lock = lock;
+    if (options.isReplicated()) {
+      damagedPaths.addAll(
+          DamagedDirectories.rebuildAll(
+              fileSystem, ShardLog.ROOT_DIRECTORY, NodeStorage::isShardName));
+      damagedPaths.addAll(DamagedDirectories.rebuildAll(fileSystem, "", "wal"::equals));
+    }
     WalRecovery walRecovery = new WalRecovery(fileSystem, witnessFileSystem);
     Map<Integer, ShardWalState> walStates = new TreeMap<>();
     Map<Integer, SegmentRecovery> recoveries = verifyStoredShards(fileSystem, host);
@@ -97,12 +103,14 @@ public final class NodeStorage implements AutoCloseable {
     if (diskState == DiskState.ROLLED_BACK && !options.isReplicated()) {
       throw new CorruptFileException(
           "wal",
-          "it ends before the last saved write and there is no other replica; restore a backup, or delete the witness that witness.location names to accept the loss");
+          "it ends before the last saved write and there is no other replica; restore a backup, or delete wal.end and the witness that witness.location names to accept the loss");
     }
 
     var segmentEnvironment =
         new SegmentLog.Environment(
             fileSystem, options.segmentSize(), host::runInBackground, this::fail);
+    // In earlier releases, a crash during a deletion could leave a hole in the expired history.
+    boolean requiresHistory = !options.isReplicated() && walRecovery.hasEndFile();
     Map<Integer, SegmentLog> segmentLogs = new TreeMap<>();
     List<WalRecord> records = new ArrayList<>();
     walStates.forEach(
@@ -110,7 +118,9 @@ public final class NodeStorage implements AutoCloseable {
           SegmentRecovery recovery =
               recoveries.computeIfAbsent(shard, _ -> verifySegments(fileSystem, shard));
           segmentLogs.put(
-              shard, recoverShard(shard, walState, recovery, segmentEnvironment, options));
+              shard,
+              recoverShard(
+                  shard, walState, recovery, segmentEnvironment, options, requiresHistory));
           records.addAll(walState.toRecords(shard));
         });
     var walEnvironment =
@@ -120,7 +130,9 @@ public final class NodeStorage implements AutoCloseable {
             host::runInBackground,
             host::wakeWalWriter,
             host::halt);
-    wal = walRecovery.startWal(records, walEnvironment, random, host.getWallTimeMs());
+    wal =
+        walRecovery.startWal(
+            records, walEnvironment, random, host.getWallTimeMs(), options.isReplicated());
     peerGenerations = new PeerGenerations(witnessFileSystem);
 
     for (int loopIndex = 0; loopIndex < host.getLoopCount(); loopIndex++) {
@@ -138,7 +150,7 @@ public final class NodeStorage implements AutoCloseable {
       FileSystem fileSystem, StorageHost host) {
     List<Integer> shards =
         fileSystem.list(ShardLog.ROOT_DIRECTORY).stream()
-            .filter(name -> name.matches("\\d{1,9}"))
+            .filter(NodeStorage::isShardName)
             .map(Integer::valueOf)
             .toList();
     OrderedTasks<SegmentRecovery> tasks = new OrderedTasks<>(host::runBulkTask);
@@ -146,6 +158,10 @@ public final class NodeStorage implements AutoCloseable {
     Map<Integer, SegmentRecovery> recoveries = new TreeMap<>();
     shards.forEach(shard -> recoveries.put(shard, tasks.takeResult()));
     return recoveries;
+  }
+
+  private static boolean isShardName(String name) {
+    return name.matches("\\d{1,9}");
   }
 
   private static SegmentRecovery verifySegments(FileSystem fileSystem, int shard) {
@@ -162,14 +178,14 @@ public final class NodeStorage implements AutoCloseable {
       ShardWalState walState,
       SegmentRecovery recovery,
       SegmentLog.Environment environment,
-      StorageOptions options) {
+      StorageOptions options,
+      boolean requiresHistory) {
     String directory = ShardLog.getDirectory(shard);
     LogPosition end = recovery.getEnd();
     // The WAL validates the other files: a missing, old or damaged one leaves a gap before it.
     boolean hasGap = !walState.isReachedBy(end.index(), end.term());
     damagedPaths.addAll(recovery.getDamagedPaths(hasGap));
-    // With peers, a crash while a copied snapshot is installed also separates it from the segments.
-    if (hasGap || (recovery.hasLostHistory() && !options.isReplicated())) {
+    if (hasGap || (recovery.hasLostHistory() && requiresHistory)) {
       reportDataLoss(options, directory);
     }
     if (hasGap || diskState != DiskState.CURRENT) {

@@ -5,6 +5,7 @@ import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.segment.SegmentRecovery;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +72,17 @@ public final class SnapshotFiles {
       }
       return 0;
     }
+  }
+
+  /** Until {@link #finishInstall}, segments that end before the latest snapshot are no damage. */
+  public void beginInstall() {
+    String path = directory + "/" + SegmentRecovery.INSTALL_MARKER_NAME;
+    fileSystem.open(path, FileSystem.OpenMode.WRITE).close();
+    fileSystem.syncDirectory(directory);
+  }
+
+  public void finishInstall() {
+    SegmentRecovery.deleteInstallMarker(fileSystem, directory);
   }
 
   /** Deletes the snapshots that the durable snapshot {@code latest} supersedes. */

@@ -1,5 +1,6 @@
 package io.raftgraph.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +18,14 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStorageTest {
   private static final byte[] HARD_STATE = {7};
+
+  private static final StorageOptions UNREPLICATED =
+      new StorageOptions(16 << 10, 32 << 10, 2 << 10, false);
 
   private final Random random = new Random(1);
   private final SimulatedFileSystem disk = new SimulatedFileSystem();
@@ -123,6 +129,42 @@ class NodeStorageTest {
     assertUnreplicatedStartIsRefused();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreplicatedNodeRefusesADamagedLastFrameAfterAPowerLoss(boolean isTruncated) {
+    restartUnreplicatedNode();
+    commitEntries(2);
+    disk.losePower(random);
+    witness.wipe();
+    host = new FakeStorageHost(disk, witness, UNREPLICATED, random);
+    assertThat(host.readAllEntries(0)).hasSize(2);
+    host.getLog(0).commitEntry(createEntry(1), 0);
+    host.getLog(0).commitEntry(createEntry(2), 0);
+    commitEntries(1);
+    disk.losePower(random);
+    witness.wipe();
+    String payload = new String(createEntry(3).payload(), ISO_8859_1);
+    disk.captureImage()
+        .files()
+        .forEach(
+            (path, content) -> {
+              int offset = new String(content, ISO_8859_1).indexOf(payload);
+              if (offset >= 0 && isTruncated) {
+                try (StorageFile file = disk.open(path, FileSystem.OpenMode.WRITE)) {
+                  file.truncate(offset);
+                }
+              } else if (offset >= 0) {
+                disk.flipBit(path, (long) offset * Byte.SIZE);
+              }
+            });
+
+    assertUnreplicatedStartIsRefused();
+
+    disk.delete("wal.end");
+    host = new FakeStorageHost(disk, witness, UNREPLICATED, random);
+    assertThat(host.readAllEntries(0)).hasSize(2);
+  }
+
   @Test
   void unreplicatedNodeRefusesAWalWithoutItsControlFile() {
     commitEntries(2);
@@ -130,6 +172,31 @@ class NodeStorageTest {
     witness.wipe();
 
     assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void unreplicatedNodeRefusesAMissingWalBeforeItsFirstSegment() {
+    restartUnreplicatedNode();
+    commitEntries(2);
+    disk.deleteRecursively("wal");
+    witness.wipe();
+
+    assertUnreplicatedStartIsRefused();
+  }
+
+  @Test
+  void unreplicatedNodeOpensASegmentThatAnEarlierReleaseDeletedInPart() {
+    commitEntries(60);
+    createSnapshot();
+    try (StorageFile file =
+        disk.open("shards/0/" + disk.list("shards/0").getFirst(), FileSystem.OpenMode.WRITE)) {
+      file.truncate(file.getSize() / 2);
+    }
+
+    restartUnreplicatedNode();
+    restartUnreplicatedNode();
+
+    assertThat(host.getLog(0).getSegments().getLastIndex()).isEqualTo(60);
   }
 
   @Test
@@ -143,6 +210,7 @@ class NodeStorageTest {
 
   @Test
   void truncatedSegmentBeforeTheSnapshotIsReported() {
+    restartUnreplicatedNode();
     commitEntries(60);
     createSnapshot();
     SimulatedFileSystem.Image diskImage = disk.captureImage();
@@ -305,6 +373,11 @@ class NodeStorageTest {
 
     assertThat(restartNode()).isEqualTo(DiskState.UNCONFIRMED);
     assertThat(host.readAllEntries(0)).hasSize(5);
+  }
+
+  private void restartUnreplicatedNode() {
+    disk.crashProcess();
+    host = new FakeStorageHost(disk, witness, UNREPLICATED, random);
   }
 
   private DiskState restartNode() {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end the end of the source's committed log
  * @param requested the position after the requested index, if the source holds the log from there
- * @param segmentStart the start of the source's segment that holds the requested index, if any
+ * @param segmentStarts the starts of the source's intact segment that holds the requested index and
+ *     of the small segments before it, newest first
  * @param writeRate the log bytes per second on the source's node
  * @param nextSequence the sequence of the source's next change
  * @param hasQuarantinedEntry whether the source's backfill will restore the requested index from a
@@ -31,7 +32,7 @@ record Manifest(
     long writeRate,
     LogPosition end,
     @Nullable LogPosition requested,
-    @Nullable LogPosition segmentStart,
+    List<LogPosition> segmentStarts,
     @Nullable SnapshotOffer snapshot,
     long nextSequence,
     boolean hasQuarantinedEntry,
@@ -60,13 +61,13 @@ record Manifest(
     output.writeVarint(nodeId).writeBoolean(isLeader).writeVarint(writeRate);
     writePosition(end, output);
     writePosition(requested, output);
-    writePosition(segmentStart, output);
+    writePositions(segmentStarts, output);
     writePosition(snapshot == null ? null : snapshot.position(), output);
     if (snapshot != null) {
       output.writeBytes(snapshot.table().getEncoded());
     }
     output.writeVarint(nextSequence).writeBoolean(hasQuarantinedEntry);
-    termBoundaries.forEach(boundary -> writePosition(boundary, output));
+    writePositions(termBoundaries, output);
   }
 
   static Manifest read(WireReader input) {
@@ -76,16 +77,21 @@ record Manifest(
         input.readVarint(),
         requireNonNull(readPosition(input)),
         readPosition(input),
-        readPosition(input),
+        readPositions(input),
         readSnapshot(input),
         input.readVarint(),
         input.readBoolean(),
-        readRemainingPositions(input));
+        readPositions(input));
   }
 
-  private static List<LogPosition> readRemainingPositions(WireReader input) {
+  private static void writePositions(List<LogPosition> positions, WireWriter output) {
+    output.writeVarint(positions.size());
+    positions.forEach(position -> writePosition(position, output));
+  }
+
+  private static List<LogPosition> readPositions(WireReader input) {
     List<LogPosition> positions = new ArrayList<>();
-    while (input.hasRemaining()) {
+    for (int count = input.readVarint32(); count > 0; count--) {
       positions.add(requireNonNull(readPosition(input)));
     }
     return positions;

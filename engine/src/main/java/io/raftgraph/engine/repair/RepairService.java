@@ -2,6 +2,7 @@ package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.background.BackgroundQueue;
 import io.raftgraph.engine.background.BackgroundScheduler;
+import io.raftgraph.engine.retention.DiskSpace;
 import io.raftgraph.engine.retention.HistoryLosses;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
@@ -9,11 +10,14 @@ import io.raftgraph.engine.shard.NodeReplicas;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.raft.Configuration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -27,6 +31,7 @@ public final class RepairService implements ReplicaListener {
 
   private final EngineLoop loop;
   private final RepairBudgets budgets;
+  private final Map<Integer, SourceWindow> windowsByNode = new HashMap<>();
   private final List<RepairSession> waiting = new ArrayList<>();
   private final List<RepairSession> running = new ArrayList<>();
 
@@ -43,7 +48,11 @@ public final class RepairService implements ReplicaListener {
    * @return the {@link RepairSource#getPinnedIndex} of a replica, to be called on its loop
    */
   public static ToLongFunction<Replica> install(
-      Node node, NodeReplicas nodeReplicas, BackgroundScheduler scheduler) {
+      Node node, NodeReplicas nodeReplicas, BackgroundScheduler scheduler, DiskSpace diskSpace) {
+    BackfillSpace space =
+        new BackfillSpace(
+            diskSpace::measureSpareBytes,
+            2 * node.getConfig().settings().get(ShardSettings.SEGMENT_SIZE));
     List<RepairSource> sourcesByLoop = new ArrayList<>();
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings(), scheduler);
     node.getPlatform()
@@ -63,7 +72,9 @@ public final class RepairService implements ReplicaListener {
               loop,
               replicas,
               budgets.backfill,
+              service::getWindow,
               service.running::isEmpty,
+              space,
               new HistoryLosses(loop, replicas))
           .start();
     }
@@ -84,6 +95,7 @@ public final class RepairService implements ReplicaListener {
             target,
             peers,
             budgets,
+            this::getWindow,
             finished -> {
               running.remove(finished);
               startWaitingRepairs();
@@ -91,6 +103,10 @@ public final class RepairService implements ReplicaListener {
     session.publishProgress();
     waiting.add(session);
     loop.runNextCycle(this::startWaitingRepairs);
+  }
+
+  private SourceWindow getWindow(int nodeId) {
+    return windowsByNode.computeIfAbsent(nodeId, _ -> new SourceWindow());
   }
 
   private void startWaitingRepairs() {

@@ -9,6 +9,7 @@ import io.raftgraph.storage.segment.LogEntry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ final class RepairSession {
   private final EngineLoop loop;
   private final List<Integer> peers;
   private final RepairBudgets budgets;
+  private final IntFunction<SourceWindow> getWindow;
   private final Consumer<RepairSession> onFinished;
   private SourceSet sources;
   private long startNs;
@@ -38,14 +40,16 @@ final class RepairSession {
       Replica.RepairTarget target,
       List<Integer> peers,
       RepairBudgets budgets,
+      IntFunction<SourceWindow> getWindow,
       Consumer<RepairSession> onFinished) {
     this.target = target;
     this.replica = target.getReplica();
     this.loop = replica.getLoop();
     this.peers = peers;
     this.budgets = budgets;
+    this.getWindow = getWindow;
     this.onFinished = onFinished;
-    this.sources = new SourceSet(Receiver.of(replica), List.of(), budgets.receiving);
+    this.sources = new SourceSet(Receiver.of(replica), List.of(), budgets.receiving, getWindow);
   }
 
   /**
@@ -81,6 +85,10 @@ final class RepairSession {
     ManifestQuery.start(Receiver.of(replica), peers, replica.getAppliedIndex(), this::executePlan);
   }
 
+  private void syncAndStartRound() {
+    replica.getFileTasks().execute(replica.getLog()::sync, this::startRound, _ -> syncAndFinish());
+  }
+
   private void executePlan(List<Manifest> manifests) {
 
     RepairPlan plan =
@@ -90,13 +98,18 @@ final class RepairSession {
             replica.getState().getNextSequence(),
             hasInstalledSnapshot);
     boolean copiesOnlyLog = plan != null && plan.snapshot() == null;
-    if (replica.isClosed() || (!copiesOnlyLog && applyCommittedTail(manifests)) || plan == null) {
+    if (!replica.isClosed() && !copiesOnlyLog && applyCommittedTail(manifests)) {
+      // The leader takes a finished repair for a copy, and replays a rest of up to its length.
+      syncAndStartRound();
+      return;
+    }
+    if (replica.isClosed() || plan == null) {
       syncAndFinish();
       return;
     }
     budgets.setPeerWriteRate(manifests.stream().mapToLong(Manifest::writeRate).max().orElse(0));
     earlierRoundBytes += sources.getReceivedBytes();
-    sources = new SourceSet(Receiver.of(replica), manifests, budgets.receiving);
+    sources = new SourceSet(Receiver.of(replica), manifests, budgets.receiving, getWindow);
     totalBytes += plan.getSnapshotBytes() + plan.logBytes();
     if (plan.snapshot() == null) {
       copyLog(plan);
@@ -164,9 +177,7 @@ final class RepairSession {
             new RecordApplier(target),
             isComplete -> {
               if (isComplete && isLongRound) {
-                replica
-                    .getFileTasks()
-                    .execute(replica.getLog()::sync, this::startRound, _ -> syncAndFinish());
+                syncAndStartRound();
               } else {
                 syncAndFinish();
               }

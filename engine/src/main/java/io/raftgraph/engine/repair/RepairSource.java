@@ -20,6 +20,7 @@ import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,30 +120,28 @@ public final class RepairSource implements ReplicaListener {
     SegmentLog log = replica.getLog();
     TransferPins pins = getPins(replica);
     pins.pinLog(caller.getNodeId(), index, nowNs);
+    SnapshotId copiedId = pins.findCopy(caller.getNodeId(), index);
     replica
         .getFileTasks()
         .run(
             () -> {
               LogPosition requested = findIntactSuffix(log, index);
-              LogPosition segmentStart =
-                  log.getSegmentRanges().stream()
-                      .filter(range -> range.start().index() < index && index <= log.getLastIndex())
-                      .map(SegmentRange::start)
-                      .reduce((_, later) -> later)
-                      .filter(
-                          start ->
-                              log.getCorruptRanges().stream()
-                                  .noneMatch(range -> range.start().equals(start)))
-                      .orElse(null);
+              ShardLog shardLog = replica.getShardLog();
+              // A later snapshot would make the receiver start again.
               Manifest.SnapshotOffer snapshot =
-                  offerSnapshot(replica.getShardLog(), index, pins, nowNs);
+                  offerSnapshot(shardLog, copiedId, index, pins, nowNs);
+              if (snapshot == null) {
+                snapshot =
+                    offerSnapshot(
+                        shardLog, shardLog.getSnapshots().getLatest(), index, pins, nowNs);
+              }
               return new Manifest(
                   loop.getNodeId(),
                   isLeader,
                   budgets.getWriteRate(),
                   log.getEnd(),
                   requested,
-                  segmentStart,
+                  listSegmentStarts(log, index),
                   snapshot,
                   nextSequence,
                   log.hasQuarantinedEntry(index),
@@ -156,6 +155,7 @@ public final class RepairSource implements ReplicaListener {
               }
             },
             _ -> {
+              pins.removeCopy(caller.getNodeId());
               scrubber.verifySnapshotNow(replica);
               caller.redirect();
             });
@@ -172,9 +172,30 @@ public final class RepairSource implements ReplicaListener {
     return List.copyOf(boundariesByTerm.values());
   }
 
+  /** See {@link Manifest#segmentStarts}. */
+  private static List<LogPosition> listSegmentStarts(SegmentLog log, long index) {
+    if (index > log.getLastIndex()) {
+      return List.of();
+    }
+    List<LogPosition> corruptStarts =
+        log.getCorruptRanges().stream().map(SegmentRange::start).toList();
+    List<LogPosition> starts = new ArrayList<>();
+    long byteCount = 0;
+    for (SegmentRange range : log.getSegmentRanges().reversed()) {
+      if (range.start().index() < index) {
+        byteCount += range.getSizeBytes();
+        if (corruptStarts.contains(range.start())
+            || !SegmentRestorer.fitsInStep(starts.size() + 1, byteCount)) {
+          break;
+        }
+        starts.add(range.start());
+      }
+    }
+    return starts;
+  }
+
   private static Manifest.@Nullable SnapshotOffer offerSnapshot(
-      ShardLog log, long afterIndex, TransferPins pins, long nowNs) {
-    SnapshotId id = log.getSnapshots().getLatest();
+      ShardLog log, @Nullable SnapshotId id, long afterIndex, TransferPins pins, long nowNs) {
     if (id == null || id.index() <= afterIndex) {
       return null;
     }
@@ -200,6 +221,7 @@ public final class RepairSource implements ReplicaListener {
   private void sendRecords(Replica replica, Caller caller, WireReader request) {
     checkEpoch(replica, request);
     getPins(replica).pinLog(caller.getNodeId(), request.readVarint(), loop.getNowNs());
+    getPins(replica).removeCopy(caller.getNodeId());
     long fromIndex = request.readVarint();
     long toIndex = request.readVarint();
     int maxBytes = request.readVarint32();
@@ -227,11 +249,18 @@ public final class RepairSource implements ReplicaListener {
           if (file == null) {
             return PartialSnapshot.readChunk(fileSystem, path, chunk);
           }
-          byte[] content = chunk.readVerified(file);
-          if (content.length == 0) {
-            loop.execute(() -> scrubber.verifySnapshotNow(replica));
+          byte[] content = new byte[0];
+          try {
+            content = chunk.readVerified(file);
+            return content;
+          } finally {
+            if (content.length == 0) {
+              pins.removeCopy(caller.getNodeId());
+              loop.execute(() -> scrubber.verifySnapshotNow(replica));
+            } else {
+              pins.recordCopy(caller.getNodeId(), chunk.id(), path, nowNs);
+            }
           }
-          return content;
         });
   }
 

@@ -7,27 +7,30 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.ShardSettings;
 import io.raftgraph.storage.ShardLog;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.storage.segment.SegmentRange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies single segments for current replicas: those that are damaged, and, newest first, the
- * retained history that precedes an installed snapshot. One copy runs per shard at a time.
+ * Copies segments for current replicas: those that are damaged, and, newest first, the retained
+ * history that precedes an installed snapshot. One step runs per shard at a time.
  */
 final class SegmentRestorer implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRestorer.class);
@@ -36,13 +39,17 @@ final class SegmentRestorer implements ReplicaListener {
   /** Concurrent steps overlap their round trips and syncs. {@link #queue} bounds their rate. */
   private static final int MAX_RUNNING_COUNT = 4;
 
+  private static final int MAX_STEP_SEGMENT_COUNT = 64;
+  private static final long MAX_STEP_BYTES = 1 << 20;
   private static final int MAX_MISS_COUNT = 10;
   private static final long MAX_CAUGHT_UP_LAG_MS = 1000;
 
   private final EngineLoop loop;
   private final Replicas replicas;
   private final BackgroundQueue queue;
+  private final IntFunction<SourceWindow> getWindow;
   private final BooleanSupplier isRepairIdle;
+  private final BackfillSpace space;
   private final HistoryLosses losses;
   private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
   private final BitSet runningShards = new BitSet();
@@ -55,6 +62,9 @@ final class SegmentRestorer implements ReplicaListener {
    */
   private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
 
+  /** Per shard, the retention floor below which the quarantined segments were last deleted. */
+  private final Map<Integer, Long> cleanedFloorIndexes = new HashMap<>();
+
   private final Map<Integer, Misses> missesByShard = new HashMap<>();
 
   /**
@@ -62,16 +72,23 @@ final class SegmentRestorer implements ReplicaListener {
    */
   private record Misses(long index, long configurationIndex, int count) {}
 
+  /** The result of the part of a backfill step that needs no peer. */
+  private record LocalStep(int restoredCount, long spaceLimit) {}
+
   SegmentRestorer(
       EngineLoop loop,
       Replicas replicas,
       BackgroundQueue queue,
+      IntFunction<SourceWindow> getWindow,
       BooleanSupplier isRepairIdle,
+      BackfillSpace space,
       HistoryLosses losses) {
+    this.space = space;
     this.losses = losses;
     this.loop = loop;
     this.replicas = replicas;
     this.queue = queue;
+    this.getWindow = getWindow;
     this.isRepairIdle = isRepairIdle;
   }
 
@@ -93,11 +110,13 @@ final class SegmentRestorer implements ReplicaListener {
   public void onOpened(Replica replica) {
     shardsToClean.set(replica.getShard());
     checkpointIndexes.remove(replica.getShard());
+    cleanedFloorIndexes.remove(replica.getShard());
     missesByShard.remove(replica.getShard());
   }
 
   @Override
   public void onStateReplaced(Replica replica) {
+    cleanedFloorIndexes.remove(replica.getShard());
     shardsToClean.set(replica.getShard());
   }
 
@@ -133,11 +152,22 @@ final class SegmentRestorer implements ReplicaListener {
       replaceSegment(replica, corruptRanges.getLast());
       return true;
     }
+    long floorIndex = RetentionFloor.read(replica.getState()).index();
     if (RetentionFloor.needsBackfill(replica)) {
+      if (cleanedFloorIndexes.getOrDefault(replica.getShard(), 0L) < floorIndex) {
+        cleanedFloorIndexes.put(replica.getShard(), floorIndex);
+        replica
+            .getFileTasks()
+            .execute(
+                () -> log.deleteQuarantinedBefore(floorIndex),
+                () -> finishStep(replica, true),
+                _ -> finishStep(replica, true));
+        return true;
+      }
       if (!isRepairIdle.getAsBoolean()) {
         return false;
       }
-      startBackfill(replica);
+      startBackfill(replica, floorIndex);
       return true;
     }
     // Until it has heard from a leader, a restarted replica may still resume a transfer.
@@ -178,11 +208,14 @@ final class SegmentRestorer implements ReplicaListener {
         replica,
         range.end().index(),
         manifests ->
-            copySegment(
+            copySegments(
                 replica,
                 manifests,
-                range,
-                isAdopted -> {
+                List.of(
+                    new SegmentTransfer.Range(
+                        range.start(), range.end().index(), range.getSizeBytes())),
+                adoptedCount -> {
+                  boolean isAdopted = adoptedCount > 0;
                   if (isAdopted) {
                     LOG.warn(
                         "Replaced the damaged segment of shard {} that starts at index {}",
@@ -216,42 +249,97 @@ final class SegmentRestorer implements ReplicaListener {
     }
   }
 
-  private void startBackfill(Replica replica) {
-    LogPosition end = replica.getLog().getStart();
-    Consumer<List<Manifest>> copyFromPeers =
-        manifests ->
-            manifests.stream()
-                .map(Manifest::segmentStart)
-                .filter(Objects::nonNull)
-                .map(Objects::requireNonNull)
-                .min(Comparator.comparingLong(LogPosition::index))
-                .ifPresentOrElse(
-                    start ->
-                        copySegment(
-                            replica,
-                            manifests,
-                            new SegmentRange(start, end),
-                            isAdopted -> finishBackfill(replica, isAdopted)),
-                    () -> finishStep(replica, false));
+  /**
+   * Returns whether one step restores that many segments. Each step waits for several round trips
+   * and disk operations, so small segments share one.
+   */
+  static boolean fitsInStep(int segmentCount, long byteCount) {
+    return segmentCount <= 1
+        || (segmentCount <= MAX_STEP_SEGMENT_COUNT && byteCount <= MAX_STEP_BYTES);
+  }
+
+  private void startBackfill(Replica replica, long floorIndex) {
+    long lastIndex = replica.getLog().getStart().index();
     replica
         .getFileTasks()
         .run(
-            replica.getLog()::restoreQuarantinedSegment,
-            isRestored -> {
-              if (isRestored) {
-                finishBackfill(replica, true);
+            () ->
+                new LocalStep(
+                    restoreQuarantinedSegments(replica.getLog(), floorIndex), space.measureLimit()),
+            step -> {
+              if (step.restoredCount() > 0) {
+                finishBackfill(replica, step.restoredCount());
               } else {
-                queryPeers(replica, end.index(), copyFromPeers);
+                queryPeers(
+                    replica,
+                    lastIndex,
+                    manifests ->
+                        copyPredecessors(
+                            replica, manifests, lastIndex, floorIndex, step.spaceLimit()));
               }
             },
             _ -> finishStep(replica, false));
   }
 
-  private void finishBackfill(Replica replica, boolean isAdopted) {
-    loop.getMeterRegistry()
-        .counter("raftgraph.repair.backfilled.segments")
-        .increment(isAdopted ? 1 : 0);
-    finishStep(replica, isAdopted);
+  private static int restoreQuarantinedSegments(SegmentLog log, long floorIndex) {
+    long endOffset = log.getStart().offset();
+    int count = 0;
+    while (log.getFirstIndex() > floorIndex
+        && fitsInStep(count + 1, endOffset - log.getStart().offset())
+        && log.restoreQuarantinedSegment()) {
+      count++;
+    }
+    return count;
+  }
+
+  private void copyPredecessors(
+      Replica replica, List<Manifest> manifests, long lastIndex, long floorIndex, long spaceLimit) {
+    List<SegmentTransfer.Range> ranges =
+        manifests.stream()
+            .filter(manifest -> !manifest.segmentStarts().isEmpty())
+            .min(Comparator.comparingLong(manifest -> manifest.segmentStarts().getLast().index()))
+            .map(manifest -> listRanges(manifest, lastIndex, floorIndex))
+            .orElse(List.of());
+    long byteCount = ranges.stream().mapToLong(SegmentTransfer.Range::expectedBytes).sum();
+    if (ranges.isEmpty() || !space.tryReserve(byteCount, spaceLimit)) {
+      finishStep(replica, false);
+      return;
+    }
+    copySegments(
+        replica,
+        manifests,
+        ranges,
+        adoptedCount -> {
+          space.release(byteCount);
+          finishBackfill(replica, adoptedCount);
+        });
+  }
+
+  /** Uses only the offsets of {@code source}, because a recovery can restart a replica's at 0. */
+  private List<SegmentTransfer.Range> listRanges(Manifest source, long lastIndex, long floorIndex) {
+    List<SegmentTransfer.Range> ranges = new ArrayList<>();
+    LogPosition end = source.requested();
+    // The segments are adopted together, so a step takes at most a quarter of a second of the rate.
+    long remainingBytes = queue.getRate() / 4;
+    for (LogPosition start : source.segmentStarts()) {
+      long endIndex = end == null ? lastIndex : end.index();
+      long expectedBytes =
+          end == null
+              ? loop.getSettings().get(ShardSettings.SEGMENT_SIZE)
+              : end.offset() - start.offset();
+      remainingBytes -= expectedBytes;
+      if (endIndex < floorIndex || (remainingBytes < 0 && !ranges.isEmpty())) {
+        break;
+      }
+      ranges.add(new SegmentTransfer.Range(start, endIndex, expectedBytes));
+      end = start;
+    }
+    return ranges;
+  }
+
+  private void finishBackfill(Replica replica, int segmentCount) {
+    loop.getMeterRegistry().counter("raftgraph.repair.backfilled.segments").increment(segmentCount);
+    finishStep(replica, segmentCount > 0);
   }
 
   private void queryPeers(Replica replica, long index, Consumer<List<Manifest>> onResult) {
@@ -272,7 +360,8 @@ final class SegmentRestorer implements ReplicaListener {
                   && manifests.stream()
                       .allMatch(
                           manifest ->
-                              manifest.segmentStart() == null && !manifest.hasQuarantinedEntry()));
+                              manifest.segmentStarts().isEmpty()
+                                  && !manifest.hasQuarantinedEntry()));
           onResult.accept(manifests);
         });
   }
@@ -297,16 +386,12 @@ final class SegmentRestorer implements ReplicaListener {
     }
   }
 
-  private void copySegment(
-      Replica replica, List<Manifest> manifests, SegmentRange range, Consumer<Boolean> onFinished) {
-    SegmentCopySink sink = new SegmentCopySink(replica, range);
-    new RecordTransfer<>(
-            replica,
-            new SourceSet(Receiver.of(replica), manifests, queue),
-            range.start().index() + 1,
-            range.end().index(),
-            sink,
-            _ -> sink.finishCopy(onFinished))
-        .start(range.getSizeBytes());
+  private void copySegments(
+      Replica replica,
+      List<Manifest> manifests,
+      List<SegmentTransfer.Range> ranges,
+      IntConsumer onFinished) {
+    new SegmentTransfer(replica, ranges, onFinished)
+        .start(new SourceSet(Receiver.of(replica), manifests, queue, getWindow));
   }
 }

@@ -133,15 +133,18 @@ final class SnapshotTransfer {
     try {
       // Buffered entries may be the only intact copy, and the reset keeps only files.
       log.getSegments().sync();
+      log.getSnapshots().beginInstall();
       file.commit();
       state =
           AppliedState.openSnapshot(platform, log, snapshot.getId(), receiver.shard(), shardCount);
     } catch (RuntimeException e) {
       log.getSnapshots().delete(snapshot.getId());
+      log.getSnapshots().finishInstall();
       throw e;
     }
     try {
       log.getSegments().reset(snapshot.position());
+      log.getSnapshots().finishInstall();
       log.getSnapshots().deleteBefore(snapshot.getId());
     } catch (RuntimeException e) {
       // The files no longer match the replica's state; recovery reconciles them.

@@ -29,7 +29,6 @@ final class SourceSet {
   /** The requests that a transfer has in flight or has not yet consumed. */
   static final int WINDOW_SIZE = 16;
 
-  private static final long REQUEST_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long FAILURE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -55,12 +54,14 @@ final class SourceSet {
   private static final class Source {
     final int nodeId;
     final boolean wasLeader;
+    final SourceWindow window;
 
     int inFlightCount;
     long backoffUntilNs;
     long receivedBytes;
 
-    Source(Manifest manifest) {
+    Source(Manifest manifest, SourceWindow window) {
+      this.window = window;
       nodeId = manifest.nodeId();
       wasLeader = manifest.isLeader();
     }
@@ -73,12 +74,19 @@ final class SourceSet {
   private final Set<Integer> hostNodeIds;
   private int requestsSinceLeaderRequest;
 
-  SourceSet(Receiver receiver, List<Manifest> manifests, BackgroundQueue queue) {
+  SourceSet(
+      Receiver receiver,
+      List<Manifest> manifests,
+      BackgroundQueue queue,
+      IntFunction<SourceWindow> getWindow) {
     this.receiver = receiver;
     this.loop = receiver.loop();
     this.queue = queue;
     this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
-    this.sources = manifests.stream().map(Source::new).toList();
+    this.sources =
+        manifests.stream()
+            .map(manifest -> new Source(manifest, getWindow.apply(manifest.nodeId())))
+            .toList();
   }
 
   long getReceivedBytes() {
@@ -115,30 +123,59 @@ final class SourceSet {
           candidates.remove(source);
           send(request, candidates);
         };
+    Runnable onFailure =
+        () -> {
+          source.inFlightCount--;
+          loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
+          tryOtherSource.accept(FAILURE_BACKOFF_NS);
+        };
+    source.window.submitRequest(
+        () ->
+            callSource(
+                request,
+                source,
+                reply -> {
+                  source.inFlightCount--;
+                  acceptReply(request, source, reply, tryOtherSource);
+                },
+                () -> {
+                  source.inFlightCount--;
+                  loop.schedule(RETRY_DELAY_NS, () -> send(request, candidates));
+                },
+                onFailure),
+        onFailure);
+  }
+
+  private void callSource(
+      Request<?> request,
+      Source source,
+      Consumer<ChunkReply> onReply,
+      Runnable onOverloaded,
+      Runnable onFailure) {
+    long startNs = loop.getNowNs();
+    long timeoutNs = source.window.getTimeoutNs();
     loop.getCalls()
         .callNode(
             source.nodeId,
             receiver.shard(),
             request.type(),
-            loop.getNowNs() + REQUEST_TIMEOUT_NS,
+            startNs + timeoutNs,
             ShardCall.of(
                 output -> {
                   request.body().accept(output);
                   output.writeBoolean(shouldCompress(source));
                 },
                 reply -> {
-                  source.inFlightCount--;
-                  acceptReply(
-                      request, source, ChunkReply.read(reply, request.allocator()), tryOtherSource);
+                  source.window.releaseAfterReply(loop.getNowNs() - startNs);
+                  onReply.accept(ChunkReply.read(reply, request.allocator()));
                 },
                 error -> {
-                  source.inFlightCount--;
-                  if (error.getCode() == ErrorCode.OVERLOADED) {
-                    loop.schedule(RETRY_DELAY_NS, () -> send(request, candidates));
+                  if (loop.getNowNs() - startNs >= timeoutNs) {
+                    source.window.releaseAfterTimeout(timeoutNs);
                   } else {
-                    loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
-                    tryOtherSource.accept(FAILURE_BACKOFF_NS);
+                    source.window.releaseSlot();
                   }
+                  (error.getCode() == ErrorCode.OVERLOADED ? onOverloaded : onFailure).run();
                 }));
   }
 

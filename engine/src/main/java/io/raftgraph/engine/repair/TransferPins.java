@@ -1,11 +1,13 @@
 package io.raftgraph.engine.repair;
 
 import io.raftgraph.engine.shard.PinnedFiles;
+import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class TransferPins {
   private static final long DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Covers a restart of the receiver, and a slow link that serves other shards meanwhile. */
+  private static final long UNFINISHED_COPY_DURATION_NS = TimeUnit.MINUTES.toNanos(2);
+
+  private record UnfinishedCopy(SnapshotId id, String path, long expiryNs) {}
+
   private record LogPin(long index, long expiryNs) {}
 
   private record SnapshotPin(StorageFile file, long expiryNs) {}
@@ -22,6 +29,7 @@ final class TransferPins {
   private final FileSystem fileSystem;
   private final PinnedFiles pinnedFiles;
   private final Map<Integer, LogPin> logPinsByNode = new ConcurrentHashMap<>();
+  private final Map<Integer, UnfinishedCopy> copiesByNode = new ConcurrentHashMap<>();
   private final Map<String, SnapshotPin> snapshotPinsByPath = new ConcurrentHashMap<>();
 
   TransferPins(FileSystem fileSystem, PinnedFiles pinnedFiles) {
@@ -35,7 +43,30 @@ final class TransferPins {
 
   /** Returns the first pinned index, or {@link Long#MAX_VALUE}. Does not block. */
   long getPinnedIndex() {
-    return logPinsByNode.values().stream().mapToLong(LogPin::index).min().orElse(Long.MAX_VALUE);
+    return LongStream.concat(
+            logPinsByNode.values().stream().mapToLong(LogPin::index),
+            copiesByNode.values().stream().mapToLong(copy -> copy.id().index()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Records that {@code nodeId} is copying the pinned snapshot {@code id} at {@code path}. */
+  void recordCopy(int nodeId, SnapshotId id, String path, long nowNs) {
+    copiesByNode.put(nodeId, new UnfinishedCopy(id, path, nowNs + UNFINISHED_COPY_DURATION_NS));
+  }
+
+  void removeCopy(int nodeId) {
+    copiesByNode.remove(nodeId);
+  }
+
+  /**
+   * Returns the snapshot that {@code nodeId} has started to copy, if it follows {@code afterIndex}.
+   */
+  @Nullable SnapshotId findCopy(int nodeId, long afterIndex) {
+    UnfinishedCopy copy =
+        copiesByNode.computeIfPresent(
+            nodeId, (_, present) -> present.id().index() > afterIndex ? present : null);
+    return copy == null ? null : copy.id();
   }
 
   /** Returns the open file {@code path}, or null if it neither exists nor is pinned. Blocks. */
@@ -52,15 +83,17 @@ final class TransferPins {
   }
 
   boolean isEmpty() {
-    return logPinsByNode.isEmpty() && snapshotPinsByPath.isEmpty();
+    return logPinsByNode.isEmpty() && copiesByNode.isEmpty() && snapshotPinsByPath.isEmpty();
   }
 
   /** Blocks, because closing a deleted file frees its blocks. */
   synchronized void releaseExpired(long nowNs) {
     logPinsByNode.values().removeIf(pin -> pin.expiryNs() <= nowNs);
+    copiesByNode.values().removeIf(copy -> copy.expiryNs() <= nowNs);
     snapshotPinsByPath.forEach(
         (path, pin) -> {
-          if (pin.expiryNs() <= nowNs) {
+          if (pin.expiryNs() <= nowNs
+              && copiesByNode.values().stream().noneMatch(copy -> copy.path().equals(path))) {
             snapshotPinsByPath.remove(path);
             pin.file().close();
             pinnedFiles.unpin(path);

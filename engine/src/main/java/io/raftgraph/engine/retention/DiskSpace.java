@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The free space of a node's disk, sampled in the background. Thread-safe. */
-final class DiskSpace {
+public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BASE_RESERVE_BYTES = 1L << 30;
@@ -31,7 +31,7 @@ final class DiskSpace {
   /** Confined to the control loop. */
   private boolean isSampling;
 
-  DiskSpace(Node node, NodeStorage storage) {
+  public DiskSpace(Node node, NodeStorage storage) {
     fileSystem = node.getPlatform().getFileSystem();
     this.storage = storage;
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
@@ -58,6 +58,11 @@ final class DiskSpace {
   /** Returns the free space above the reserve. */
   long getSpareBytes() {
     return spareBytes;
+  }
+
+  /** Like {@link #getSpareBytes}, but not sampled. Blocks. */
+  public long measureSpareBytes() {
+    return Math.max(0, fileSystem.getFreeBytes() - getReserveBytes());
   }
 
   /** Sets the size of the largest snapshot that a replica of {@code loop} would write now. */

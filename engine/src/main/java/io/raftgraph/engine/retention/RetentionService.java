@@ -49,7 +49,7 @@ public final class RetentionService implements ReplicaListener {
   }
 
   /**
-   * Installs retention on all loops of {@code node}, and its {@link DiskSpace} service.
+   * Installs retention on all loops of {@code node}.
    *
    * @param transferPins returns the first index that a transfer from a replica needs
    * @return the services by loop index
@@ -59,8 +59,8 @@ public final class RetentionService implements ReplicaListener {
       NodeReplicas replicas,
       ControlPlane controlPlane,
       ClusterClock clock,
+      DiskSpace diskSpace,
       ToLongFunction<Replica> transferPins) {
-    DiskSpace diskSpace = new DiskSpace(node, replicas.getStorage());
     List<ClusterCapacity> capacitiesByLoop = new ArrayList<>();
     List<RetentionService> servicesByLoop = new ArrayList<>();
     for (EngineLoop loop : node.getLoops()) {

@@ -30,12 +30,19 @@ final class PeerGenerationFile {
   private static final int FORMAT_VERSION = 1;
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long SAVE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
   private final EngineLoop loop;
   private final FileSystem fileSystem;
   private final PeerGenerations generations;
   private final Runnable onSaved;
   private volatile Map<Integer, Long> savedGenerations = Map.of();
   private boolean isWriting;
+
+  /** The start of the first write since the last successful one, or {@link Long#MAX_VALUE}. */
+  private volatile long unsavedSinceNs = Long.MAX_VALUE;
+
+  private boolean hasLoggedFailure;
 
   PeerGenerationFile(EngineLoop loop, PeerGenerations generations, Runnable onSaved) {
     this.loop = loop;
@@ -67,6 +74,11 @@ final class PeerGenerationFile {
     return generations.copyGenerations().equals(savedGenerations);
   }
 
+  /** Returns whether the disk is too slow or too full to save a generation. Any thread. */
+  boolean isSaveOverdue(long nowNs) {
+    return nowNs - SAVE_TIMEOUT_NS > unsavedSinceNs;
+  }
+
   /** Saves new generations before the next periodic check. Any thread. */
   void requestSave() {
     loop.execute(this::saveChanges);
@@ -93,23 +105,29 @@ final class PeerGenerationFile {
       return;
     }
     isWriting = true;
+    unsavedSinceNs = Math.min(unsavedSinceNs, loop.getNowNs());
     WireWriter content = new WireWriter().writeByte(FORMAT_VERSION);
     latestGenerations.forEach(
         (nodeId, generation) -> content.writeVarint(nodeId).writeLong(generation));
     loop.runInBackground(
-        Platform.Pool.IO,
+        Platform.Pool.MAINTENANCE,
         () -> {
           PATHS.forEach(path -> SmallFiles.write(fileSystem, path, content.toByteArray()));
           return latestGenerations;
         },
         writtenGenerations -> {
           savedGenerations = writtenGenerations;
+          unsavedSinceNs = Long.MAX_VALUE;
+          hasLoggedFailure = false;
           isWriting = false;
           onSaved.run();
           saveChanges();
         },
         failure -> {
-          LOG.debug("Cannot write the files {}; the next check retries", PATHS, failure);
+          if (!hasLoggedFailure) {
+            hasLoggedFailure = true;
+            LOG.warn("Cannot write the files {}; retrying: {}", PATHS, failure.toString());
+          }
           isWriting = false;
         });
   }

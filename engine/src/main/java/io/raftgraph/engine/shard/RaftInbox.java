@@ -26,10 +26,7 @@ final class RaftInbox {
   }
 
   void receiveMessage(Replica replica, Envelope envelope, int sizeBytes) {
-    // A term reply also carries the generations of the other members.
-    if (envelope.message() instanceof Message.TermReply
-        ? generationFile.areAllSaved()
-        : generationFile.isSaved(envelope.senderId())) {
+    if (isDeliverable(replica, envelope)) {
       replica.getRaft().receive(envelope);
     } else if (delayedBytes < MAX_DELAYED_BYTES) {
       if (delayedMessages.isEmpty()) {
@@ -39,6 +36,20 @@ final class RaftInbox {
           new DelayedMessage(replica, envelope, getSenderGeneration(envelope), sizeBytes));
       delayedBytes += sizeBytes;
     }
+  }
+
+  private boolean isDeliverable(Replica replica, Envelope envelope) {
+    return switch (envelope.message()) {
+      // A term reply also carries the generations of the other members.
+      case Message.TermReply _ -> generationFile.areAllSaved();
+      // A recovery needs every voter's reply, so one stalled disk must not block it. The sender's
+      // votes and acknowledgements still count only on a node that has saved its generation, and
+      // if this node loses power, it learns the generation from that node before it votes.
+      case Message.TermQuery _, Message.Hello _
+          when !replica.isLeader() && generationFile.isSaveOverdue(replica.getLoop().getNowNs()) ->
+          true;
+      default -> generationFile.isSaved(envelope.senderId());
+    };
   }
 
   void onGenerationsSaved() {

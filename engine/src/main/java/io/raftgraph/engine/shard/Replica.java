@@ -63,7 +63,7 @@ public final class Replica {
     this.raft =
         new RaftNode(
             loop.getNodeId(),
-            ShardSettings.createRaftOptions(loop.getSettings()),
+            ShardSettings.createRaftOptions(loop.getSettings(), replicas.getMeanReplicasPerNode()),
             host,
             loop.getRandom(),
             host.readStoredState());

@@ -87,6 +87,8 @@ final class ReplicaRaftHost implements RaftHost {
       return;
     }
     if (hasSegmentBacklog()) {
+      // The share can be smaller than the size at which the log starts a write by itself.
+      replica.getLog().requestFlush();
       isBacklogPollScheduled = true;
       loop.schedule(
           BACKLOG_POLL_INTERVAL_NS,
@@ -102,7 +104,8 @@ final class ReplicaRaftHost implements RaftHost {
 
   /** A repair bypasses the WAL, and limits its own backlog. */
   private boolean hasSegmentBacklog() {
-    return replica.getLog().getUnwrittenBytes() > MAX_UNWRITTEN_BYTES
+    return replica.getLog().getUnwrittenBytes()
+            > Math.min(MAX_UNWRITTEN_BYTES, replicas.getUnwrittenShareBytes())
         && !replica.getRaft().isRepairing();
   }
 

@@ -5,6 +5,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Platform;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Envelope;
 import io.raftgraph.raft.HardState;
@@ -34,6 +35,9 @@ public final class Replicas implements Topology.Listener {
     void onCall(Replica replica, Caller caller, WireReader request);
   }
 
+  /** Above this much unwritten log on the node, each replica is limited to an equal share. */
+  private static final long MAX_NODE_UNWRITTEN_BYTES = 128 << 20;
+
   private final EngineLoop loop;
   private final Topology topology;
   private final Platform platform;
@@ -58,6 +62,10 @@ public final class Replicas implements Topology.Listener {
   private @Nullable ReplicaDependencies dependencies;
 
   private final CommitLatency leaderCommitLatency = new CommitLatency();
+
+  /** The unwritten log of this loop's replicas at the last tick. */
+  private long unwrittenBytes;
+
   private boolean isWalFlushRequested;
   private boolean hasPostponedDeletion;
   private volatile boolean isLoopCatchingUp;
@@ -126,6 +134,10 @@ public final class Replicas implements Topology.Listener {
       onMapChanged();
     }
     openReplicas.forEach(Replica::tick);
+    unwrittenBytes = 0;
+    for (Replica replica : openReplicas) {
+      unwrittenBytes += replica.getLog().getUnwrittenBytes();
+    }
     isLoopCatchingUp =
         isLoading() || openReplicas.stream().anyMatch(replica -> replica.getRaft().isRepairing());
     if (isLoopCatchingUp) {
@@ -228,6 +240,19 @@ public final class Replicas implements Topology.Listener {
 
   void onGenerationsSaved() {
     inbox.onGenerationsSaved();
+  }
+
+  int getMeanReplicasPerNode() {
+    ClusterMap map = topology.getClusterMap();
+    return topology.getShardCount() * map.getReplicaCount() / map.getNodesCount();
+  }
+
+  /** Returns the unwritten log bytes that the node's limit leaves to one replica of this loop. */
+  long getUnwrittenShareBytes() {
+    long loopLimitBytes = MAX_NODE_UNWRITTEN_BYTES / replicasByLoop.size();
+    return unwrittenBytes > loopLimitBytes
+        ? loopLimitBytes / Math.max(1, openReplicas.size())
+        : loopLimitBytes;
   }
 
   long getSyncedPosition() {

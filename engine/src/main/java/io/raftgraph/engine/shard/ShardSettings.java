@@ -26,7 +26,7 @@ public final class ShardSettings {
       Setting.ofSize(
           "raft.tail.size",
           "2MiB",
-          "The applied entries per shard that a leader keeps in memory for a lagging follower.");
+          "The applied entries per shard that a leader keeps in memory for a lagging follower. Beyond 64 replicas per node, they share 64 times this size.");
   public static final Setting<Integer> MAX_REPLAY_ENTRIES =
       Setting.ofCount(
           "raft.replay.entries",
@@ -91,9 +91,13 @@ public final class ShardSettings {
           CHECKPOINT_LOG_SIZE,
           CHECKPOINT_RATE);
 
+  private static final int UNSCALED_REPLICA_COUNT = 64;
+
   private ShardSettings() {}
 
-  static RaftOptions createRaftOptions(Settings settings) {
+  /** Beyond {@link #UNSCALED_REPLICA_COUNT} replicas per node, their byte limits shrink. */
+  static RaftOptions createRaftOptions(Settings settings, int replicasPerNode) {
+    int divisor = Math.max(1, Math.ceilDiv(replicasPerNode, UNSCALED_REPLICA_COUNT));
     RaftOptions defaults = RaftOptions.DEFAULTS;
     return new RaftOptions(
         settings.get(HEARTBEAT_INTERVAL).toNanos(),
@@ -101,10 +105,10 @@ public final class ShardSettings {
         settings.get(QUIESCENCE_DELAY).toNanos(),
         defaults.diskStallTimeoutNs(),
         defaults.commitDelayNs(),
-        defaults.maxMessageBytes(),
-        defaults.maxInFlightBytes(),
-        defaults.maxUnappliedBytes(),
-        settings.get(TAIL_SIZE),
+        (int) Math.min(defaults.maxMessageBytes(), defaults.maxInFlightBytes() / divisor),
+        defaults.maxInFlightBytes() / divisor,
+        defaults.maxUnappliedBytes() / divisor,
+        settings.get(TAIL_SIZE) / divisor,
         settings.get(MAX_REPLAY_ENTRIES));
   }
 

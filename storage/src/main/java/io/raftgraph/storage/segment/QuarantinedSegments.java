@@ -3,7 +3,9 @@ package io.raftgraph.storage.segment;
 import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.file.Truncation;
 import java.nio.ByteBuffer;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +74,37 @@ final class QuarantinedSegments {
     }
   }
 
+  /** Deletes the quarantined segments that end before the entry {@code index}. */
+  static void deleteBefore(FileSystem fileSystem, String directory, long index) {
+    NavigableSet<String> paths = listPathsThrough(fileSystem, directory, index);
+    if (!paths.isEmpty() && !endsBefore(fileSystem, directory, paths.last(), index)) {
+      paths.pollLast();
+    }
+    paths.forEach(path -> Truncation.deleteDurably(fileSystem, directory, path));
+  }
+
+  private static boolean endsBefore(
+      FileSystem fileSystem, String directory, String path, long index) {
+    try (StorageFile file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
+      return verifyThrough(directory, path, file, index).getEnd().index() < index;
+    } catch (CorruptFileException e) {
+      return false;
+    }
+  }
+
   /** Returns the last quarantined segment that starts at or before the entry {@code index}. */
   private static @Nullable String findPath(FileSystem fileSystem, String directory, long index) {
+    return listPathsThrough(fileSystem, directory, index).pollLast();
+  }
+
+  /** Returns the quarantined segments that start at or before the entry {@code index}. */
+  private static NavigableSet<String> listPathsThrough(
+      FileSystem fileSystem, String directory, long index) {
     return fileSystem.list(directory).stream()
         .filter(name -> name.endsWith(SUFFIX))
         .map(name -> directory + "/" + name)
         .collect(Collectors.toCollection(TreeSet::new))
-        .lower(Segment.formatPath(directory, index + 1));
+        .headSet(Segment.formatPath(directory, index + 1), false);
   }
 
   /**

@@ -141,18 +141,26 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
+  /** Starts to write the buffered entries in the background. Does not block. */
+  public void requestFlush() {
+    scheduleFlush(1);
+  }
+
   private void scheduleFlushIfDue() {
-    if (claimFlush()) {
+    scheduleFlush(
+        Math.min(
+            isCopying ? ChecksummedFileWriter.SYNC_INTERVAL_BYTES : MAX_WRITE_BUFFER_BYTES,
+            environment.segmentSize() / 2));
+  }
+
+  private void scheduleFlush(long minBytes) {
+    if (claimFlush(minBytes)) {
       environment.executor().execute(this::flushInBackground);
     }
   }
 
-  private synchronized boolean claimFlush() {
-    if (flushScheduled
-        || unwritten.getSizeBytes()
-            < Math.min(
-                isCopying ? ChecksummedFileWriter.SYNC_INTERVAL_BYTES : MAX_WRITE_BUFFER_BYTES,
-                environment.segmentSize() / 2)) {
+  private synchronized boolean claimFlush(long minBytes) {
+    if (flushScheduled || unwritten.getSizeBytes() < minBytes) {
       return false;
     }
     flushScheduled = true;
@@ -380,6 +388,11 @@ public final class SegmentLog implements AutoCloseable {
   public boolean hasQuarantinedEntry(long index) {
     return (index < getFirstIndex() || index > getLastIndex())
         && QuarantinedSegments.containsEntry(environment.fileSystem(), directory, index);
+  }
+
+  /** Deletes the quarantined segments that hold only entries before {@code firstRetainedIndex}. */
+  public void deleteQuarantinedBefore(long firstRetainedIndex) {
+    QuarantinedSegments.deleteBefore(environment.fileSystem(), directory, firstRetainedIndex);
   }
 
   /** Prepends the quarantined segment that ends where the log starts, if an intact one exists. */

@@ -24,6 +24,11 @@ public final class SegmentRecovery {
   /** Suffix of unusable files, which are kept until the replica has been repaired. */
   public static final String QUARANTINE_SUFFIX = ".quarantined";
 
+  /**
+   * An empty file that exists from before a copied snapshot appears until the log restarts at it.
+   */
+  public static final String INSTALL_MARKER_NAME = "installing";
+
   private static final Logger LOG = LoggerFactory.getLogger(SegmentRecovery.class);
 
   private final FileSystem fileSystem;
@@ -46,8 +51,11 @@ public final class SegmentRecovery {
     findConsecutiveSegments();
     verifySegmentsAfterSnapshot();
     if (getEnd().index() < snapshotIndex) {
-      hasLostHistory = true;
       run.clear();
+      hasLostHistory = !fileSystem.exists(directory + "/" + INSTALL_MARKER_NAME);
+      if (!hasLostHistory) {
+        damages.clear();
+      }
     }
   }
 
@@ -159,6 +167,9 @@ public final class SegmentRecovery {
     if (!names.isEmpty()) {
       fileSystem.syncDirectory(directory);
     }
+    if (names.contains(INSTALL_MARKER_NAME)) {
+      deleteInstallMarker(fileSystem, directory);
+    }
     SegmentLog log = new SegmentLog(environment, directory, run);
     if (run.isEmpty()) {
       log.reset(snapshotEnd);
@@ -166,6 +177,12 @@ public final class SegmentRecovery {
       syncLastSegment(rewriteTail);
     }
     return log;
+  }
+
+  /** Durably deletes {@link #INSTALL_MARKER_NAME} from {@code directory}. */
+  public static void deleteInstallMarker(FileSystem fileSystem, String directory) {
+    fileSystem.delete(directory + "/" + INSTALL_MARKER_NAME);
+    fileSystem.syncDirectory(directory);
   }
 
   private void syncLastSegment(boolean rewrite) {

@@ -133,7 +133,16 @@ final class WalFilePool {
   }
 
   private boolean prepareFile() {
-    String path = findUnusedPath(fileSystem);
+    try {
+      writeFreeFile(findUnusedPath(fileSystem));
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.warn("Cannot create a WAL file: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private void writeFreeFile(String path) {
     synchronized (this) {
       retiredPaths.remove(path);
     }
@@ -146,11 +155,9 @@ final class WalFilePool {
       file.sync();
       fileSystem.syncDirectory(WalControl.DIRECTORY);
       addFreeFiles(List.of(path));
-      return true;
     } catch (UncheckedIOException e) {
-      LOG.warn("Cannot create a WAL file: {}", e.getMessage());
       fileSystem.delete(path);
-      return false;
+      throw e;
     }
   }
 

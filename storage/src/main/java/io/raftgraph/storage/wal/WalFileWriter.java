@@ -6,6 +6,7 @@ import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes frames to the files of a {@link WalFilePool}. Owned by the WAL thread. */
 final class WalFileWriter implements AutoCloseable {
@@ -19,6 +20,7 @@ final class WalFileWriter implements AutoCloseable {
   private long preallocatedSize;
   private long offset;
   private long lastSequence;
+  private @Nullable WalEndFile endFile;
 
   WalFileWriter(FileSystem fileSystem, WalFilePool pool, long incarnation) {
     this.fileSystem = fileSystem;
@@ -74,10 +76,22 @@ final class WalFileWriter implements AutoCloseable {
 
   void sync() {
     file.sync();
+    if (endFile != null) {
+      endFile.writeSequence(incarnation, lastSequence);
+    }
+  }
+
+  /** Records the last frame, which must be durable, and that of each later {@link #sync}. */
+  void startEndFile() {
+    endFile = new WalEndFile(fileSystem);
+    endFile.writeSequence(incarnation, lastSequence);
   }
 
   @Override
   public void close() {
+    if (endFile != null) {
+      endFile.close();
+    }
     file.close();
   }
 }

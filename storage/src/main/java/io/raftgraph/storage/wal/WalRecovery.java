@@ -25,7 +25,7 @@ public final class WalRecovery {
     EMPTY,
     /** The WAL looks intact, but no witness confirms it, as after a reboot. */
     UNCONFIRMED,
-    /** The WAL is older than the witness. */
+    /** The WAL is older than the witness or than its end file. */
     ROLLED_BACK,
     /** A part of the WAL that was durable is damaged or missing. */
     CORRUPT
@@ -57,12 +57,15 @@ public final class WalRecovery {
     }
     if (control == null) {
       // The first start writes the control file before its second frame.
-      return paths.stream().anyMatch(this::hasFrameAfterFirst)
+      return hasEndFile() || paths.stream().anyMatch(this::hasFrameAfterFirst)
           ? DiskState.CORRUPT
           : DiskState.EMPTY;
     }
     if (!replayFiles(control, consumer)) {
       return DiskState.CORRUPT;
+    }
+    if (nextSequence <= WalEndFile.readSequence(fileSystem, control.incarnation())) {
+      return unreadablePaths.isEmpty() ? DiskState.ROLLED_BACK : DiskState.CORRUPT;
     }
     if (witness == null) {
       return unreadablePaths.isEmpty() ? DiskState.UNCONFIRMED : DiskState.CORRUPT;
@@ -77,6 +80,13 @@ public final class WalRecovery {
       return DiskState.CURRENT;
     }
     return unreadablePaths.isEmpty() ? DiskState.ROLLED_BACK : DiskState.CORRUPT;
+  }
+
+  /**
+   * Returns whether a run without other replicas, of a release after 0.2.0, has used the directory.
+   */
+  public boolean hasEndFile() {
+    return WalEndFile.exists(fileSystem);
   }
 
   public Set<String> getUnreadablePaths() {
@@ -166,7 +176,8 @@ public final class WalRecovery {
       List<WalRecord> records,
       WriteAheadLog.Environment environment,
       RandomGenerator random,
-      long wallTimeMs) {
+      long wallTimeMs,
+      boolean isReplicated) {
     fileSystem.createDirectories(WalControl.DIRECTORY);
     // The control file that was read may have been renamed but not yet synced.
     fileSystem.syncDirectory(WalControl.DIRECTORY);
@@ -182,6 +193,10 @@ public final class WalRecovery {
     writer.sync();
     fileSystem.syncDirectory(WalControl.DIRECTORY);
     control.write(fileSystem);
+    // Replicas recover from their peers after a reboot, so they need not pay for a second sync.
+    if (!isReplicated) {
+      writer.startEndFile();
+    }
     replayedPaths.removeAll(unreadablePaths);
     pool.addFreeFiles(replayedPaths);
     unreadablePaths.forEach(fileSystem::delete);

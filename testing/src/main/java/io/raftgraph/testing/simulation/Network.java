@@ -22,6 +22,7 @@ final class Network {
   private static final long RECONNECT_DELAY_NS = 30 * Scheduler.MILLISECOND_NS;
   private static final long LONG_DELAY_NS = 400 * Scheduler.MILLISECOND_NS;
 
+  private static final int MIN_BULK_BYTES = 16 << 10;
   static final int RAFT_TYPE_ID = 10;
 
   /** Raft messages, leader notices, and the announcements of a new cluster map. */
@@ -45,6 +46,12 @@ final class Network {
   }
 
   @Nullable Observer observer;
+
+  /** The rate of one link that all large batches share, or 0 for no limit. */
+  long bulkBytesPerSecond;
+
+  /** The time at which that link has carried the batches sent so far. */
+  private long bulkQueueEndNs;
 
   double lossProbability;
   double delayProbability;
@@ -132,7 +139,12 @@ final class Network {
             + sendDelayNs
             + cluster.getMachine(senderId).extraNetworkDelayNs
             + cluster.getMachine(receiverId).extraNetworkDelayNs;
-    if (scheduler.drawChance(delayProbability)) {
+    if (bulkBytesPerSecond > 0 && batch.length >= MIN_BULK_BYTES) {
+      bulkQueueEndNs =
+          Math.max(bulkQueueEndNs, scheduler.getNowNs())
+              + batch.length * Scheduler.SECOND_NS / bulkBytesPerSecond;
+      delayNs += bulkQueueEndNs - scheduler.getNowNs();
+    } else if (scheduler.drawChance(delayProbability)) {
       delayNs += scheduler.drawDelayNs(scheduler.drawChance(0.5) ? LONG_DELAY_NS : delayNs);
     } else {
       link.lastDeliveryNs = Math.max(link.lastDeliveryNs, scheduler.getNowNs() + delayNs);

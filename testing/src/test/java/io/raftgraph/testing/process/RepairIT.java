@@ -13,12 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RepairIT {
   @TempDir Path directory;
 
-  /**
-   * The load's deletes can cause a checkpoint, and a busy machine can make either source slow, so
-   * {@code RepairSourceTest} checks the choice of files and sources.
-   */
   @Test
-  void laggingReplicaCopiesFilesUnderLoad() {
+  void laggingReplicaCopiesSegmentsMostlyFromTheFollowerUnderLoad() {
     try (RepairFixture fixture = new RepairFixture(directory, "repair.chunk.size=1KiB");
         CheckedLoad load = new CheckedLoad(fixture.cluster, 11)) {
       int leader = fixture.cluster.awaitPreferredLeader(0);
@@ -30,6 +26,19 @@ class RepairIT {
 
       assertThat(load.stopAndCheck()).isPositive();
       assertThat(fixture.getCounter(receiver, "repair.received.bytes")).isPositive();
+      // The load's deletes can cause a checkpoint, whose snapshot may be cheaper to copy.
+      int follower = receiver % 3 + 1;
+      assertThat(fixture.getCounter(receiver, "repair.snapshots"))
+          .isLessThanOrEqualTo(
+              fixture.getCounter(leader, "checkpoints")
+                  + fixture.getCounter(follower, "checkpoints"));
+      // A slow follower is avoided as a source, and a slow leader is replaced.
+      if (fixture.getCounter(follower, "node.slow.periods")
+              + fixture.getCounter(leader, "node.slow.periods")
+          == 0) {
+        assertThat(fixture.getCounter(leader, "repair.sent.bytes"))
+            .isLessThan(fixture.getCounter(receiver, "repair.received.bytes") / 2);
+      }
     }
   }
 
@@ -71,10 +80,6 @@ class RepairIT {
           () ->
               fixture.listFiles(leader, "shards/0", "00001.segment").isEmpty()
                   && fixture.listFiles(follower, "shards/0", "00001.segment").isEmpty());
-      // A transfer resumes only while the peers offer the same snapshot. Retention spaces its
-      // checkpoints by the snapshot's size, so this snapshot stays the latest for 30 s.
-      awaitSnapshot(fixture, leader, 2000 * 4096);
-      awaitSnapshot(fixture, follower, 2000 * 4096);
       cluster.startNodes(receiver);
       awaitTransferProgress(fixture, receiver);
 
@@ -150,14 +155,6 @@ class RepairIT {
 
       fixture.assertAllReplicasHoldAllWrites();
     }
-  }
-
-  private static void awaitSnapshot(RepairFixture fixture, int nodeId, int minBytes) {
-    waitUntil(
-        "node " + nodeId + " has a snapshot of at least " + minBytes + " bytes",
-        () ->
-            fixture.listFiles(nodeId, "shards/0", ".snapshot").stream()
-                .anyMatch(file -> file.toFile().length() >= minBytes));
   }
 
   private static void awaitTransferProgress(RepairFixture fixture, int receiver) {

@@ -3,20 +3,27 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.segment.LogPosition;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files and the sources that a lagging replica chooses if its peers are healthy. */
 class RepairSourceTest {
-  @Test
-  void laggingReplicaCopiesSegmentsMostlyFromTheFollowerUnderLoad() {
+  private static final double LOG_BYTE_COST = 1.5;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void laggingReplicaCopiesTheCheaperFilesMostlyFromTheFollowerUnderLoad(int outageSeconds) {
     ScriptedShard shard =
         new ScriptedShard(Map.of("repair.chunk.size", "1KiB", "repair.compression", "none"));
     Machine leader = shard.findLeader();
     Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
+    LogPosition receiverEnd = shard.getReplica(receiver).getLog().getEnd();
     shard.stopNode(receiver);
-    // After a longer outage, the load's deletes have caused a snapshot that is cheaper to copy.
-    shard.scheduler.runFor(SECOND_NS);
+    shard.scheduler.runFor(outageSeconds * SECOND_NS);
     shard.startNode(receiver);
 
     shard.runUntil(
@@ -24,7 +31,19 @@ class RepairSourceTest {
             getCounter(receiver, "received.bytes") > 0
                 && !shard.getReplica(receiver).getRaft().isRepairing());
 
-    assertThat(getCounter(receiver, "snapshots")).isZero();
+    // The load's deletes cause checkpoints. One during the outage can be cheaper than the log.
+    if (getCounter(receiver, "snapshots") > 0) {
+      Replica replica = shard.getReplica(receiver);
+      SnapshotId id = replica.getAppliedState().getSnapshotId();
+      LogPosition position =
+          shard
+              .getReplica(leader)
+              .getLog()
+              .findPosition(candidate -> candidate.index() <= id.index());
+      String path = replica.getShardLog().getSnapshots().getPath(id);
+      assertThat((double) receiver.disk.captureImage().files().get(path).length)
+          .isLessThan(LOG_BYTE_COST * (position.offset() - receiverEnd.offset()));
+    }
     assertThat(getCounter(leader, "sent.bytes"))
         .isLessThan(getCounter(receiver, "received.bytes") / 2);
     shard.healAndCheck();

@@ -1,0 +1,72 @@
+package io.raftgraph.engine.repair;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Congestion control for the requests that all transfers of one loop send to one node.
+ *
+ * <p>A reply that times out still occupies the link, so the number of requests in flight must fit
+ * the link's rate, and the timeout must fit the transfer time of one reply. Owned by that loop.
+ */
+final class SourceWindow {
+  private static final int INITIAL_SIZE = 4;
+  private static final long TARGET_LATENCY_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
+
+  private record WaitingRequest(Runnable send, Runnable onTimeout) {}
+
+  private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
+  private double size = INITIAL_SIZE;
+  private int inFlightCount;
+  private long timeoutNs = MIN_TIMEOUT_NS;
+
+  long getTimeoutNs() {
+    return timeoutNs;
+  }
+
+  /**
+   * Runs {@code send} once the window has a free slot, or {@code onTimeout} if an earlier request
+   * times out first. After {@code send}, call one of the methods that release the slot.
+   */
+  void submitRequest(Runnable send, Runnable onTimeout) {
+    waitingRequests.add(new WaitingRequest(send, onTimeout));
+    sendWaitingRequests();
+  }
+
+  void releaseAfterReply(long latencyNs) {
+    if (latencyNs > TARGET_LATENCY_NS) {
+      size = Math.max(1, size - 0.5);
+    } else if (!waitingRequests.isEmpty()) {
+      size++;
+    }
+    timeoutNs =
+        Math.clamp(Math.max(3 * latencyNs, timeoutNs * 3 / 4), MIN_TIMEOUT_NS, MAX_TIMEOUT_NS);
+    releaseSlot();
+  }
+
+  /** {@code expiredTimeoutNs} is the timeout with which the request was sent. */
+  void releaseAfterTimeout(long expiredTimeoutNs) {
+    size = Math.max(1, size / 2);
+    timeoutNs = Math.clamp(2 * expiredTimeoutNs, timeoutNs, MAX_TIMEOUT_NS);
+    List<WaitingRequest> failedRequests = List.copyOf(waitingRequests);
+    waitingRequests.clear();
+    inFlightCount--;
+    failedRequests.forEach(request -> request.onTimeout().run());
+  }
+
+  /** Releases the slot of a request whose result says nothing about the link. */
+  void releaseSlot() {
+    inFlightCount--;
+    sendWaitingRequests();
+  }
+
+  private void sendWaitingRequests() {
+    while (inFlightCount < (int) size && !waitingRequests.isEmpty()) {
+      inFlightCount++;
+      waitingRequests.remove().send().run();
+    }
+  }
+}

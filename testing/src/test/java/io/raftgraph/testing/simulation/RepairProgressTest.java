@@ -1,0 +1,259 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.MILLISECOND_NS;
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Elements;
+import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.storage.SnapshotId;
+import io.raftgraph.storage.segment.SegmentRecovery;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P7: repairs and backfills end in time on slow links and disks, and after crashes. */
+class RepairProgressTest {
+  private static final int VALUE_BYTES = 16 << 10;
+
+  private final Scheduler scheduler = new Scheduler(new SplittableRandom(1));
+  private SimulatedCluster cluster;
+  private Machine receiver;
+  private int writeCount;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  /** At the lower rate, one reply takes longer than the initial timeout. */
+  @ParameterizedTest
+  @ValueSource(longs = {256 << 10, 48 << 10})
+  void repairOverASlowLinkUsesTheLinkForProgress(long bytesPerSecond) {
+    startCluster(Map.of());
+    stopReceiver();
+    writeVertices(800, 800, VALUE_BYTES);
+    cluster.network.bulkBytesPerSecond = bytesPerSecond;
+    startReceiver();
+
+    runUntil(this::hasConverged, 2 * getReplica(1).getLog().getEnd().offset() / bytesPerSecond);
+  }
+
+  @Test
+  void backfillOfManySmallSegmentsOverlapsTheLatencyOfASlowDisk() {
+    startCluster(Map.of("log.segment.size", "1KiB"));
+    stopReceiver();
+    writeVertices(900, 1, 1024);
+    checkpointSources();
+    cluster.getMachines().forEach(machine -> machine.diskDelayNs = 40 * MILLISECOND_NS);
+    startReceiver();
+
+    runUntil(this::hasConverged, 20);
+    assertThat(getCounter("backfilled.segments")).isGreaterThan(800);
+  }
+
+  @Test
+  void backfillKeepsItsRateAfterTheOffsetsOfTheLogRestarted() {
+    startCluster(Map.of("log.segment.size", "64KiB", "repair.backfill.rate", "2MiB"));
+    stopReceiver();
+    writeVertices(300, 1, VALUE_BYTES);
+    checkpointSources();
+    startReceiver();
+    runUntil(() -> getCounter("snapshots") > 0, 10);
+    stopReceiver();
+    listFiles(".segment").forEach(receiver.disk::delete);
+    startReceiver();
+    assertThat(getReplica(3).getLog().getEnd().offset()).isZero();
+
+    runUntil(this::hasConverged, 15);
+  }
+
+  @Test
+  void backfillReplacesExpiredSegmentsOnAHalfFullDisk() {
+    startCluster(
+        Map.of(
+            "log.segment.size", "64KiB", "log.retention.size", "2MiB", "disk.reserve", "256KiB"));
+    writeVertices(64, 1, VALUE_BYTES);
+    scheduler.runFor(SECOND_NS);
+    stopReceiver();
+    receiver.disk.setCapacityBytes(receiver.disk.getUsedBytes() + (1 << 20));
+    writeVertices(100, 1, VALUE_BYTES);
+    scheduler.runFor(2 * SECOND_NS);
+    checkpointSources();
+    startReceiver();
+
+    runUntil(this::hasConverged, 20);
+    assertThat(getCounter("snapshots")).isPositive();
+    writeVertices(1, 1, VALUE_BYTES);
+  }
+
+  @Test
+  void backfillLeavesTheDiskReserveFree() {
+    startCluster(
+        Map.of(
+            "log.segment.size", "64KiB", "disk.reserve", "256KiB", "log.retention.size", "1GiB"));
+    stopReceiver();
+    writeVertices(200, 1, VALUE_BYTES);
+    checkpointSources();
+    long capacityBytes = receiver.disk.getUsedBytes() + (3 << 20);
+    receiver.disk.setCapacityBytes(capacityBytes);
+    startReceiver();
+    scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(getCounter("backfilled.segments")).isPositive();
+    assertThat(receiver.disk.getFreeBytes()).isGreaterThan(256 << 10);
+    writeVertices(1, 1, VALUE_BYTES);
+    receiver.disk.setCapacityBytes(10 * capacityBytes);
+    runUntil(this::hasConverged, 10);
+  }
+
+  @Test
+  void snapshotCopyResumesAlthoughItsSourcesHaveWrittenALaterOne() {
+    startCluster(Map.of("repair.rate", "1MiB"));
+    stopReceiver();
+    writeVertices(900, 300, VALUE_BYTES);
+    checkpointSources();
+    startReceiver();
+    runUntil(() -> getCounter("received.bytes") > (3 << 20), 20);
+    stopReceiver();
+    writeVertices(1, 300, VALUE_BYTES);
+    checkpointSources();
+    scheduler.runFor(30 * SECOND_NS);
+    startReceiver();
+
+    runUntil(this::hasConverged, 30);
+    assertThat(getCounter("resumed.bytes")).isGreaterThan(2 << 20);
+  }
+
+  @Test
+  void gapThatIsShorterThanTheWalTailIsCopiedAndNotReplayed() {
+    startCluster(Map.of());
+    writeVertices(300, 1, 100);
+    stopReceiver();
+    writeVertices(100, 1, 100);
+    checkpointSources();
+    startReceiver();
+
+    runUntil(this::hasConverged, 10);
+    assertThat(getCounter("received.bytes")).isPositive();
+  }
+
+  /** Each count stops the installation at another file operation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8})
+  void crashWhileASnapshotIsInstalledIsNoLossOfHistory(int mutationCount) {
+    startCluster(Map.of("log.segment.size", "64KiB", "repair.rate", "1MiB"));
+    writeVertices(6, 1, VALUE_BYTES);
+    scheduler.runFor(SECOND_NS);
+    stopReceiver();
+    writeVertices(200, 40, VALUE_BYTES);
+    checkpointSources();
+    startReceiver();
+    runUntil(() -> !listFiles(".partial").isEmpty(), 10);
+    receiver.disk.scheduleCrashAtRename("shards/0", mutationCount);
+    runUntil(() -> receiver.process == null, 10);
+    stopReceiver();
+
+    SnapshotId snapshot = getReplica(1).getAppliedState().getSnapshotId();
+    boolean isInstalled = !listFiles(".snapshot").isEmpty();
+    SegmentRecovery recovery =
+        new SegmentRecovery(
+            receiver.disk,
+            "shards/0",
+            isInstalled ? snapshot.index() : 0,
+            isInstalled ? snapshot.term() : 0);
+    assertThat(recovery.hasLostHistory()).isFalse();
+    assertThat(recovery.getDamagedPaths(true)).isEmpty();
+    startReceiver();
+    runUntil(this::hasConverged, 30);
+    assertThat(listFiles("installing")).isEmpty();
+  }
+
+  private void startCluster(Map<String, String> extraSettings) {
+    Map<String, String> settings =
+        new TreeMap<>(
+            Map.of(
+                "raft.tail.size", "1KiB",
+                "raft.replay.entries", "4",
+                "repair.compression", "none",
+                "wal.file.size", "64KiB",
+                "wal.reuse.size", extraSettings.isEmpty() ? "64MiB" : "128KiB"));
+    settings.putAll(extraSettings);
+    long delayNs = 100 * Scheduler.MICROSECOND_NS;
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new Profile(3, 1, 3, 0, 0, delayNs, delayNs, 0, List.of(), settings),
+            new Coverage());
+    receiver = cluster.getMachine(3);
+    scheduler.runFor(SECOND_NS);
+  }
+
+  private void stopReceiver() {
+    cluster.crashNode(receiver, 3600 * SECOND_NS);
+  }
+
+  private void startReceiver() {
+    receiver.downUntilNs = 0;
+    runUntil(() -> receiver.process != null && getReplica(3) != null, 10);
+  }
+
+  /** Writes {@code count} new values to {@code keyCount} vertices in turn, one per entry. */
+  private void writeVertices(int count, int keyCount, int valueBytes) {
+    for (int end = writeCount + count; writeCount < end; writeCount++) {
+      ScriptedShard.callSuccessfully(
+          cluster,
+          cluster.getMachine(1),
+          Mutations.createRequest(
+              Mutations.putVertex(
+                  Elements.createVertexId("account", "v" + writeCount % keyCount),
+                  Map.of("value", writeCount + "x".repeat(valueBytes)))));
+    }
+  }
+
+  private void checkpointSources() {
+    scheduler.runFor(SECOND_NS);
+    long index = getReplica(1).getAppliedIndex();
+    for (int nodeId : List.of(1, 2)) {
+      Replica replica = getReplica(nodeId);
+      cluster
+          .getMachine(nodeId)
+          .process
+          .runOnLoop(replica.getLoop(), replica::requestLocalCheckpoint);
+      runUntil(() -> replica.getAppliedState().getSnapshotId().index() >= index, 10);
+    }
+  }
+
+  private boolean hasConverged() {
+    return Convergence.findUnmetConditions(cluster).isEmpty();
+  }
+
+  private List<String> listFiles(String suffix) {
+    return receiver.disk.getFilePaths().stream()
+        .filter(path -> path.startsWith("shards/0/") && path.endsWith(suffix))
+        .toList();
+  }
+
+  private Replica getReplica(int nodeId) {
+    return cluster.getMachine(nodeId).process.findReplica(0);
+  }
+
+  private double getCounter(String name) {
+    return receiver.process.getMeterRegistry().counter("raftgraph.repair." + name).count();
+  }
+
+  private void runUntil(BooleanSupplier condition, long timeoutSeconds) {
+    for (long deadlineNs = scheduler.getNowNs() + timeoutSeconds * SECOND_NS;
+        !condition.getAsBoolean();
+        scheduler.runFor(MILLISECOND_NS)) {
+      assertThat(scheduler.getNowNs()).as("simulated time").isLessThan(deadlineNs);
+    }
+  }
+}
