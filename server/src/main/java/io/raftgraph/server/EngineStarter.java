@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class EngineStarter {
   private static final Logger LOG = LoggerFactory.getLogger(EngineStarter.class);
   private static final long SEED_POLL_MS = 500;
+  private static final long FIRST_SEED_TIMEOUT_SECONDS = 5;
   private static final long INIT_WINDOW_NS = TimeUnit.MINUTES.toNanos(1);
 
   private final ServerConfig config;
@@ -47,6 +48,7 @@ final class EngineStarter {
   private long joinAllowedAtNs = System.nanoTime();
   private volatile @Nullable ClusterMap foundingMap;
   private volatile long clusterId;
+  private boolean isMemberOfSeedCluster;
 
   EngineStarter(ServerConfig config, int loopCount, Platform platform) {
     this.config = config;
@@ -75,6 +77,23 @@ final class EngineStarter {
     endpoints.register(PrepareInitRequest.class, (_, context) -> prepareInit(context));
     endpoints.register(InitRequest.class, this::initialize);
     return endpoints;
+  }
+
+  /**
+   * Returns whether the data directory or a seed shows that this node is in a cluster. Blocks until
+   * that is known, all seeds have been asked, or a timeout.
+   */
+  boolean findExistingCluster(PeerSockets sockets, EventLoop loop) {
+    if (!decision.isDone()) {
+      CompletableFuture<?>[] attempts =
+          config.settings().get(ServerSettings.SEEDS).stream()
+              .map(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember))
+              .toArray(CompletableFuture<?>[]::new);
+      CompletableFuture.anyOf(decision, CompletableFuture.allOf(attempts))
+          .completeOnTimeout(false, FIRST_SEED_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    }
+    return decision.isDone();
   }
 
   /** Blocks until the node has a cluster, and returns its engine. */
@@ -109,6 +128,7 @@ final class EngineStarter {
   private synchronized void joinIfMember(ClusterMap map) {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
+    isMemberOfSeedCluster |= isMember;
     // The nonce shows that this process is older than the cluster, so its node has lost nothing.
     if (map.getVersion() == 1
         && map.getInitNoncesList().contains(initNonce)
@@ -121,7 +141,10 @@ final class EngineStarter {
 
   private synchronized void prepareInit(RequestContext context) {
     requireUndecided();
-    joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
+    // Otherwise repeated calls would keep an emptied node out of its cluster.
+    if (!isMemberOfSeedCluster) {
+      joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
+    }
     context.respond(PrepareInitResponse.newBuilder().setNonce(initNonce).build());
   }
 

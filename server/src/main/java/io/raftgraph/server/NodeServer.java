@@ -25,6 +25,7 @@ import io.raftgraph.server.metrics.ReplicaMetrics;
 import io.raftgraph.server.metrics.ShardMetrics;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.CredentialLease;
 import io.raftgraph.server.security.CredentialStore;
 import io.raftgraph.server.security.NodeCertificate;
 import io.raftgraph.server.security.TlsContexts;
@@ -97,7 +98,9 @@ public final class NodeServer {
                         new RequestDispatcher(
                             loops.get(index), settings, nodeEndpoints, requestMetrics))
                 .toList(),
-            new Authenticator(settings.get(ServerSettings.ROOT_TOKEN_HASH)),
+            new Authenticator(
+                settings.get(ServerSettings.ROOT_TOKEN_HASH),
+                new CredentialLease(settings.get(ServerSettings.CREDENTIAL_TIMEOUT))),
             new ReceiveBudget(
                 Math.max(
                     MIN_RECEIVE_BUDGET_BYTES,
@@ -116,17 +119,27 @@ public final class NodeServer {
    * @throws ConfigurationException if an address cannot be bound
    */
   public void start() {
+    PeerSockets sockets = new PeerSockets(config, api.tls());
+    if (api.authenticator().isEnabled()
+        && starter.findExistingCluster(sockets, api.loops().get(0).getIoLoop())) {
+      api.authenticator().disableBootstrap();
+    }
     grpcServer.start();
     HttpServer.start(
         api,
         new HttpServer.Sources(readiness::isReady, registry::scrape, HttpSubscriber::openStream));
-    PeerSockets sockets = new PeerSockets(config, api.tls());
     Engine engine = starter.awaitEngine(sockets, api.loops().get(0).getIoLoop());
+    if (!starter.isFounder()) {
+      api.authenticator().disableBootstrap();
+    }
     CredentialStore.install(engine, api.authenticator());
     engine
         .getNode()
         .getLoops()
-        .forEach(loop -> readiness.watchLoop(loop, engine.getReplicas(loop)));
+        .forEach(
+            loop ->
+                readiness.watchLoop(
+                    loop, engine.getReplicas(loop), api.authenticator()::acceptsTokens));
     WitnessMonitor.install(engine, directories);
     ReplicaOpening.awaitReplicas(engine, grpcServer::startAcceptingBatches);
     ShardMetrics shardMetrics = new ShardMetrics(config.settings());

@@ -6,10 +6,14 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Tracks whether every replica of the node has caught up with a leader. Thread-safe. */
+/**
+ * Tracks whether every replica of the node has caught up with a leader, and the node accepts
+ * tokens. Thread-safe.
+ */
 final class ReadinessMonitor {
   private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_LAG_MS = 5000;
@@ -28,9 +32,12 @@ final class ReadinessMonitor {
   }
 
   /** Starts to check the replicas of {@code loop}. Called before the loop runs. */
-  void watchLoop(EngineLoop loop, Replicas replicas) {
+  void watchLoop(EngineLoop loop, Replicas replicas, BooleanSupplier acceptsTokens) {
     loop.scheduleRepeating(
-        CHECK_INTERVAL_NS, () -> updateLoop(loop.getIndex(), isCaughtUp(loop, replicas)));
+        CHECK_INTERVAL_NS,
+        () ->
+            updateLoop(
+                loop.getIndex(), acceptsTokens.getAsBoolean() && isCaughtUp(loop, replicas)));
   }
 
   synchronized boolean isReady() {

@@ -2,7 +2,10 @@ package io.raftgraph.server.api;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.server.security.Authenticator;
 import io.raftgraph.server.security.Principal;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +32,20 @@ public record ApiMethod(
 
   /** Returns the caller, or throws {@link RaftGraphException} if it may not call this method. */
   public Principal authorize(Authenticator authenticator, @Nullable String authorization) {
-    return isNodeMethod
-        ? authenticator.authorizeNodeCall(authorization, role)
-        : authenticator.authorize(authorization, role);
+    Principal principal = authenticator.authenticate(authorization, isNodeMethod);
+    ErrorDetail refusal = findRefusal(principal);
+    if (refusal != null) {
+      throw new RaftGraphException(refusal);
+    }
+    return principal;
+  }
+
+  /** Returns the error for a call by {@code principal}, or null if the call is allowed. */
+  public @Nullable ErrorDetail findRefusal(Principal principal) {
+    // An override is the remedy for a lost majority, so it cannot wait for one.
+    return requestPrototype instanceof ForceLeaderRequest
+        ? principal.findCachedRefusal(role)
+        : principal.findRefusal(role);
   }
 
   public boolean isUnary() {

@@ -123,7 +123,7 @@ public final class RequestDispatcher {
    */
   public void dispatch(ApiCall call, byte[] bytes, int offset, int length) {
     call.startNs = nowNs;
-    ErrorDetail refusal = call.principal.findRefusal(call.method.role());
+    ErrorDetail refusal = call.method.findRefusal(call.principal);
     if (refusal != null) {
       call.fail(refusal);
     } else if (isStopping) {

@@ -126,6 +126,12 @@ public final class ServerSettings {
           "The SHA-256 of the first admin token, in hexadecimal. Enables authentication.",
           text -> text);
 
+  public static final Setting<Duration> CREDENTIAL_TIMEOUT =
+      Setting.ofDuration(
+          "security.credential_timeout",
+          "30s",
+          "How long a node honors tokens without confirming that none was revoked.");
+
   static final List<Setting<?>> REQUIRED = List.of(CLUSTER_NAME, NODE_ID, DATA_DIRECTORY);
   static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER);
 
@@ -144,7 +150,7 @@ public final class ServerSettings {
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
-    definitions.add(ASYNC_TEARDOWN);
+    Collections.addAll(definitions, CREDENTIAL_TIMEOUT, ASYNC_TEARDOWN);
     definitions.addAll(Engine.SETTINGS);
     return definitions;
   }

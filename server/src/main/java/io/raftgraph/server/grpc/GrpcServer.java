@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
 
 /**
  * The gRPC listener. Handlers run on the loop of their connection and exchange encoded messages, so
@@ -51,10 +52,29 @@ public final class GrpcServer {
   private static final long KEEPALIVE_SECONDS = 60;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
+  private static final Pattern CLIENT_INPUT =
+      Pattern.compile("(?s)(HTTP/1.x request|received bytes|first 5 bytes|SSL/TLS record):.*");
+
   /** A field, because java.util.logging would discard an unreferenced logger with its filter. */
   private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
+  private static final Logger CONNECTION_LOG =
+      Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+
   static {
+    // Netty quotes the first line or bytes of a client that does not speak HTTP/2 or TLS.
+    CONNECTION_LOG.setFilter(
+        record -> {
+          Throwable failure = record.getThrown();
+          if (failure != null) {
+            record.setThrown(null);
+            record.setMessage(
+                record.getMessage()
+                    + ": "
+                    + CLIENT_INPUT.matcher(failure.toString()).replaceFirst("$1"));
+          }
+          return true;
+        });
     // gRPC warns of each unsent response to a client that has cancelled or disconnected.
     TRANSPORT_LOG.setFilter(
         record ->

@@ -64,7 +64,7 @@ final class GuardedCall<Q, R> extends ForwardingServerCall.SimpleForwardingServe
   public void sendMessage(R message) {
     // A subscription has no further request at which a revoked credential could be refused.
     if (isChangeStream) {
-      ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_ANY);
+      ErrorDetail refusal = principal.findRefusal(AccessRole.ROLE_STREAM);
       if (refusal != null) {
         abort(refusal);
       }

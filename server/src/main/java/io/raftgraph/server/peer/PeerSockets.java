@@ -1,5 +1,6 @@
 package io.raftgraph.server.peer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -51,8 +52,14 @@ public final class PeerSockets {
     this.sendBufferLimit = new WriteBufferWaterMark(limitBytes, limitBytes);
   }
 
-  /** Asks the node at {@code seed} for its cluster map. Calls {@code onMap} only on success. */
-  public void fetchClusterMap(EventLoop loop, HostPort seed, Consumer<ClusterMap> onMap) {
+  /**
+   * Asks the node at {@code seed} for its cluster map. Calls {@code onMap} only on success, and
+   * completes the result when the attempt has ended either way.
+   */
+  @CanIgnoreReturnValue
+  public CompletableFuture<Boolean> fetchClusterMap(
+      EventLoop loop, HostPort seed, Consumer<ClusterMap> onMap) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
     dial(
         loop,
         seed,
@@ -61,7 +68,8 @@ public final class PeerSockets {
           channel.close();
           onMap.accept(reply.readMessage(ClusterMap.parser()));
         },
-        () -> {});
+        () -> ended.complete(true));
+    return ended;
   }
 
   /** Returns the number of frames with messages that this node has written. */

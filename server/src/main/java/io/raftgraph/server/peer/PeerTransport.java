@@ -1,11 +1,13 @@
 package io.raftgraph.server.peer;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.ServerLoops;
+import io.raftgraph.server.security.CertificateHosts;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -142,11 +144,31 @@ public final class PeerTransport {
               + " expected node "
               + hello.receiverNode()
               + " at this address");
+    } else if (!hasMatchingCertificate(channel, hello)) {
+      refuseConnection(
+          channel,
+          "its certificate does not name the host in %s, the peer address of node %d"
+              .formatted(findPeerAddress(hello), hello.senderNode()));
     } else {
       connectPeer(hello.senderNode(), HostPort.parse(hello.senderAddress()))
           .getLink(hello.loopIndex() % loops.size(), hello.purpose() == PeerHello.Purpose.BULK)
           .acceptChannel(channel);
     }
+  }
+
+  private boolean hasMatchingCertificate(Channel channel, PeerHello hello) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    return tls == null
+        || CertificateHosts.matchesPeer(tls, HostPort.parse(findPeerAddress(hello)).host());
+  }
+
+  /** A sender that the map lacks may have joined since, or may have to learn of its removal. */
+  private String findPeerAddress(PeerHello hello) {
+    return clusterMap.getNodesList().stream()
+        .filter(node -> node.getId() == hello.senderNode())
+        .map(NodeInfo::getPeerAddress)
+        .findFirst()
+        .orElse(hello.senderAddress());
   }
 
   private void refuseConnection(Channel channel, String reason) {

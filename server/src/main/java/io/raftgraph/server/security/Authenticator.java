@@ -21,10 +21,13 @@ public final class Authenticator {
   private final Optional<Credential> root;
   private volatile Map<String, Principal> principalsByHash = Map.of();
   private volatile List<Credential> credentials = List.of();
+  private final CredentialLease lease;
   private volatile boolean isLoaded;
+  private volatile boolean isBootstrapAllowed = true;
 
   /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
-  public Authenticator(Optional<String> rootTokenHash) {
+  public Authenticator(Optional<String> rootTokenHash, CredentialLease lease) {
+    this.lease = lease;
     root =
         rootTokenHash.map(
             hash ->
@@ -43,18 +46,39 @@ public final class Authenticator {
    * @throws RaftGraphException if its token is invalid or lacks {@code role}
    */
   public Principal authorize(@Nullable String authorization, AccessRole role) {
-    if (!isLoaded && root.isPresent() && authorization != null) {
+    Principal principal = authenticate(authorization, false);
+    ErrorDetail refusal = principal.findRefusal(role);
+    if (refusal != null) {
+      throw new RaftGraphException(refusal);
+    }
+    return principal;
+  }
+
+  /** Stops accepting the configured root token, which the node's cluster may have revoked. */
+  public void disableBootstrap() {
+    isBootstrapAllowed = false;
+  }
+
+  /** Returns false while valid tokens are refused with {@code UNAVAILABLE}. */
+  public boolean acceptsTokens() {
+    return !isEnabled() || lease.isValid();
+  }
+
+  public boolean isEnabled() {
+    return root.isPresent();
+  }
+
+  /**
+   * Returns the caller that sent the header {@code authorization}, without checking its roles.
+   *
+   * @param isNodeCall accepts the root token on a node that knows of no cluster
+   */
+  public Principal authenticate(@Nullable String authorization, boolean isNodeCall) {
+    if (!isLoaded && isEnabled() && authorization != null && !(isNodeCall && isBootstrapAllowed)) {
       throw new RaftGraphException(
           ErrorCode.UNAVAILABLE,
           "this node has not yet loaded the credentials of its cluster; retry, or create the cluster with 'raftgraph admin init'");
     }
-    return authorizeNodeCall(authorization, role);
-  }
-
-  /**
-   * Like {@link #authorize}, but accepts the root token before the stored credentials are known.
-   */
-  public Principal authorizeNodeCall(@Nullable String authorization, AccessRole role) {
     if (root.isEmpty()) {
       return Principal.ANONYMOUS;
     }
@@ -65,11 +89,11 @@ public final class Authenticator {
     if (principal == null) {
       throw new RaftGraphException(Principal.UNAUTHENTICATED);
     }
-    ErrorDetail refusal = principal.findRefusal(role);
-    if (refusal != null) {
-      throw new RaftGraphException(refusal);
-    }
     return principal;
+  }
+
+  CredentialLease getLease() {
+    return lease;
   }
 
   /** Returns the stored credentials and the configured root credential. */
@@ -94,7 +118,10 @@ public final class Authenticator {
                 hash,
                 existing != null
                     ? existing
-                    : new Principal(credential.getName(), credential.getRolesList()));
+                    : new Principal(
+                        credential.getName(),
+                        credential.getRolesList(),
+                        () -> lease.isValid() || (!isLoaded && isBootstrapAllowed)));
           }
         });
     principalsByHash = current;

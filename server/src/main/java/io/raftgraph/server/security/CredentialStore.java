@@ -9,6 +9,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.Node;
 import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
@@ -21,12 +22,15 @@ import io.raftgraph.protocol.v1.RevokeCredentialRequest;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps credentials in the metadata group, and serves {@code CredentialService} on one loop. */
 public final class CredentialStore {
   private static final String KEY_PREFIX = MetadataKeys.CREDENTIAL_PREFIX;
+  private static final long REVOCATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final long REVOCATION_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_CREDENTIAL_COUNT = 10_000;
   private static final List<AccessRole> GRANTABLE_ROLES =
       List.of(
@@ -36,10 +40,18 @@ public final class CredentialStore {
           AccessRole.ROLE_ADMIN);
   private static final Logger LOG = LoggerFactory.getLogger(CredentialStore.class);
 
+  private final EngineLoop loop;
+  private final CredentialConfirmation confirmation;
   private final MetadataStore metadata;
   private final Authenticator authenticator;
 
-  private CredentialStore(MetadataStore metadata, Authenticator authenticator) {
+  private CredentialStore(
+      EngineLoop loop,
+      MetadataStore metadata,
+      Authenticator authenticator,
+      CredentialConfirmation confirmation) {
+    this.loop = loop;
+    this.confirmation = confirmation;
     this.metadata = metadata;
     this.authenticator = authenticator;
   }
@@ -49,8 +61,12 @@ public final class CredentialStore {
    */
   public static void install(Engine engine, Authenticator authenticator) {
     Node node = engine.getNode();
+    CredentialConfirmation confirmation =
+        new CredentialConfirmation(
+            node.getControlLoop(), engine.getMetadataStore(node.getControlLoop()), authenticator);
     for (EngineLoop loop : node.getLoops()) {
-      CredentialStore store = new CredentialStore(engine.getMetadataStore(loop), authenticator);
+      CredentialStore store =
+          new CredentialStore(loop, engine.getMetadataStore(loop), authenticator, confirmation);
       loop.getEndpoints().register(CreateCredentialRequest.class, store::createCredential);
       loop.getEndpoints().register(RevokeCredentialRequest.class, store::revokeCredential);
       loop.getEndpoints()
@@ -74,6 +90,7 @@ public final class CredentialStore {
           metadata.list(KEY_PREFIX).values().stream()
               .map(CredentialStore::decodeCredential)
               .toList());
+      confirmation.updateDigest();
     }
   }
 
@@ -156,9 +173,28 @@ public final class CredentialStore {
               credential.getRolesList(),
               credential.getRevoked() ? "revoked" : "created",
               context.getPrincipal());
-          context.respond(response);
+          if (credential.getRevoked()) {
+            awaitRevocation(credential, context, loop.getNowNs() + REVOCATION_TIMEOUT_NS);
+          } else {
+            context.respond(response);
+          }
         },
         context::fail);
+  }
+
+  /** See {@link CredentialConfirmation}. */
+  private void awaitRevocation(Credential revoked, RequestContext context, long deadlineNs) {
+    if (confirmation.hasReachedMajority(revoked)) {
+      context.respond(revoked);
+    } else if (loop.getNowNs() - deadlineNs < 0) {
+      loop.schedule(
+          REVOCATION_CHECK_INTERVAL_NS, () -> awaitRevocation(revoked, context, deadlineNs));
+    } else {
+      context.fail(
+          Errors.createDetail(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the revocation is saved, but has not reached a majority of the nodes, which may still accept the token; repeat the call"));
+    }
   }
 
   private static Credential decodeCredential(SystemValue stored) {

@@ -8,6 +8,7 @@ import io.raftgraph.server.config.ConfigurationException;
 import io.raftgraph.server.config.FileErrors;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,13 +20,14 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.util.encoders.DecoderException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class NodeCertificate {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCertificate.class);
   private static final Duration WARNING_PERIOD = Duration.ofDays(30);
-  private static final Pattern PRIVATE_KEY =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
 
   private final Path file;
   private final List<X509Certificate> chain;
@@ -148,19 +148,13 @@ public final class NodeCertificate {
 
   private static PrivateKey readMatchingKey(
       Path keyFile, X509Certificate certificate, Path certificateFile) {
-    Matcher pem = PRIVATE_KEY.matcher(readText(keyFile));
-    if (!pem.find()) {
-      throw new ConfigurationException(
-          keyFile
-              + " holds no unencrypted PKCS #8 PEM key; 'openssl pkcs8 -topk8 -nocrypt' converts other formats");
-    }
+    byte[] encodedKey = readEncodedKey(keyFile);
     String mismatch =
         "the private key " + keyFile + " does not belong to the certificate " + certificateFile;
     try {
       PrivateKey key =
           KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+              .generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
       Signature signature =
           Signature.getInstance(
               switch (key.getAlgorithm()) {
@@ -178,6 +172,25 @@ public final class NodeCertificate {
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigurationException(mismatch, e);
     }
+  }
+
+  /** Returns the first key of {@code keyFile} in the PKCS #8 encoding. */
+  private static byte[] readEncodedKey(Path keyFile) {
+    String problem =
+        keyFile
+            + " holds no unencrypted PKCS #8, PKCS #1 or SEC 1 PEM key; 'openssl pkcs8 -topk8 -nocrypt' converts other formats";
+    try (PEMParser parser = new PEMParser(new StringReader(readText(keyFile)))) {
+      for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
+        if (entry instanceof PEMKeyPair pair) {
+          return pair.getPrivateKeyInfo().getEncoded();
+        } else if (entry instanceof PrivateKeyInfo key) {
+          return key.getEncoded();
+        }
+      }
+    } catch (IOException | DecoderException e) {
+      throw new ConfigurationException(problem, e);
+    }
+    throw new ConfigurationException(problem);
   }
 
   private static String readText(Path file) {

@@ -7,23 +7,32 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated caller. Open calls keep it, and so see its revocation. Thread-safe. */
 public final class Principal {
   /** The caller of health checks, and of every request while authentication is disabled. */
-  public static final Principal ANONYMOUS = new Principal("", List.of(AccessRole.ROLE_ADMIN));
+  public static final Principal ANONYMOUS =
+      new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> true);
 
   static final ErrorDetail UNAUTHENTICATED =
       Errors.createDetail(
           ErrorCode.UNAUTHENTICATED,
           "the access token is missing, unknown or revoked; send 'authorization: Bearer TOKEN'");
 
+  private static final ErrorDetail UNCONFIRMED =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot confirm that the access token is still valid, because it has reached neither the metadata group nor a majority of the nodes since its start or for security.credential_timeout; retry on another node");
+
   private final String name;
+  private final BooleanSupplier isConfirmed;
   private final Set<AccessRole> roles;
   private volatile boolean isRevoked;
 
-  Principal(String name, List<AccessRole> grantedRoles) {
+  Principal(String name, List<AccessRole> grantedRoles, BooleanSupplier isConfirmed) {
+    this.isConfirmed = isConfirmed;
     this.name = name;
     this.roles =
         grantedRoles.contains(AccessRole.ROLE_ADMIN)
@@ -38,6 +47,15 @@ public final class Principal {
 
   /** Returns the error for a call that needs {@code role}, or null if the call is allowed. */
   public @Nullable ErrorDetail findRefusal(AccessRole role) {
+    ErrorDetail refusal = findCachedRefusal(role);
+    // Routing, status and metrics hold no data, and are needed to diagnose a partition.
+    return refusal != null || role == AccessRole.ROLE_ANY || isConfirmed.getAsBoolean()
+        ? refusal
+        : UNCONFIRMED;
+  }
+
+  /** Like {@link #findRefusal}, but relies on the cached credential whatever its age. */
+  public @Nullable ErrorDetail findCachedRefusal(AccessRole role) {
     if (isRevoked) {
       return UNAUTHENTICATED;
     }

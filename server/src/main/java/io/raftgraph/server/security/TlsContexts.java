@@ -11,8 +11,10 @@ import io.raftgraph.server.config.ServerSettings;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECKey;
+import java.security.interfaces.EdECKey;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,12 @@ public record TlsContexts(
             config.findPath(ServerSettings.TLS_CA_CERTIFICATE).orElseThrow());
     SslProvider provider =
         isSupportedByBoringSsl(key) ? SslContext.defaultServerProvider() : SslProvider.JDK;
+    // BoringSSL fails the handshake with such a chain, with an error that PeerTls does not
+    // recognize.
+    boolean hasEdDsaAuthority =
+        Stream.concat(chain.stream(), authority.stream())
+            .anyMatch(entry -> entry.getPublicKey() instanceof EdECKey);
+    SslProvider peerProvider = hasEdDsaAuthority ? SslProvider.JDK : provider;
     try {
       return new TlsContexts(
           GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain), provider).build(),
@@ -49,13 +57,13 @@ public record TlsContexts(
               SslContextBuilder.forServer(key, chain)
                   .trustManager(authority)
                   .clientAuth(ClientAuth.REQUIRE),
-              provider),
+              peerProvider),
           new PeerTls(
               SslContextBuilder.forClient()
                   .keyManager(key, chain)
                   .trustManager(authority)
                   .endpointIdentificationAlgorithm("HTTPS"),
-              provider),
+              peerProvider),
           certificate);
     } catch (SSLException | IllegalArgumentException e) {
       throw new ConfigurationException(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,17 @@ class ServerConfigTest {
   @Test
   void environmentOverridesTheFile() throws IOException {
     assertThat(load(MINIMAL, Map.of("RAFTGRAPH_NODE_ID", "17"), false).getNodeId()).isEqualTo(17);
+  }
+
+  @Test
+  void aliasAndSecondDocumentAreRefused() throws IOException {
+    for (String setting : List.of("node.rack: *name", "cluster.seeds: [*name]")) {
+      assertThatThrownBy(() -> load(MINIMAL.replace("007", "&name a") + setting, Map.of(), false))
+          .hasMessageContaining("YAML alias");
+    }
+    assertThatThrownBy(() -> load(MINIMAL + "---\nnode.rack: a", Map.of(), false))
+        .hasMessageContaining("second YAML document");
+    assertThat(load("---\n" + MINIMAL + "---\n", Map.of(), false).getNodeId()).isEqualTo(1);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +91,44 @@ class CertificatesIT {
       assertThat(metrics).containsPattern("raftgraph_certificate_expiry_seconds 86\\d{4}\\.0");
       assertThat(Files.readString(cluster.getLauncher().getLogFile(1)))
           .contains("127.0.0.1.pem is valid only until");
+    }
+  }
+
+  @Test
+  void certificateForAnotherHostCannotActAsAMember() throws IOException {
+    Path secrets = installCertificates("730d").getParent();
+    CommandResult.run("admin", "certificates", "--dir=" + secrets, "--host=unrelated.invalid")
+        .requireSuccess();
+    try (TestCluster cluster =
+        TestCluster.start(
+            directory.resolve("cluster"),
+            options ->
+                options
+                    .setNodeCount(2)
+                    .setShardCount(1)
+                    .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
+                    .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
+                    .putSetting("security.private_key", secrets + "/127.0.0.1.key")
+                    .putSetting("security.ca_certificate", secrets + "/ca.pem"))) {
+      cluster.killNodes(2);
+      for (String suffix : List.of(".pem", ".key")) {
+        Files.copy(
+            secrets.resolve("unrelated.invalid" + suffix),
+            secrets.resolve("127.0.0.1" + suffix),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+      cluster.getLauncher().launchNodes(List.of(2));
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.getLauncher().getLogFile(1))
+                      .content()
+                      .contains("its certificate does not name the host"));
+      assertThat(cluster.getLauncher().getLogFile(1))
+          .content()
+          .containsOnlyOnce(" connected to node 2");
     }
   }
 

@@ -1,0 +1,123 @@
+package io.raftgraph.server.security;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.raftgraph.engine.metadata.MetadataKeys;
+import io.raftgraph.engine.metadata.MetadataStore;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.shard.SystemValueCalls;
+import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.Credential;
+import io.raftgraph.protocol.v1.NodeInfo;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Renews a node's {@link CredentialLease} when a majority of all nodes, or the metadata group, has
+ * the same credentials. A revocation is acknowledged only once both have it, so a node that has
+ * missed it gets no further renewal. Runs on the control loop.
+ */
+final class CredentialConfirmation {
+  private static final MessageType GET_DIGEST = new MessageType(190);
+  private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EngineLoop loop;
+  private final MetadataStore metadata;
+  private final Authenticator authenticator;
+
+  /** 0 until the cache is loaded. */
+  private long digest;
+
+  private long majorityDigest;
+  private long lastPollNs = System.nanoTime();
+  private boolean isReadingMetadata;
+  private volatile List<Credential> majorityCredentials = List.of();
+
+  CredentialConfirmation(EngineLoop loop, MetadataStore metadata, Authenticator authenticator) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.authenticator = authenticator;
+    loop.getCalls().register(GET_DIGEST, (caller, _) -> caller.reply().writeLong(digest));
+    if (authenticator.isEnabled()) {
+      loop.scheduleRepeating(CHECK_INTERVAL_NS, this::confirmCredentials);
+    }
+  }
+
+  /** Must run after the authenticator has received each change of the cache. */
+  void updateDigest() {
+    digest = computeDigest(metadata.list(MetadataKeys.CREDENTIAL_PREFIX));
+  }
+
+  /** Returns whether a majority of the nodes has cached {@code credential}. Thread-safe. */
+  boolean hasReachedMajority(Credential credential) {
+    return !authenticator.isEnabled() || majorityCredentials.contains(credential);
+  }
+
+  private void confirmCredentials() {
+    long nowNs = System.nanoTime();
+    if (digest == 0) {
+      return;
+    }
+    if (digest != majorityDigest || nowNs - lastPollNs >= POLL_INTERVAL_NS) {
+      lastPollNs = nowNs;
+      pollNodes(nowNs);
+    }
+    if (authenticator.getLease().needsRenewal() && !isReadingMetadata) {
+      readMetadata(nowNs);
+    }
+  }
+
+  private void pollNodes(long startNs) {
+    long polledDigest = digest;
+    List<Credential> credentials = authenticator.getCredentials();
+    List<NodeInfo> nodes = loop.getTopology().getClusterMap().getNodesList();
+    AtomicInteger matchCount = new AtomicInteger();
+    for (NodeInfo node : nodes) {
+      loop.getCalls()
+          .callNode(
+              node.getId(),
+              loop.getTopology().getMetadataShard(),
+              GET_DIGEST,
+              loop.getNowNs() + CALL_TIMEOUT_NS,
+              ShardCall.of(
+                  _ -> {},
+                  reply -> {
+                    if (reply.readLong() == polledDigest
+                        && matchCount.incrementAndGet() > nodes.size() / 2) {
+                      authenticator.getLease().renewLease(startNs);
+                      majorityDigest = polledDigest;
+                      majorityCredentials = credentials;
+                    }
+                  },
+                  _ -> {}));
+    }
+  }
+
+  private void readMetadata(long startNs) {
+    isReadingMetadata = true;
+    SystemValueCalls.list(
+        loop,
+        loop.getTopology().getMetadataShard(),
+        MetadataKeys.CREDENTIAL_PREFIX,
+        loop.getNowNs() + CALL_TIMEOUT_NS,
+        values -> {
+          isReadingMetadata = false;
+          if (computeDigest(values) == digest) {
+            authenticator.getLease().renewLease(startNs);
+          }
+        },
+        _ -> isReadingMetadata = false);
+  }
+
+  private static long computeDigest(SortedMap<String, SystemValue> values) {
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    values.values().forEach(value -> hash.putByteArray(value.bytes()));
+    return hash.getAsLong() | 1;
+  }
+}

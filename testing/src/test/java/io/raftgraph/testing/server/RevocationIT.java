@@ -1,0 +1,208 @@
+package io.raftgraph.testing.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CredentialServiceGrpc;
+import io.raftgraph.server.config.HostPort;
+import io.raftgraph.server.security.AccessTokens;
+import io.raftgraph.testing.ExpectedFailure;
+import io.raftgraph.testing.process.HttpResult;
+import io.raftgraph.testing.process.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tokens on nodes that are cut off, starting or emptied. */
+class RevocationIT {
+  private static final String ROOT_TOKEN = AccessTokens.generateToken();
+  private static final Duration CREDENTIAL_TIMEOUT = Duration.ofSeconds(4);
+
+  @TempDir Path directory;
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+
+  @AfterEach
+  void closeClient() {
+    httpClient.shutdownNow();
+  }
+
+  @Test
+  void isolatedNodeStopsAcceptingARevokedToken() {
+    try (TestCluster cluster = startCluster(3)) {
+      String token = createToken(cluster, AccessRole.ROLE_READ);
+      awaitAnswer(cluster, 3, "get", token, "INVALID_ARGUMENT");
+      cluster.getNetwork().isolate(3);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  callMethod(cluster, 1, "revoke_credential", "{\"name\":\"user\"}", ROOT_TOKEN)
+                      .contains("\"revoked\":true"));
+
+      awaitAnswer(cluster, 3, "get", token, "security.credential_timeout");
+      assertThat(callMethod(cluster, 3, "force_leader", "{\"shard\":99}", ROOT_TOKEN))
+          .contains("INVALID_ARGUMENT");
+
+      cluster.killNodes(3);
+      cluster.getLauncher().launchNodes(List.of(3));
+      awaitAnswer(cluster, 3, "get_routing", ROOT_TOKEN, "cluster_map");
+      assertThat(callMethod(cluster, 3, "get", "{}", token)).contains("UNAVAILABLE");
+
+      cluster.getNetwork().heal();
+      awaitAnswer(cluster, 3, "get", token, "UNAUTHENTICATED");
+      awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
+  void majorityOfNodesAcceptsTokensWithoutTheMetadataGroup() {
+    try (TestCluster cluster = startCluster(5)) {
+      List<Integer> members =
+          cluster
+              .getClient()
+              .getTopology()
+              .routing()
+              .getClusterMap()
+              .getMetadataGroup()
+              .getNodesList();
+      assertThat(members).hasSize(3);
+      cluster.killNodes(members.toArray(Integer[]::new));
+      cluster.getLauncher().launchNodes(List.of(members.getFirst()));
+
+      awaitAnswer(cluster, members.getFirst(), "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
+  void emptiedNodeRefusesTheRevokedRootTokenFromItsFirstAnswer() {
+    try (TestCluster cluster = startCluster(3)) {
+      revokeRootToken(cluster);
+      cluster.killNodes(3);
+      cluster.getDisk(3).wipe();
+      cluster.getLauncher().launchNodes(List.of(3));
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .ignoreException(CompletionException.class)
+          .until(
+              () -> {
+                String answer = callMethod(cluster, 3, "prepare_init", "{}", ROOT_TOKEN);
+                assertThat(answer).containsAnyOf("UNAVAILABLE", "UNAUTHENTICATED");
+                return answer.contains("UNAUTHENTICATED");
+              });
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "An emptied node that reaches no seed accepts the revoked root token for admin init")
+  void emptiedNodeWithoutSeedsRefusesTheRevokedRootToken() {
+    try (TestCluster cluster = startCluster(1)) {
+      revokeRootToken(cluster);
+      cluster.killNodes(1);
+      cluster.getDisk(1).wipe();
+      cluster.getLauncher().launchNodes(List.of(1));
+      awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "UNAVAILABLE");
+
+      assertThat(callMethod(cluster, 1, "prepare_init", "{}", ROOT_TOKEN)).doesNotContain("nonce");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "A node that is cut off accepts revoked tokens for status, metrics and force-leader")
+  void nodeThatMissedARevocationRefusesStatusCalls() {
+    try (TestCluster cluster = startCluster(3)) {
+      awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+      cluster.killNodes(3);
+      revokeRootToken(cluster);
+      cluster.getNetwork().isolate(3);
+      cluster.getLauncher().launchNodes(List.of(3));
+      awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "security.credential_timeout");
+
+      assertThat(callMethod(cluster, 3, "get_routing", "{}", ROOT_TOKEN))
+          .doesNotContain("cluster_map");
+    }
+  }
+
+  @Test
+  void urlThatIsSentToTheGrpcPortIsNotLogged() throws IOException {
+    try (TestCluster cluster = startCluster(1)) {
+      HostPort address = HostPort.parse(cluster.getLauncher().getNode(1).grpcAddress());
+      Path logFile = cluster.getLauncher().getLogFile(1);
+      try (Socket socket = new Socket(address.host(), address.port())) {
+        socket
+            .getOutputStream()
+            .write("GET /v1/shards/0/changes?token=secret-token HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> Files.readString(logFile).contains("HTTP/1.x"));
+      }
+      assertThat(Files.readString(logFile)).doesNotContain("secret-token");
+    }
+  }
+
+  private TestCluster startCluster(int nodeCount) {
+    return TestCluster.startWithProxy(
+        directory,
+        options ->
+            options
+                .setNodeCount(nodeCount)
+                .setShardCount(1)
+                .setCredentials(new ClientCredentials(null, ROOT_TOKEN))
+                .putSetting("security.root_token_hash", AccessTokens.hashToken(ROOT_TOKEN))
+                .putSetting("security.credential_timeout", CREDENTIAL_TIMEOUT.toSeconds() + "s"));
+  }
+
+  private void revokeRootToken(TestCluster cluster) {
+    String token = createToken(cluster, AccessRole.ROLE_ADMIN);
+    awaitAnswer(cluster, 1, "get", token, "INVALID_ARGUMENT");
+    assertThat(callMethod(cluster, 1, "revoke_credential", "{\"name\":\"root\"}", token))
+        .contains("\"revoked\":true");
+  }
+
+  private static String createToken(TestCluster cluster, AccessRole role) {
+    return cluster
+        .getClient()
+        .call(
+            CredentialServiceGrpc.getCreateCredentialMethod(),
+            CreateCredentialRequest.newBuilder().setName("user").addRoles(role).build())
+        .getToken();
+  }
+
+  /** An empty request is validated only after its token was accepted. */
+  private void awaitAnswer(
+      TestCluster cluster, int nodeId, String method, String token, String expectedText) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(CompletionException.class)
+        .untilAsserted(
+            () ->
+                assertThat(callMethod(cluster, nodeId, method, "{}", token))
+                    .contains(expectedText));
+  }
+
+  private String callMethod(
+      TestCluster cluster, int nodeId, String method, String json, String token) {
+    return HttpResult.send(
+            httpClient,
+            HttpRequest.newBuilder(cluster.getHttpUri(nodeId, "/v1/" + method))
+                .header("Authorization", "Bearer " + token)
+                .POST(HttpRequest.BodyPublishers.ofString(json)))
+        .body();
+  }
+}
