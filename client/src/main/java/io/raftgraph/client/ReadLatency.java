@@ -16,10 +16,18 @@ final class ReadLatency {
   /** A sample counts as at most this many hedge delays, so that one large read changes little. */
   private static final int MAX_SAMPLE_DELAY_COUNT = 4;
 
+  /**
+   * The first reads include the time to connect and to load classes. They also raise the median, so
+   * that cannot bound them.
+   */
+  private static final int WARM_UP_SAMPLE_COUNT = 2;
+
   private final HedgePolicy policy;
 
-  /** 0 before the first sample. */
+  /** 0 before the first sample that follows the warm-up. */
   private long averageNs;
+
+  private int sampleCount;
 
   private long sampleTimeNs;
 
@@ -37,8 +45,9 @@ final class ReadLatency {
   void recordResponse(long attemptNs, long nowNs) {
     policy.recordLatency(nowNs - attemptNs, 1);
     long sampleNs = Math.min(nowNs - attemptNs, getMaxSampleNs());
-    if (averageNs == 0) {
-      // The first read includes the time to connect.
+    if (sampleCount < WARM_UP_SAMPLE_COUNT) {
+      sampleCount++;
+    } else if (averageNs == 0) {
       averageNs = Math.min(sampleNs, policy.getMedianNs());
     } else {
       averageNs +=
