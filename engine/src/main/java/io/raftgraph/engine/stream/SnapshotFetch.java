@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.graph.store.RowCursor;
@@ -17,6 +18,7 @@ import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,29 +58,42 @@ final class SnapshotFetch implements HistoryReader.Read {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
     SnapshotView view = views.getViews(replica).get(snapshotPosition.index());
     if (view != null) {
-      if (!view.getPosition().equals(snapshotPosition)) {
+      // A view that survived an override has the former history id, but the same entries.
+      if (view.getPosition().term() != snapshotPosition.term()
+          || view.getPosition().sequence() != snapshotPosition.sequence()) {
         throw SnapshotCursor.createInvalidError();
       }
       history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
       return;
     }
     String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
-    if (replica.getAppliedIndex() >= snapshotPosition.index()
-        && replica.getState().getSystemValue(pinKey) == null) {
-      caller.fail(
-          StreamErrors.createExpiredError(
-              "the snapshot of token", PositionFinder.getEarliest(replica)));
+    long index = snapshotPosition.index();
+    Runnable redirect =
+        () ->
+            caller.redirect(
+                StreamErrors.createUnavailableError(
+                    replica.getShard(), "holds the snapshot of token"));
+    BooleanSupplier lacksPin =
+        () ->
+            replica.getAppliedIndex() >= index && replica.getState().getSystemValue(pinKey) == null;
+    if (lacksPin.getAsBoolean()) {
+      // A pin that shares an earlier snapshot is logged after `index`, so it may be unapplied.
+      replica.awaitReadIndex(
+          Waiter.of(
+              () -> {
+                if (lacksPin.getAsBoolean()) {
+                  caller.fail(
+                      StreamErrors.createExpiredError(
+                          "the snapshot of token", PositionFinder.getEarliest(replica)));
+                } else {
+                  redirect.run();
+                }
+              },
+              redirect));
+    } else if (replica.isLeader()) {
+      LostSnapshotCheck.start(replica, caller, index, redirect);
     } else {
-      Runnable redirect =
-          () ->
-              caller.redirect(
-                  StreamErrors.createUnavailableError(
-                      replica.getShard(), "holds the snapshot of token"));
-      if (replica.isLeader()) {
-        LostSnapshotCheck.start(replica, caller, snapshotPosition.index(), redirect);
-      } else {
-        redirect.run();
-      }
+      redirect.run();
     }
   }
 
