@@ -45,7 +45,7 @@ public final class StreamSettings {
   static final Setting<Duration> MAX_LAG =
       Setting.ofDuration(
           "stream.lag.max", "2s", "The lag above which a replica stops serving streams.");
-  static final Setting<Duration> SNAPSHOT_LEASE =
+  public static final Setting<Duration> SNAPSHOT_LEASE =
       Setting.ofDuration(
           "stream.snapshot.lease",
           "1m",

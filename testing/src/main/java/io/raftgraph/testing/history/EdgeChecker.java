@@ -36,6 +36,9 @@ final class EdgeChecker {
       Change other = otherChanges.hasNext() ? otherChanges.next() : null;
       if (other == null
           || other.hasAfter() != change.hasAfter()
+          || (half.kind() == ElementId.Kind.OUT_HALF
+              && change.getCause() == Change.Cause.ERASURE
+              && other.hasBefore())
           || !other.getAfter().equals(change.getAfter())
           || other.getEdge().getTimestampMs() != change.getEdge().getTimestampMs()) {
         throw new PromiseViolation("P8", "the other half of", change, "is", other);

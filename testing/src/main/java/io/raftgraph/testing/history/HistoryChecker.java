@@ -51,6 +51,24 @@ public final class HistoryChecker {
     checks.forEach(timedCheck -> timedCheck.check().run());
   }
 
+  /**
+   * Checks that each stream of {@code shard} delivered the changes of one history, across all its
+   * resumes.
+   *
+   * @param changesByHistory the shard's changes from sequence 1 on, before and after each override
+   */
+  public static void checkOverriddenStreams(
+      History history, int shard, List<List<Change>> changesByHistory) {
+    for (StreamRecord stream : history.getStreams()) {
+      if (stream.getRequest().getShard() == shard
+          && changesByHistory.stream()
+              .noneMatch(changes -> StreamChecker.matchesLog(stream, changes))) {
+        throw new PromiseViolation(
+            "P4", "stream", stream.getRequest(), "matches no history:", stream.getDeliveries());
+      }
+    }
+  }
+
   private static void checkVerification(Operation operation) {
     if (operation.result() instanceof VerifyEdgesResponse response
         && response.getMismatchesCount() > 0) {

@@ -11,9 +11,9 @@ import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.Property;
-import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.v1.ShardRead;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -90,19 +90,22 @@ final class LinearizabilityChecker {
     Requirement requirement =
         new Requirement(operation, "P2", _ -> writes.getFirstAttempt(request).startNs(), "");
     if (operation.hasFailedWith(ErrorCode.CONDITION_FAILED)) {
-      PutVertex put = request.getMutations(0).getPutVertex();
+      Mutation mutation = request.getMutations(0);
       placeRead(
           requirement,
-          ElementId.ofVertex(put.getVertex()),
-          state ->
-              put.hasExpectedVersion()
-                  && WriteChecker.getVersion(state) != put.getExpectedVersion());
+          ElementId.of(mutation),
+          state -> !MutationRules.satisfiesConditions(mutation, state));
     }
     List<MutationResult> results = operation.getMutationResults();
     for (int index = 0; index < results.size(); index++) {
       MutationResult result = results.get(index);
-      ElementId element = ElementId.of(request.getMutations(index));
-      if (result.getVersion() != 0) {
+      Mutation mutation = request.getMutations(index);
+      ElementId element = ElementId.of(mutation);
+      if (mutation.hasDeleteEdges()) {
+        if (result.getOutcome() != MutationResult.Outcome.FAILED) {
+          checkDeletedEdges(requirement, mutation);
+        }
+      } else if (result.getVersion() != 0) {
         Change change = requireNonNull(log.getTimeline(element).get(result.getVersion()));
         placeAcknowledgement(operation, change);
         if (change.hasEdge()) {
@@ -111,7 +114,10 @@ final class LinearizabilityChecker {
           checkCascade(requirement, element);
         }
       } else if (result.getOutcome() == MutationResult.Outcome.UNCHANGED) {
-        placeRead(requirement, element, Objects::isNull);
+        placeRead(
+            requirement,
+            element,
+            state -> state == null && MutationRules.satisfiesConditions(mutation, null));
       }
     }
   }
@@ -122,6 +128,18 @@ final class LinearizabilityChecker {
     for (ElementId element : log.getElementsOf(vertex.owner())) {
       Change initial = log.getState(element, startSequence);
       placeRead(requirement, element, state -> state == null || !state.equals(initial));
+    }
+  }
+
+  /** A selected edge that existed at the start survives only if it changed meanwhile. */
+  private void checkDeletedEdges(Requirement requirement, Mutation mutation) {
+    ElementId vertex = ElementId.of(mutation);
+    long startSequence = getLowestSequence(requirement, log.getShard(vertex));
+    for (ElementId element : log.getElementsOf(vertex.owner())) {
+      Change initial = log.getState(element, startSequence);
+      if (initial != null && MutationRules.selectsHalf(mutation, element, initial)) {
+        placeRead(requirement, element, state -> !initial.equals(state));
+      }
     }
   }
 

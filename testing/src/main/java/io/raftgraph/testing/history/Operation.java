@@ -2,9 +2,11 @@ package io.raftgraph.testing.history;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.MutationResult;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.util.List;
@@ -16,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param result the response, or an {@link ErrorDetail}
  */
 public record Operation(long startNs, long endNs, Message request, Message result) {
-  /** Returns whether this is a write that may or may not have taken effect. */
+  /** Returns whether this is a write or a policy change that may or may not have taken effect. */
   public boolean isAmbiguous() {
-    return request instanceof WriteRequest
+    return (request instanceof WriteRequest
+            || request instanceof EdgeTtl
+            || request instanceof UpdateRetentionRequest)
         && (hasFailedWith(ErrorCode.OUTCOME_UNKNOWN) || hasFailedWith(ErrorCode.PARTIALLY_APPLIED));
   }
 

@@ -2,7 +2,6 @@ package io.raftgraph.testing.history;
 
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.Change;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.SnapshotRow;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
@@ -32,8 +31,7 @@ final class StreamChecker {
   void checkDelivery(StreamRecord.Delivery delivery) {
     StreamBatch batch = delivery.batch();
     if (batch.hasError()) {
-      ErrorCode code = batch.getError().getCode();
-      require(code == ErrorCode.TOKEN_EXPIRED || Errors.isTransient(code), "wrong error", batch);
+      require(Errors.isTransient(batch.getError().getCode()), "wrong error", batch);
       return;
     }
     long lastSequence = batch.getLastSequence();
@@ -41,17 +39,16 @@ final class StreamChecker {
     boolean startsAtLatest =
         position == UNKNOWN && request.getFrom() == SubscribeRequest.From.LATEST;
     if (position == UNKNOWN) {
-      position = batch.getChangesCount() > 0 ? batch.getChanges(0).getSequence() - 1 : lastSequence;
+      position = getStartSequence(batch);
     }
     require(position <= lastSequence, "a step back from " + position, batch);
     if (startsAtLatest || batch.getType() == StreamBatch.Type.END) {
       require(lastSequence >= timeline.getCommittedSequence(startNs), "a stale position", batch);
     }
-    List<Change> expected =
-        log.getChanges(request.getShard()).subList((int) position, (int) lastSequence).stream()
-            .filter(this::matchesFilter)
-            .toList();
-    require(expected.equals(batch.getChangesList()), "not the log after " + position, batch);
+    require(
+        continuesLog(request, log.getChanges(request.getShard()), position, batch),
+        "not the log after " + position,
+        batch);
     position = lastSequence;
     for (SnapshotRow row : batch.getRowsList()) {
       ElementId element = ElementId.of(row.getOperation(), row.getVertex(), row.getEdge());
@@ -62,7 +59,41 @@ final class StreamChecker {
     }
   }
 
-  private boolean matchesFilter(Change change) {
+  /**
+   * Returns whether {@code stream} delivered only transient errors and a range of {@code changes}.
+   */
+  static boolean matchesLog(StreamRecord stream, List<Change> changes) {
+    long sequence = UNKNOWN;
+    for (StreamRecord.Delivery delivery : stream.getDeliveries()) {
+      StreamBatch batch = delivery.batch();
+      long startSequence = sequence == UNKNOWN ? getStartSequence(batch) : sequence;
+      if (batch.hasError()
+          ? !Errors.isTransient(batch.getError().getCode())
+          : !continuesLog(stream.getRequest(), changes, startSequence, batch)) {
+        return false;
+      }
+      sequence = batch.hasError() ? sequence : batch.getLastSequence();
+    }
+    return true;
+  }
+
+  private static long getStartSequence(StreamBatch batch) {
+    return batch.getChangesCount() > 0
+        ? batch.getChanges(0).getSequence() - 1
+        : batch.getLastSequence();
+  }
+
+  private static boolean continuesLog(
+      SubscribeRequest request, List<Change> changes, long sequence, StreamBatch batch) {
+    return sequence <= batch.getLastSequence()
+        && batch.getLastSequence() <= changes.size()
+        && changes.subList((int) sequence, (int) batch.getLastSequence()).stream()
+            .filter(change -> matchesFilter(request, change))
+            .toList()
+            .equals(batch.getChangesList());
+  }
+
+  private static boolean matchesFilter(SubscribeRequest request, Change change) {
     return request.getOperationsCount() == 0
         || request.getOperationsList().contains(change.getOperation());
   }
@@ -70,7 +101,9 @@ final class StreamChecker {
   private void checkSnapshot(StreamBatch end) {
     for (ElementId element : log.getElements()) {
       Change state = log.getState(element, position);
-      if (state != null && log.getShard(element) == request.getShard() && matchesFilter(state)) {
+      if (state != null
+          && log.getShard(element) == request.getShard()
+          && matchesFilter(request, state)) {
         SnapshotRow row = snapshotRows.remove(element);
         require(
             row != null

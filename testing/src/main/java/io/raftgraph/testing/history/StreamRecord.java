@@ -24,7 +24,10 @@ public final class StreamRecord {
     startNs = clock.getAsLong();
   }
 
-  /** Records a batch. If the request has a token, first add an empty batch with its sequence. */
+  /**
+   * Records a batch. If the request has a token, first add an empty batch with its sequence. {@code
+   * TOKEN_EXPIRED} counts as a violation, so omit one that is proven to be due.
+   */
   public synchronized void addBatch(StreamBatch batch) {
     deliveries.add(new Delivery(clock.getAsLong(), batch));
   }

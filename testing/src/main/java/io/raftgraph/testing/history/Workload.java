@@ -33,7 +33,7 @@ public final class Workload {
   static final String COUNT_PROPERTY = "count";
 
   static final String VERTEX_LABEL = "account";
-  static final String EDGE_LABEL = "transfer";
+  public static final String EDGE_LABEL = "transfer";
 
   /** Every timestamp is below this, and so exceeds any TTL, or is in the future. */
   static final int OLD_TIMESTAMP_LIMIT_MS = 8;
@@ -48,6 +48,7 @@ public final class Workload {
   private String bookmark = "";
   private int writeCount;
   private @Nullable EvolvingRequests evolvingRequests;
+  private @Nullable LifecycleWrites lifecycleWrites;
 
   public Workload(RandomGenerator random, int vertexCount, int timeoutMs) {
     this.random = random;
@@ -71,6 +72,11 @@ public final class Workload {
     evolvingRequests = new EvolvingRequests(random, this, shardCount, futureTimeMs);
   }
 
+  /** Makes a quarter of the writes {@link LifecycleWrites}. */
+  public synchronized void addLifecycleWrites() {
+    lifecycleWrites = new LifecycleWrites(random, this);
+  }
+
   /**
    * Returns a {@link WriteRequest}, a {@link GetRequest}, a {@link TraverseRequest}, or one of
    * {@link #addEvolvingRequests}.
@@ -81,7 +87,9 @@ public final class Workload {
     }
     int choice = random.nextInt(10);
     if (choice < 5) {
-      return createWrite();
+      return lifecycleWrites != null && random.nextInt(4) == 0
+          ? lifecycleWrites.createWrite()
+          : createWrite();
     }
     GetRequest.Builder get = createReadOptions();
     if (choice < 7) {
@@ -192,7 +200,7 @@ public final class Workload {
     write.addMutationsBuilder().setPutEdge(put);
   }
 
-  private PutVertex.Builder addPutVertex(WriteRequest.Builder write, VertexId vertex) {
+  PutVertex.Builder addPutVertex(WriteRequest.Builder write, VertexId vertex) {
     List<Property> properties = createProperties(write);
     return write
         .addMutationsBuilder()

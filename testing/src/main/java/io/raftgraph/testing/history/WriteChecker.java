@@ -2,6 +2,7 @@ package io.raftgraph.testing.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -18,7 +19,10 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,14 @@ final class WriteChecker {
   /** The highest version that a delete of each element has reported. */
   private final Map<ElementId, Long> lastDeleteVersions = new HashMap<>();
 
+  /** A {@code delete_edges} or an erasure of a vertex, and the sequences at which it may delete. */
+  private record RangeDelete(Mutation mutation, long afterSequence, long lastSequence) {}
+
+  private final List<RangeDelete> rangeDeletes = new ArrayList<>();
+
+  /** By shard and time: the highest version that a write had reported. */
+  private final Map<Integer, TreeMap<Long, Long>> reportedVersionsByShard = new HashMap<>();
+
   private final Set<String> labelsWithTtl = new HashSet<>();
 
   WriteChecker(CommittedLog log, List<Operation> operations) {
@@ -50,6 +62,10 @@ final class WriteChecker {
           && ttl.getTtlMs() > 0
           && !operation.hasFailedWith(ErrorCode.CONDITION_FAILED)) {
         labelsWithTtl.add(ttl.getLabel());
+      }
+      for (MutationResult result : operation.getMutationResults()) {
+        getReportedVersions(result.getShard())
+            .merge(operation.endNs(), result.getVersion(), Math::max);
       }
     }
   }
@@ -72,8 +88,10 @@ final class WriteChecker {
   private void checkTimeline(ElementId element) {
     Change previous = Change.getDefaultInstance();
     for (Change change : log.getTimeline(element).values()) {
-      if (change.hasBefore() != previous.hasAfter()
-          || !change.getBefore().equals(previous.getAfter())) {
+      if (change.getCause() == Change.Cause.ERASURE
+          ? change.hasBefore() || change.hasAfter() || !previous.hasAfter()
+          : change.hasBefore() != previous.hasAfter()
+              || !change.getBefore().equals(previous.getAfter())) {
         throw new PromiseViolation("P1", change, "does not start from", previous);
       }
       String writer = getProperty(change.getAfter(), Workload.WRITER_PROPERTY).getStringValue();
@@ -101,6 +119,12 @@ final class WriteChecker {
       Mutation mutation = request.getMutations(index);
       ElementId element = ElementId.of(mutation);
       MutationResult result = findResult(attempts, index);
+      if (mayHaveApplied && (mutation.hasDeleteEdges() || mutation.getDeleteVertex().getErase())) {
+        addRangeDelete(attempts.getFirst(), mutation, result);
+      }
+      if (mutation.hasDeleteEdges()) {
+        continue;
+      }
       if (mutation.hasPutVertex() || mutation.hasPutEdge()) {
         Change change = putsByWriter.get(Workload.formatWriter(request.getRequestId(), index));
         boolean applied = change != null;
@@ -113,12 +137,18 @@ final class WriteChecker {
         }
       } else if (result != null
           && (result.getVersion() != 0 || result.getOutcome() == MutationResult.Outcome.DELETED)) {
-        lastDeleteVersions.merge(element, result.getVersion(), Math::max);
+        if (!MutationRules.isErasure(mutation)) {
+          lastDeleteVersions.merge(element, result.getVersion(), Math::max);
+        }
         Change change = log.getTimeline(element).get(result.getVersion());
         if (change == null
             || change.hasAfter()
             || firstAttemptsByEffect.put(change, attempts.getFirst()) != null) {
           throw new PromiseViolation("P1", "the log has", change, "for the delete in", attempts);
+        }
+        checkConditions(mutation, change);
+        if (MutationRules.isErasure(mutation) && change.getCause() != Change.Cause.ERASURE) {
+          throw new PromiseViolation("erasure", mutation, "made", change);
         }
       } else if (mayHaveApplied && result == null) {
         unreportedDeleteCounts.merge(element, 1, Integer::sum);
@@ -149,11 +179,50 @@ final class WriteChecker {
         || change.getEdge().getTimestampMs() != mutation.getPutEdge().getTimestampMs()) {
       throw new PromiseViolation("P1", change, "differs from", mutation);
     }
-    Change previous = log.getState(element, change.getSequence() - 1);
-    if (mutation.getPutVertex().hasExpectedVersion()
-        && mutation.getPutVertex().getExpectedVersion() != getVersion(previous)) {
+    checkConditions(mutation, change);
+  }
+
+  private void checkConditions(Mutation mutation, Change change) {
+    Change previous = log.getState(ElementId.of(mutation), change.getSequence() - 1);
+    if (!MutationRules.satisfiesConditions(mutation, previous)) {
       throw new PromiseViolation("condition", mutation, "was applied after", previous);
     }
+  }
+
+  private NavigableMap<Long, Long> getReportedVersions(int shard) {
+    return reportedVersionsByShard.computeIfAbsent(
+        shard, _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 0L)));
+  }
+
+  private void addRangeDelete(
+      Operation firstAttempt, Mutation mutation, @Nullable MutationResult result) {
+    NavigableMap<Long, Long> versions = getReportedVersions(log.getShard(ElementId.of(mutation)));
+    rangeDeletes.add(
+        new RangeDelete(
+            mutation,
+            requireNonNull(versions.lowerEntry(firstAttempt.startNs())).getValue(),
+            result == null ? Long.MAX_VALUE : result.getVersion()));
+  }
+
+  /** Returns whether a range delete at either end may have made {@code change} of an out half. */
+  private boolean isCoveredByRangeDelete(ElementId outHalf, Change change) {
+    int changeCount = log.getTimeline(outHalf).headMap(change.getSequence()).size();
+    Change mirror =
+        Iterables.get(log.getTimeline(outHalf.getOtherHalf()).values(), changeCount, change);
+    return rangeDeletes.stream()
+        .filter(
+            delete ->
+                MutationRules.isErasure(delete.mutation())
+                    == (change.getCause() == Change.Cause.ERASURE))
+        .anyMatch(
+            delete ->
+                Stream.of(change, mirror)
+                    .anyMatch(
+                        half ->
+                            delete.afterSequence() < half.getSequence()
+                                && half.getSequence() <= delete.lastSequence()
+                                && MutationRules.selectsHalf(
+                                    delete.mutation(), ElementId.of(half), half)));
   }
 
   /** Returns the successful result of a mutation, on which all attempts must agree. */
@@ -196,7 +265,9 @@ final class WriteChecker {
             labelsWithTtl.contains(element.label())
                 && change.getEdge().getTimestampMs() < Workload.OLD_TIMESTAMP_LIMIT_MS;
       } else {
-        hasCause = remainingDeleteCount-- > 0;
+        hasCause =
+            (change.hasEdge() && isCoveredByRangeDelete(element, change))
+                || remainingDeleteCount-- > 0;
       }
       if (!hasCause) {
         throw new PromiseViolation("P9", "no write accounts for", change);

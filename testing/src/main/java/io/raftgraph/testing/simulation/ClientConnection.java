@@ -6,15 +6,19 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.RequestContext;
+import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.FindPathsRequest;
 import io.raftgraph.protocol.v1.FindPathsResponse;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
 import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.VerifyReplicasRequest;
@@ -30,6 +34,9 @@ final class ClientConnection implements RequestContext {
   /** Longer than the requests' own timeout, so that it ends only the waits for a paused node. */
   private static final long CLIENT_TIMEOUT_NS = 1200 * Scheduler.MILLISECOND_NS;
 
+  /** Long enough for other calls to succeed before an abandoned one arrives. */
+  private static final long LATE_COPY_DELAY_NS = 500 * Scheduler.MILLISECOND_NS;
+
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
   private final Message request;
@@ -38,6 +45,9 @@ final class ClientConnection implements RequestContext {
   private final boolean isRackLocal;
   private boolean completed;
   private boolean delivered;
+  private boolean hasArrived;
+  private boolean isAbandoned;
+  private boolean isCancelled;
 
   private ClientConnection(
       SimulatedCluster cluster,
@@ -68,10 +78,29 @@ final class ClientConnection implements RequestContext {
         cluster.profile.faults().contains(Fault.MESSAGE_DELAY) && scheduler.drawChance(0.05);
     long delayNs = cluster.profile.networkDelayNs() * (isDelayed ? 20 : 1);
     scheduler.schedule(isDelayed ? delayNs : CLIENT_TIMEOUT_NS, connection.abandonment);
+    if (isDelayed && !(request instanceof WriteRequest)) {
+      delayNs = Math.max(delayNs, LATE_COPY_DELAY_NS);
+    }
     EngineLoop loop = scheduler.drawElement(process.getLoops());
     scheduler.scheduleRandomly(
         delayNs,
-        () -> process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, connection)));
+        () -> {
+          process.runOnLoop(loop, () -> loop.getEndpoints().handle(request, connection));
+          connection.hasArrived = true;
+          connection.deliverCancellation();
+        });
+  }
+
+  /** Like {@link #sendRequest}, through a random running node. Waits until a node runs. */
+  static void sendToRandomNode(
+      SimulatedCluster cluster, Message request, Consumer<Message> onResult) {
+    SimulatedProcess process = cluster.scheduler.drawElement(cluster.getMachines()).process;
+    if (process == null) {
+      cluster.scheduler.scheduleRandomly(
+          10 * Scheduler.MILLISECOND_NS, () -> sendToRandomNode(cluster, request, onResult));
+    } else {
+      sendRequest(cluster, process, request, onResult);
+    }
   }
 
   static <T> T parseMessage(Parser<T> parser, byte[] bytes) {
@@ -94,7 +123,7 @@ final class ClientConnection implements RequestContext {
 
   @Override
   public boolean isCancelled() {
-    return false;
+    return isCancelled;
   }
 
   @Override
@@ -107,6 +136,7 @@ final class ClientConnection implements RequestContext {
           case FindPathsRequest _ -> FindPathsResponse.parser();
           case VerifyEdgesRequest _ -> VerifyEdgesResponse.parser();
           case VerifyReplicasRequest _ -> VerifyReplicasResponse.parser();
+          case JoinGroupRequest _ -> JoinGroupResponse.parser();
           case SafeToStopRequest _ -> SafeToStopResponse.parser();
           default -> Empty.parser();
         };
@@ -131,7 +161,21 @@ final class ClientConnection implements RequestContext {
     }
   }
 
+  /**
+   * The node reads the cancellation after the request. Only changes of a policy depend on it, so
+   * other requests run on, which leaves more races.
+   */
+  private void deliverCancellation() {
+    if (hasArrived
+        && isAbandoned
+        && (request instanceof EdgeTtl || request instanceof UpdateRetentionRequest)) {
+      process.runOnNode(() -> isCancelled = true);
+    }
+  }
+
   private void abandonRequest() {
+    isAbandoned = !delivered;
+    deliverCancellation();
     deliverResult(History.NO_RESPONSE);
   }
 

@@ -1,9 +1,12 @@
 package io.raftgraph.testing.simulation;
 
 import com.google.protobuf.Message;
+import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.history.History;
@@ -19,6 +22,7 @@ final class Clients {
   private static final Logger LOG = LoggerFactory.getLogger(Clients.class);
   static final int REQUEST_TIMEOUT_MS = 500;
   static final long DEFAULT_THINK_TIME_NS = 15 * Scheduler.MILLISECOND_NS;
+  private static final long POLICY_INTERVAL_NS = 400 * Scheduler.MILLISECOND_NS;
   private static final long RETRY_DELAY_NS = 20 * Scheduler.MILLISECOND_NS;
 
   final History history;
@@ -68,6 +72,31 @@ final class Clients {
         machine.process.isBusy = scheduler.drawChance(machine.process.utilization);
       }
     }
+  }
+
+  /** From now on, switches the retention and a TTL between short and long about once per second. */
+  void varyPolicies() {
+    if (!running) {
+      return;
+    }
+    boolean isShort = scheduler.drawChance(0.5);
+    Message request =
+        scheduler.drawChance(0.5)
+            ? EdgeTtl.newBuilder()
+                .setLabel(Workload.EDGE_LABEL)
+                .setTtlMs(isShort ? 1000 : 0)
+                .setConfirmDeletes(true)
+                .build()
+            : UpdateRetentionRequest.newBuilder()
+                .setPolicy(
+                    RetentionPolicy.newBuilder()
+                        .setTimeMs(isShort ? 1000 : 3_600_000)
+                        .setSizeBytes(isShort && scheduler.drawChance(0.5) ? 4 << 10 : 1 << 30))
+                .build();
+    sendWithRetries(
+        request,
+        scheduler.getRandom().nextInt(2),
+        () -> scheduler.scheduleRandomly(POLICY_INTERVAL_NS, this::varyPolicies));
   }
 
   void stopLoad() {

@@ -2,9 +2,11 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.graph.log.EntryReader;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.HistoryEpochs;
@@ -45,6 +47,10 @@ final class CommitObserver implements ReplicaListener {
     /** A crash can undo an override before its epoch has applied an entry. */
     int appliedEpoch;
 
+    final Map<Integer, RetentionFloor> floorsByEpoch = new HashMap<>();
+    final Map<Integer, Long> historyIdsByEpoch = new HashMap<>();
+    long lastResetNs;
+
     List<Entry> getLog(int epoch) {
       return requireNonNull(logs.get(epoch), "no override started this epoch");
     }
@@ -53,11 +59,20 @@ final class CommitObserver implements ReplicaListener {
   /** The last group is the metadata group. */
   private final List<Group> groups;
 
+  /** Receives each entry when the first replica has applied it. */
+  interface CommitListener {
+    void onCommitted(Replica replica, Entry entry, long previousFloorSequence);
+  }
+
+  CommitListener commitListener = (_, _, _) -> {};
+
+  private final Scheduler scheduler;
   private final Coverage coverage;
 
   private long unmirroredChangeCount;
 
-  CommitObserver(int shardCount, Coverage coverage) {
+  CommitObserver(Scheduler scheduler, int shardCount, Coverage coverage) {
+    this.scheduler = scheduler;
     this.coverage = coverage;
     groups = Stream.generate(Group::new).limit(shardCount + 1L).toList();
   }
@@ -70,6 +85,33 @@ final class CommitObserver implements ReplicaListener {
   List<Entry> getEntries(int shard) {
     Group group = groups.get(shard);
     return group.getLog(group.appliedEpoch);
+  }
+
+  List<Entry> getEntries(int shard, int epoch) {
+    return groups.get(shard).getLog(epoch);
+  }
+
+  boolean isOverridden(int shard) {
+    return groups.get(shard).logs.size() > 1;
+  }
+
+  /** Returns whether an override has replaced the history of {@code token}. */
+  boolean isReplaced(ResumeToken token) {
+    Group group = groups.get(token.shard());
+    return token.historyId()
+        != group.historyIdsByEpoch.getOrDefault(group.appliedEpoch, token.historyId());
+  }
+
+  /** Returns the highest sequence of a committed retention floor, in any history. */
+  long getHighestFloorSequence(int shard) {
+    return groups.get(shard).floorsByEpoch.values().stream()
+        .mapToLong(RetentionFloor::sequence)
+        .reduce(1, Math::max);
+  }
+
+  /** Returns when a replica of {@code shard} last lost the state in its memory. */
+  long getLastResetNs(int shard) {
+    return groups.get(shard).lastResetNs;
   }
 
   /** Returns the committed entries of each history, including the replaced ones. */
@@ -93,7 +135,11 @@ final class CommitObserver implements ReplicaListener {
   }
 
   long getLastSequence(int shard) {
-    return groups.get(shard).changes.size();
+    return getEntries(shard).reversed().stream()
+        .filter(entry -> entry.type() == Entry.COMMAND)
+        .mapToLong(entry -> new EntryReader().wrap(entry.payload()).nextSequence() - 1)
+        .findFirst()
+        .orElse(0);
   }
 
   /** Returns the number of changes of out halves minus that of in halves. */
@@ -104,6 +150,12 @@ final class CommitObserver implements ReplicaListener {
   @Override
   public void onOpened(Replica replica) {
     groups.get(replica.getShard()).epochsByNode.remove(replica.getLoop().getNodeId());
+    recordReset(replica);
+  }
+
+  @Override
+  public void onClosed(Replica replica) {
+    recordReset(replica);
   }
 
   @Override
@@ -127,6 +179,7 @@ final class CommitObserver implements ReplicaListener {
   @Override
   public void onStateReplaced(Replica replica) {
     coverage.increment("replica.state_replaced");
+    recordReset(replica);
   }
 
   @Override
@@ -145,8 +198,13 @@ final class CommitObserver implements ReplicaListener {
     List<Entry> entries = group.getLog(epoch);
     if (entry.index() == entries.size() + 1L) {
       entries.add(entry);
+      group.historyIdsByEpoch.put(HistoryEpochs.getEpoch(entry.term()), replica.getHistoryId());
       if (entry.type() == Entry.COMMAND) {
         addChanges(group, entry);
+        RetentionFloor previousFloor =
+            group.floorsByEpoch.put(epoch, RetentionFloor.read(replica.getState()));
+        commitListener.onCommitted(
+            replica, entry, previousFloor == null ? 1 : previousFloor.sequence());
       } else if (entry.type() == Entry.CONFIGURATION && entry.index() > 1) {
         coverage.increment("raft.configuration_changes");
       }
@@ -158,6 +216,10 @@ final class CommitObserver implements ReplicaListener {
           "another entry was committed at the index of",
           Convergence.describeReplica(replica));
     }
+  }
+
+  private void recordReset(Replica replica) {
+    groups.get(replica.getShard()).lastResetNs = scheduler.getNowNs();
   }
 
   private void forkLogIfOverridden(Replica replica) {

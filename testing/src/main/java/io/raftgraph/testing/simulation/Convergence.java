@@ -2,6 +2,7 @@ package io.raftgraph.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.repair.RepairSettings;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.runtime.NodeFailures;
 import io.raftgraph.engine.runtime.Topology;
@@ -9,7 +10,6 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.store.GraphDigest;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
-import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.SegmentLog;
 import io.raftgraph.testing.history.PromiseViolation;
@@ -30,6 +30,7 @@ final class Convergence {
   static final String AWAITS_BACKFILL = "awaiting backfill: ";
 
   private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
+  private static final long SCRUB_PASS_NS = 3 * Scheduler.SECOND_NS;
   private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
   private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
   private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
@@ -72,6 +73,14 @@ final class Convergence {
           clients.getPendingCount(),
           "requests are pending, and",
           unmetConditions.get());
+    }
+  }
+
+  /** Runs until each node that may have a damaged file has had the time to scrub its files. */
+  static void awaitScrub(SimulatedCluster cluster) {
+    if (cluster.getMachines().stream().anyMatch(machine -> machine.hasFlippedBit)) {
+      cluster.scheduler.runFor(
+          cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos() + SCRUB_PASS_NS);
     }
   }
 
@@ -119,6 +128,10 @@ final class Convergence {
         } else if (replica.getLog().getFirstIndex()
             > RetentionFloor.read(replica.getState()).index()) {
           unmetConditions.add(AWAITS_BACKFILL + describeReplica(replica));
+        } else if (!replica.getLog().getCorruptRanges().isEmpty()) {
+          unmetConditions.add(
+              "the segments %s are corrupt in %s"
+                  .formatted(replica.getLog().getCorruptRanges(), describeReplica(replica)));
         } else if (nodeId == joiningNode) {
           unmetConditions.add("shard " + shard + " is moving");
         }
@@ -158,13 +171,7 @@ final class Convergence {
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
       for (int nodeId : topology.getReplicaNodes(shard)) {
         Replica replica = requireNonNull(findReplica(cluster, nodeId, shard));
-        try {
-          compareEntries(replica, cluster.observer.getEntries(shard));
-        } catch (CorruptFileException e) {
-          if (!cluster.getMachine(nodeId).hasFlippedBit) {
-            throw e;
-          }
-        }
+        compareEntries(replica, cluster.observer.getEntries(shard));
       }
     }
   }

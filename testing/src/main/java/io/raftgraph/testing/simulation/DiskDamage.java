@@ -3,8 +3,10 @@ package io.raftgraph.testing.simulation;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ final class DiskDamage {
   static final List<Fault> FAULTS =
       List.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
 
+  /** The lag up to which a node reports that it is ready. */
+  private static final long READY_MAX_LAG_MS = 5000;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final Map<Integer, SimulatedFileSystem.Image> backups = new HashMap<>();
@@ -22,29 +27,37 @@ final class DiskDamage {
   /** By node, what restores the disk and the witness of the machine that it has moved from. */
   private final Map<Integer, Runnable> formerMachines = new HashMap<>();
 
-  /**
-   * By shard: the number of committed entries when the damaged node returned to a former machine.
-   */
-  private final Map<Integer, Integer> entryCountsAtReturn = new HashMap<>();
-
-  private @Nullable Machine damagedMachine;
+  private final Set<Machine> damagedMachines = new LinkedHashSet<>();
 
   /** A flipped bit may stay unnoticed, so its machine counts as damaged for the rest of the run. */
-  private boolean hasLatentDamage;
+  private @Nullable Machine exclusiveMachine;
+
+  private int damageCount;
 
   DiskDamage(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
   }
 
-  boolean hasDamagedDisk() {
-    return damagedMachine != null;
-  }
-
   /** Excludes every other machine from damage. */
   void restrictToMachine(Machine machine) {
-    damagedMachine = machine;
-    hasLatentDamage = true;
+    exclusiveMachine = machine;
+  }
+
+  int getDamageCount() {
+    return damageCount;
+  }
+
+  /** Wipes a disk that {@code safe-to-stop} has released, so no entry may be lost with it. */
+  boolean replaceStoppableDisk(Machine machine) {
+    if (isExcluded(machine)) {
+      return false;
+    }
+    cluster.logEvent("replacing the disk of " + machine);
+    damagedMachines.add(machine);
+    cluster.cutPower(machine, scheduler.drawDelayNs(100 * Scheduler.MILLISECOND_NS));
+    machine.disk.wipe();
+    return true;
   }
 
   boolean flipBit(Machine machine) {
@@ -52,7 +65,7 @@ final class DiskDamage {
     if (paths.isEmpty() || !reserveDamage(machine)) {
       return false;
     }
-    hasLatentDamage = true;
+    exclusiveMachine = machine;
     machine.hasFlippedBit = true;
     for (int count = scheduler.getRandom().nextInt(1, 4); count > 0; count--) {
       String path = scheduler.drawElement(paths);
@@ -98,9 +111,6 @@ final class DiskDamage {
           machine.disk.restoreImage(disk);
           machine.witnessDisk.restoreImage(witness);
           cluster.coverage.increment("witness.stale");
-          for (int shard = 0; shard <= cluster.profile.shardCount(); shard++) {
-            entryCountsAtReturn.put(shard, cluster.observer.getEntries(shard).size());
-          }
         });
   }
 
@@ -118,41 +128,37 @@ final class DiskDamage {
   }
 
   private boolean reserveDamage(Machine machine) {
-    boolean allowed =
-        cluster.profile.replicaCount() > 1
-            && (damagedMachine == null
-                || damagedMachine.equals(machine)
-                || (!hasLatentDamage && hasRecovered(damagedMachine)));
-    if (allowed) {
-      if (!machine.equals(damagedMachine)) {
-        entryCountsAtReturn.clear();
-      }
-      damagedMachine = machine;
+    if (cluster.profile.replicaCount() == 1
+        || isExcluded(machine)
+        || !damagedMachines.stream()
+            .allMatch(other -> other.equals(machine) || hasRecovered(other))) {
+      return false;
     }
-    return allowed;
+    damagedMachines.clear();
+    damagedMachines.add(machine);
+    damageCount++;
+    cluster.logCopies.recordDamage(machine);
+    return true;
   }
 
+  private boolean isExcluded(Machine machine) {
+    return exclusiveMachine != null && !exclusiveMachine.equals(machine);
+  }
+
+  /** Uses only what the node reports to an operator, so a wrong report leads to a lost write. */
   private boolean hasRecovered(Machine machine) {
     SimulatedProcess process = machine.process;
-    if (process == null || cluster.getProcesses().size() < cluster.getMachines().size()) {
-      return false;
-    }
-    // A stale witness makes rolled-back replicas look current until a peer refuses it.
-    long generation = process.getEngine().getWal().getWitnessGeneration();
-    if (cluster.getProcesses().stream()
-        .map(peer -> peer.getEngine().getStorage())
-        .anyMatch(
-            storage -> storage.getPeerGenerations().getGeneration(machine.nodeId) > generation)) {
-      return false;
+    if (process == null
+        || cluster.getMachines().stream()
+            .anyMatch(other -> other.process == null && !other.isRemoved)) {
+      return machine.isRemoved;
     }
     Topology topology = cluster.findNewestTopology().orElseThrow();
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
 
-      // Peers that all lost power before they saved a generation refuse no witness.
-      int entryCount = entryCountsAtReturn.getOrDefault(shard, 0);
       if (topology.getReplicaNodes(shard).contains(machine.nodeId)
           && !process.hasReplicaMatching(
-              shard, replica -> replica.isCurrent() && replica.getAppliedIndex() >= entryCount)) {
+              shard, replica -> replica.isCurrent() && replica.isCaughtUp(READY_MAX_LAG_MS))) {
         return false;
       }
     }

@@ -37,6 +37,12 @@ enum Fault {
   MESSAGE_DUPLICATION,
   /** A node is added, drained or undrained, replicas are rebalanced, or a leader is moved. */
   MEMBERSHIP_CHANGE,
+  /** See {@link NodeProcedures#removeNode}. */
+  NODE_REMOVAL,
+  /** See {@link NodeProcedures#replaceNode}. */
+  NODE_REPLACEMENT,
+  /** See {@link NodeProcedures#replaceDisks}. */
+  ROLLING_DISK_REPLACEMENT,
   /** A node hands over its leaderships and then stops. */
   GRACEFUL_RESTART
 }

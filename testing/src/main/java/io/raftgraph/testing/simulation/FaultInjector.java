@@ -49,6 +49,7 @@ final class FaultInjector {
   private final Scheduler scheduler;
   private final Network network;
   private final ShardPartitions partitions;
+  private final NodeProcedures procedures;
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private boolean healed;
   private long lastPauseEndNs;
@@ -58,6 +59,7 @@ final class FaultInjector {
     scheduler = cluster.scheduler;
     network = cluster.network;
     damage = new DiskDamage(cluster);
+    procedures = new NodeProcedures(cluster, damage, () -> healed);
     partitions = new ShardPartitions(cluster, this::undoAfter);
   }
 
@@ -182,6 +184,12 @@ final class FaultInjector {
   private boolean injectConditionalFault(Fault fault, Machine machine, long durationNs) {
     return switch (fault) {
       case MAJORITY_CLOCK_JUMP -> shiftClocks(machine, 3 * durationNs);
+      case NODE_REMOVAL -> {
+        procedures.removeNode(machine);
+        yield true;
+      }
+      case NODE_REPLACEMENT -> procedures.replaceNode();
+      case ROLLING_DISK_REPLACEMENT -> procedures.replaceDisks();
       case BIT_ROT -> damage.flipBit(machine);
       case WIPED_DISK -> damage.wipeDisk(machine, durationNs);
       case ROLLED_BACK_DISK -> damage.restoreBackup(machine, durationNs);

@@ -44,7 +44,14 @@ enum Focus {
           Simulation.runSeed(seed, coverage, DiskDamage.FAULTS, Simulation.EVOLVING_PROBABILITY);
       case MEMBERSHIP ->
           Simulation.runSeed(
-              seed, coverage, List.of(Fault.MEMBERSHIP_CHANGE), Simulation.EVOLVING_PROBABILITY);
+              seed,
+              coverage,
+              List.of(
+                  Fault.MEMBERSHIP_CHANGE,
+                  Fault.NODE_REMOVAL,
+                  Fault.NODE_REPLACEMENT,
+                  Fault.ROLLING_DISK_REPLACEMENT),
+              Simulation.EVOLVING_PROBABILITY);
     }
   }
 }

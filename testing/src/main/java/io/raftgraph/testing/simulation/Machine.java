@@ -28,6 +28,10 @@ final class Machine {
   long extraNetworkDelayNs;
 
   boolean isWarmingUp;
+
+  /** Whether the operator has removed the node, which then never starts again. */
+  boolean isRemoved;
+
   boolean stallsWalSyncs;
   boolean stallsBackgroundTasks;
 

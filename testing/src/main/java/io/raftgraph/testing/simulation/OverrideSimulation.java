@@ -1,14 +1,17 @@
 package io.raftgraph.testing.simulation;
 
+import com.google.common.collect.Streams;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.testing.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -40,8 +43,15 @@ final class OverrideSimulation {
 
   static void runSeed(long seed, Coverage coverage) {
     Scheduler scheduler = new Scheduler(new SplittableRandom(seed));
+    Profile profile = Profile.draw(scheduler);
+    // An override of the metadata group may undo a removal, after which the node must still exist.
+    List<Fault> faults =
+        profile.faults().stream()
+            .filter(fault -> fault != Fault.NODE_REMOVAL && fault != Fault.NODE_REPLACEMENT)
+            .toList();
     try (SimulatedCluster cluster =
-        new SimulatedCluster(scheduler, Profile.draw(scheduler), coverage)) {
+        new SimulatedCluster(
+            scheduler, profile.withFaults(profile.faultIntervalNs(), faults), coverage)) {
       cluster.logEvent("with overrides: " + cluster.profile);
       new OverrideSimulation(cluster).runPhases();
     }
@@ -51,6 +61,11 @@ final class OverrideSimulation {
     Clients clients = new Clients(cluster);
     FaultInjector faults = new FaultInjector(cluster);
     faults.damage.restrictToMachine(damagedMachine);
+    Consumers consumers = new Consumers(cluster, clients.history);
+    consumers.startShardConsumers();
+    if (scheduler.drawChance(0.5)) {
+      consumers.startGroup();
+    }
     clients.startLoad();
     faults.startRandomFaults();
     while (scheduler.getNowNs() < Simulation.FAULT_PHASE_NS) {
@@ -63,15 +78,34 @@ final class OverrideSimulation {
     }
     faults.healCluster();
     clients.stopLoad();
+    consumers.stopDisruptions();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
-    Convergence.awaitConvergence(
-        cluster,
-        clients,
-        () -> Stream.concat(findUndeliveredOutboxes().stream(), findDifferingMaps()).toList());
+    Supplier<List<String>> unmetConditions =
+        () ->
+            Streams.concat(
+                    findUndeliveredOutboxes().stream(),
+                    findDifferingMaps(),
+                    consumers.findUnmetConditions().stream())
+                .toList();
+    Convergence.awaitConvergence(cluster, clients, unmetConditions);
+    Convergence.awaitScrub(cluster);
+    Convergence.awaitConvergence(cluster, clients, unmetConditions);
     Convergence.checkInternalErrors(cluster);
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
     OverrideChecker.checkHistories(cluster);
+    for (int shard = 0; shard < cluster.profile.shardCount(); shard++) {
+      HistoryChecker.checkOverriddenStreams(
+          clients.history,
+          shard,
+          cluster.observer.getHistories(shard).stream()
+              .map(
+                  log ->
+                      log.stream()
+                          .flatMap(entry -> CommitObserver.decodeChanges(entry).stream())
+                          .toList())
+              .toList());
+    }
   }
 
   static ForceLeaderRequest createRequest(int nodeId, int shard) {
@@ -87,7 +121,11 @@ final class OverrideSimulation {
     SimulatedProcess process = machine.process;
     if (process == null
         || (machine.equals(damagedMachine)
-            && cluster.profile.faults().stream().anyMatch(DiskDamage.FAULTS::contains))
+            && cluster.profile.faults().stream()
+                .anyMatch(
+                    fault ->
+                        DiskDamage.FAULTS.contains(fault)
+                            || fault == Fault.ROLLING_DISK_REPLACEMENT))
         || !process.hasReplicaMatching(
             shard, replica -> replica.getRaft().leaderId() == Configuration.NO_NODE)) {
       return;

@@ -50,6 +50,7 @@ record Profile(
               Map.entry("scrub.interval", List.of("2s", "30s")),
               Map.entry("stream.batch.size", List.of("1KiB", "32KiB")),
               Map.entry("stream.cache.size", List.of("2KiB", "16KiB", "1MiB")),
+              Map.entry("stream.group.session.timeout", List.of("2s", "2s", "10s")),
               Map.entry("stream.snapshot.lease", List.of("3s", "1m"))));
 
   static Profile draw(Scheduler scheduler) {

@@ -34,6 +34,10 @@ final class SimulatedCluster implements AutoCloseable {
   final Coverage coverage;
   final Network network;
   final CommitObserver observer;
+  final LogCopies logCopies;
+
+  /** Whether a node has read a wall clock that differed from true time. */
+  boolean hasReadWrongClock;
 
   /** The unexpected exceptions that the processes survived which have ended since. */
   long internalErrorCount;
@@ -50,7 +54,8 @@ final class SimulatedCluster implements AutoCloseable {
     values.putAll(profile.settings());
     settings = new Settings(values, Engine.SETTINGS);
     network = new Network(this, scheduler);
-    observer = new CommitObserver(profile.shardCount(), coverage);
+    observer = new CommitObserver(scheduler, profile.shardCount(), coverage);
+    logCopies = new LogCopies(this);
     List<NodeInfo> nodes = Stream.generate(this::addMachine).limit(profile.nodeCount()).toList();
     ClusterMap map =
         Placement.createMap(
@@ -164,7 +169,9 @@ final class SimulatedCluster implements AutoCloseable {
 
   private void superviseMachines() {
     for (Machine machine : machines) {
-      if (machine.process == null && machine.downUntilNs <= scheduler.getNowNs()) {
+      if (machine.process == null
+          && !machine.isRemoved
+          && machine.downUntilNs <= scheduler.getNowNs()) {
         restartNode(machine);
       }
     }

@@ -1,20 +1,13 @@
 package io.raftgraph.testing.simulation;
 
-import static java.util.Objects.requireNonNull;
-
-import io.raftgraph.engine.runtime.EngineLoop;
-import io.raftgraph.engine.stream.StreamSubscriber;
-import io.raftgraph.engine.stream.Subscription;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.testing.history.History;
 import io.raftgraph.testing.history.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +21,7 @@ final class SimulatedConsumer {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final History history;
+  private final ExpiryChecker expiry;
   private final int shard;
 
   /** The batches outside a snapshot, whose tokens a new stream can start from. */
@@ -36,16 +30,21 @@ final class SimulatedConsumer {
   private @Nullable StreamBatch lastBatch;
   private boolean inSnapshot;
   private StreamRecord record;
-  private @Nullable Connection connection;
+  private @Nullable SimulatedSubscription connection;
   private boolean disrupting = true;
 
-  SimulatedConsumer(SimulatedCluster cluster, History history, int shard) {
+  /** When the stream was last started without a token. */
+  private long startTimeNs;
+
+  private long sequenceAtStart;
+
+  SimulatedConsumer(SimulatedCluster cluster, History history, ExpiryChecker expiry, int shard) {
+    this.expiry = expiry;
     this.cluster = cluster;
     this.history = history;
     this.shard = shard;
     scheduler = cluster.scheduler;
-    record = history.beginStream(drawRequest(scheduler, shard));
-    reconnect();
+    startOver();
     scheduler.scheduleRandomly(DISRUPTION_INTERVAL_NS, this::disruptStream);
   }
 
@@ -56,6 +55,7 @@ final class SimulatedConsumer {
   boolean hasCaughtUp() {
     return lastBatch != null
         && !inSnapshot
+        && !isOfReplacedHistory(lastBatch)
         && lastBatch.getLastSequence() == cluster.observer.getLastSequence(shard);
   }
 
@@ -101,6 +101,9 @@ final class SimulatedConsumer {
   private void startOver() {
     lastBatch = null;
     inSnapshot = false;
+    rewindTargets.removeIf(this::isOfReplacedHistory);
+    startTimeNs = scheduler.getNowNs();
+    sequenceAtStart = cluster.observer.getLastSequence(shard);
     record = history.beginStream(drawRequest(scheduler, shard));
     reconnect();
   }
@@ -137,17 +140,40 @@ final class SimulatedConsumer {
     if (lastBatch != null) {
       request.clearFrom().setToken(lastBatch.getToken());
     }
-    connection = new Connection(process);
+    connection = new SimulatedSubscription(scheduler, process, this::receiveBatch, this::reconnect);
     connection.subscribe(request.build());
   }
 
+  private boolean isOfReplacedHistory(StreamBatch batch) {
+    return cluster.observer.isReplaced(ResumeToken.decode(batch.getToken()));
+  }
+
+  private void checkExpiry() {
+    if (lastBatch == null
+        ? record.getRequest().getFrom() == SubscribeRequest.From.SNAPSHOT
+        : inSnapshot) {
+      expiry.checkSnapshotExpiry(shard, startTimeNs);
+    } else if (!cluster.observer.isOverridden(shard) || lastBatch != null) {
+      expiry.checkTokenExpiry(
+          shard, lastBatch == null ? sequenceAtStart : lastBatch.getLastSequence());
+    }
+  }
+
   private void receiveBatch(StreamBatch batch) {
-    record.addBatch(batch);
+    ErrorCode code = batch.getError().getCode();
+    boolean isOverridden =
+        code == ErrorCode.TOKEN_HISTORY_MISMATCH && cluster.observer.isOverridden(shard);
+    if (code == ErrorCode.TOKEN_EXPIRED) {
+      checkExpiry();
+    } else if (!isOverridden) {
+      record.addBatch(batch);
+    }
     cluster.coverage.increment(
         "stream."
             + (batch.hasError() ? batch.getError().getCode().name() : batch.getType().name()));
     if (batch.getType() == StreamBatch.Type.END
-        || batch.getError().getCode() == ErrorCode.TOKEN_EXPIRED) {
+        || code == ErrorCode.TOKEN_EXPIRED
+        || isOverridden) {
       startOver();
     } else if (batch.hasError()) {
       reconnect();
@@ -161,70 +187,6 @@ final class SimulatedConsumer {
       } else if (disrupting && scheduler.drawChance(0.3)) {
         reconnect();
       }
-    }
-  }
-
-  /**
-   * One subscription. Batches arrive without delay, which is the strictest case for the checker.
-   */
-  private final class Connection implements StreamSubscriber {
-    private final SimulatedProcess process;
-    private final EngineLoop loop;
-    private final Runnable exitListener = SimulatedConsumer.this::reconnect;
-    private @Nullable Subscription subscription;
-    private long stalledUntilNs;
-    private boolean disconnected;
-
-    Connection(SimulatedProcess process) {
-      this.process = process;
-      loop = scheduler.drawElement(process.getLoops());
-    }
-
-    void subscribe(SubscribeRequest request) {
-      process.getExitListeners().add(exitListener);
-      process.runOnLoop(
-          loop,
-          () -> subscription = process.getEngine().getStreamService(loop).subscribe(request, this));
-    }
-
-    void stall(long durationNs) {
-      stalledUntilNs = scheduler.getNowNs() + durationNs;
-      callSubscription(durationNs, Subscription::resume);
-    }
-
-    void disconnect() {
-      disconnected = true;
-      process.getExitListeners().remove(exitListener);
-      callSubscription(0, Subscription::cancel);
-    }
-
-    @Override
-    public boolean isReady() {
-      return !disconnected && scheduler.getNowNs() >= stalledUntilNs;
-    }
-
-    @Override
-    public void onBatch(Slice batch) {
-      deliverBatch(batch.parseMessage(StreamBatch.parser()));
-    }
-
-    @Override
-    public void onClose(@Nullable ErrorDetail error) {
-      if (error != null) {
-        deliverBatch(
-            StreamBatch.newBuilder().setType(StreamBatch.Type.ERROR).setError(error).build());
-      }
-    }
-
-    private void deliverBatch(StreamBatch batch) {
-      if (!disconnected && process.isAlive()) {
-        receiveBatch(batch);
-      }
-    }
-
-    private void callSubscription(long delayNs, Consumer<Subscription> call) {
-      Runnable action = () -> call.accept(requireNonNull(subscription));
-      scheduler.schedule(delayNs, () -> process.runOnLoop(loop, action));
     }
   }
 }

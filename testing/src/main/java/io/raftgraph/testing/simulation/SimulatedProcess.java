@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -110,6 +111,10 @@ final class SimulatedProcess implements Platform {
     return getEngine().getReplicas(getEngine().getNode().getShardLoop(shard)).get(shard);
   }
 
+  void forEachReplica(Consumer<Replica> action) {
+    getLoops().forEach(loop -> getEngine().getReplicas(loop).getAll().forEach(action));
+  }
+
   boolean hasReplicaMatching(int shard, Predicate<Replica> condition) {
     Replica replica = findReplica(shard);
     return replica != null && condition.test(replica);
@@ -174,6 +179,7 @@ final class SimulatedProcess implements Platform {
         () -> {
           loop.refreshClock();
           action.run();
+          recordLastIndexes(loop);
           wakeLoop(loop.getIndex());
         });
   }
@@ -182,6 +188,8 @@ final class SimulatedProcess implements Platform {
     exited = true;
     machine.disk.scheduleCrash(0);
     if (engine != null) {
+      forEachReplica(cluster.logCopies::recordLastIndex);
+      forEachReplica(cluster.logCopies::recordRange);
       engine.close();
     }
     // The operating system would reclaim this memory.
@@ -227,6 +235,7 @@ final class SimulatedProcess implements Platform {
 
   @Override
   public long getWallTimeMs() {
+    cluster.hasReadWrongClock |= machine.wallClockOffsetMs != 0;
     return scheduler.getTrueTimeMs() + machine.wallClockOffsetMs;
   }
 
@@ -323,11 +332,17 @@ final class SimulatedProcess implements Platform {
   }
 
   private void runCycle(int loopIndex) {
-    long idleNs = getLoops().get(loopIndex).runCycle();
+    EngineLoop loop = getLoops().get(loopIndex);
+    long idleNs = loop.runCycle();
+    recordLastIndexes(loop);
     scheduleCycle(
         timerTimesNs,
         loopIndex,
         Math.max(idleNs, isBusy ? BUSY_PAUSE_NS : Scheduler.MICROSECOND_NS));
+  }
+
+  private void recordLastIndexes(EngineLoop loop) {
+    getEngine().getReplicas(loop).getAll().forEach(cluster.logCopies::recordLastIndex);
   }
 
   private void runAfterStall(BooleanSupplier isStalled, Runnable task) {

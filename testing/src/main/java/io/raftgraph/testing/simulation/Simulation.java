@@ -3,7 +3,6 @@ package io.raftgraph.testing.simulation;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.testing.history.HistoryChecker;
-import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,18 +23,16 @@ final class Simulation implements AutoCloseable {
   /** By how much the fault phase and the intervals between faults are longer in an idle run. */
   private static final int IDLE_TIME_FACTOR = 8;
 
-  private static final int MAX_CONSUMER_COUNT = 6;
-
   final SimulatedCluster cluster;
   final Clients clients;
   final FaultInjector faults;
 
-  private final List<SimulatedConsumer> consumers = new ArrayList<>();
+  private final Consumers consumers;
 
   /** Starts the cluster, its clients and its consumers. */
   Simulation(Scheduler scheduler, Profile profile, Coverage coverage) {
     this(scheduler, profile, coverage, Clients.DEFAULT_THINK_TIME_NS);
-    startConsumers();
+    consumers.startShardConsumers();
   }
 
   private Simulation(Scheduler scheduler, Profile profile, Coverage coverage, long thinkTimeNs) {
@@ -43,16 +40,8 @@ final class Simulation implements AutoCloseable {
     cluster.logEvent(profile.toString());
     clients = new Clients(cluster);
     faults = new FaultInjector(cluster);
+    consumers = new Consumers(cluster, clients.history);
     clients.startLoad(thinkTimeNs);
-  }
-
-  private void startConsumers() {
-    int shardCount = cluster.profile.shardCount();
-    int firstShard =
-        shardCount < MAX_CONSUMER_COUNT ? 0 : cluster.scheduler.getRandom().nextInt(shardCount);
-    for (int i = 0; i < Math.min(shardCount + 1, MAX_CONSUMER_COUNT); i++) {
-      consumers.add(new SimulatedConsumer(cluster, clients.history, (firstShard + i) % shardCount));
-    }
   }
 
   /** Runs {@code seed} and returns its {@link Scheduler#getTraceHash}, or throws what it found. */
@@ -126,6 +115,15 @@ final class Simulation implements AutoCloseable {
     if (scheduler.drawChance(0.5)) {
       clients.varyLoad();
     }
+    if (scheduler.drawChance(0.3)) {
+      clients.varyPolicies();
+    }
+    if (scheduler.drawChance(0.5)) {
+      clients.workload.addLifecycleWrites();
+    }
+    if (scheduler.drawChance(0.3)) {
+      consumers.startGroup();
+    }
   }
 
   /** Consumers keep their nodes active, so they start after the fault phase. */
@@ -136,14 +134,14 @@ final class Simulation implements AutoCloseable {
     try (Simulation simulation = new Simulation(scheduler, profile, coverage, IDLE_THINK_TIME_NS)) {
       simulation.faults.startRandomFaults();
       scheduler.runFor(IDLE_TIME_FACTOR * FAULT_PHASE_NS);
-      simulation.startConsumers();
+      simulation.consumers.startShardConsumers();
       simulation.healAndCheck();
     }
   }
 
   void healAndCheck() {
     faults.healCluster();
-    consumers.forEach(SimulatedConsumer::stopDisruptions);
+    consumers.stopDisruptions();
     clients.stopLoad();
     faults.awaitLongPauses();
     clients.workload.createWritesOfAllVertices().forEach(clients::sendUntilSuccessful);
@@ -151,15 +149,12 @@ final class Simulation implements AutoCloseable {
     for (Consistency consistency : List.of(Consistency.LEADER, Consistency.FOLLOWER)) {
       clients.workload.createReadsOfAllElements(consistency).forEach(clients::sendUntilSuccessful);
     }
+    Convergence.awaitScrub(cluster);
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
-    if (!faults.damage.hasDamagedDisk()
-        && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
-      throw new PromiseViolation("P4", "retained changes were lost without disk damage");
-    }
   }
 
   private List<String> findUnmetConditions() {
@@ -168,11 +163,7 @@ final class Simulation implements AutoCloseable {
       unmetConditions.add(
           cluster.observer.getUnmirroredChangeCount() + " edge changes have no mirror");
     }
-    for (SimulatedConsumer consumer : consumers) {
-      if (!consumer.hasCaughtUp()) {
-        unmetConditions.add(consumer.toString());
-      }
-    }
+    unmetConditions.addAll(consumers.findUnmetConditions());
     return unmetConditions;
   }
 

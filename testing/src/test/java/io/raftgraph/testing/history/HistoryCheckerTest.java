@@ -119,6 +119,40 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsExpiredToken() {
+    history
+        .beginStream(SubscribeRequest.getDefaultInstance())
+        .addBatch(
+            StreamBatch.newBuilder()
+                .setError(Errors.createDetail(ErrorCode.TOKEN_EXPIRED, ""))
+                .build());
+
+    assertViolates("P4");
+  }
+
+  @Test
+  void reportsPutWhoseFilterDidNotMatch() {
+    WriteRequest.Builder put = secondPut.toBuilder();
+    put.getMutationsBuilder(0)
+        .getPutVertexBuilder()
+        .getIfMatchBuilder()
+        .setProperty(Workload.COUNT_PROPERTY)
+        .setExists(false);
+    recordOperation(put.build(), applyPut(secondPut));
+
+    assertViolates("condition");
+  }
+
+  @Test
+  void reportsFailureOfASatisfiedCondition() {
+    WriteRequest.Builder put = secondPut.toBuilder();
+    put.getMutationsBuilder(0).getPutVertexBuilder().setIfExists(true);
+    recordOperation(put.build(), Errors.createDetail(ErrorCode.CONDITION_FAILED, ""));
+
+    assertViolates("P2");
+  }
+
+  @Test
   void reportsEdgeWithOneHalf() {
     changes.add(
         Change.newBuilder()

@@ -101,7 +101,7 @@ class LeaderTransferTest {
       assertThat(scheduler.runUntil(() -> countLeaderships(machine) > 0, 4 * SECOND_NS)).isTrue();
       scheduler.runFor(SECOND_NS / 3);
       assertThat(countLeaderships(machine)).isOne();
-      scheduler.runFor(3 * SECOND_NS);
+      scheduler.runFor(2 * SECOND_NS);
       assertThat(countLeaderships(machine)).isEqualTo(expectedCount);
 
       machine.isWarmingUp = false;

@@ -22,9 +22,17 @@ class SimulationTest {
     }
     assertThat(coverage)
         .containsKeys(
+            "expiry.edge_was_due",
+            "expiry.floor_was_due",
             "fault.after_promotion",
             "fault.in_idle_cluster",
+            "group.acknowledged",
+            "group.created_again",
+            "group.delete_refused",
+            "membership.disk_replaced",
+            "membership.node_removed",
             "override.accepted",
+            "UpdateRetentionRequest.ok",
             "FindPathsRequest.ok",
             "VerifyEdgesRequest.ok",
             "probe.succeeded_within_seconds.1",

@@ -1,0 +1,168 @@
+package io.raftgraph.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.testing.history.PromiseViolation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the positions of one consumer group, from its creation to its deletion (P4). A shard
+ * resumes from its first position or from an acknowledged token, and never before a confirmed one.
+ */
+final class GroupChecker {
+  record Position(long sequence, @Nullable ByteString snapshotCursor) {
+    static Position of(String token) {
+      ResumeToken decoded = ResumeToken.decode(token);
+      return new Position(decoded.sequence(), decoded.snapshotCursor());
+    }
+
+    boolean isInSnapshot() {
+      return snapshotCursor != null;
+    }
+
+    boolean isBefore(Position other) {
+      return sequence < other.sequence
+          || (sequence == other.sequence && isInSnapshot() && !other.isInSnapshot());
+    }
+  }
+
+  private static final class ShardPositions {
+    final long sequenceBeforeCreation;
+
+    /** The first position, and each one that a member has tried to acknowledge. */
+    final Set<Position> validStarts = new HashSet<>();
+
+    long sequenceAfterCreation = Long.MAX_VALUE;
+    @Nullable Position confirmedPosition;
+    long claimedEpoch;
+    boolean hasEndedSnapshot;
+
+    ShardPositions(long sequenceBeforeCreation) {
+      this.sequenceBeforeCreation = sequenceBeforeCreation;
+    }
+  }
+
+  final String name;
+  final From from;
+  private final CommitObserver observer;
+  private final ExpiryChecker expiry;
+  private final long creationTimeNs;
+  private final List<ShardPositions> shards;
+  private boolean isCreated;
+
+  /** Must be called before the first join is sent. */
+  GroupChecker(SimulatedCluster cluster, ExpiryChecker expiry, String name, From from) {
+    this.expiry = expiry;
+    this.name = name;
+    this.from = from;
+    observer = cluster.observer;
+    creationTimeNs = cluster.scheduler.getNowNs();
+    shards =
+        IntStream.range(0, cluster.profile.shardCount())
+            .mapToObj(shard -> new ShardPositions(observer.getLastSequence(shard)))
+            .toList();
+  }
+
+  boolean isCreated() {
+    return isCreated;
+  }
+
+  void recordJoin() {
+    for (int shard = 0; !isCreated && shard < shards.size(); shard++) {
+      shards.get(shard).sequenceAfterCreation = observer.getLastSequence(shard);
+    }
+    isCreated = true;
+  }
+
+  void recordClaim(int shard, long epoch) {
+    ShardPositions positions = shards.get(shard);
+    positions.claimedEpoch = Math.max(positions.claimedEpoch, epoch);
+  }
+
+  void recordSnapshotEnd(int shard) {
+    shards.get(shard).hasEndedSnapshot = true;
+  }
+
+  @Nullable Position getConfirmedPosition(int shard) {
+    return shards.get(shard).confirmedPosition;
+  }
+
+  /** Returns the action to run if the acknowledgement succeeds. */
+  Runnable beginAcknowledgement(int shard, long epoch, Position position) {
+    ShardPositions positions = shards.get(shard);
+    positions.validStarts.add(position);
+    boolean isFenced = epoch < positions.claimedEpoch;
+    return () -> {
+      require(
+          !isFenced || hasOverride(shard), shard, "accepted a token of the fenced epoch " + epoch);
+      if (positions.confirmedPosition == null || positions.confirmedPosition.isBefore(position)) {
+        positions.confirmedPosition = position;
+      }
+    };
+  }
+
+  /**
+   * Checks the start of a subscription without a token, which began when {@code confirmedPosition}
+   * was confirmed.
+   */
+  void checkStart(int shard, Position start, @Nullable Position confirmedPosition) {
+    ShardPositions positions = shards.get(shard);
+    if (hasOverride(shard)) {
+      return;
+    }
+    if (positions.validStarts.isEmpty()) {
+      boolean isValid =
+          switch (from) {
+            case SNAPSHOT -> start.isInSnapshot();
+            case EARLIEST ->
+                !start.isInSnapshot() && start.sequence() < observer.getHighestFloorSequence(shard);
+            default ->
+                !start.isInSnapshot()
+                    && start.sequence() >= positions.sequenceBeforeCreation
+                    && start.sequence() <= positions.sequenceAfterCreation;
+          };
+      require(isValid, shard, "began at " + start);
+      positions.validStarts.add(start);
+      positions.confirmedPosition = start;
+    }
+    require(positions.validStarts.contains(start), shard, "resumed at the unacknowledged " + start);
+    require(
+        confirmedPosition == null || !start.isBefore(confirmedPosition),
+        shard,
+        "resumed at " + start + ", before the confirmed " + confirmedPosition);
+  }
+
+  /** Checks {@code TOKEN_EXPIRED} at or after {@code position}, or else after the group's start. */
+  void checkExpiry(int shard, @Nullable Position position) {
+    ShardPositions positions = shards.get(shard);
+    if (hasOverride(shard)) {
+      return;
+    }
+    long sequence =
+        position != null
+            ? position.sequence()
+            : from == From.LATEST ? positions.sequenceBeforeCreation : 0;
+    if (position == null ? from != From.SNAPSHOT : !position.isInSnapshot()) {
+      expiry.checkTokenExpiry(shard, sequence);
+    } else if (!positions.hasEndedSnapshot) {
+      // The end of a snapshot releases its pin.
+      expiry.checkSnapshotExpiry(shard, creationTimeNs);
+    }
+  }
+
+  /** An override of the shard or of the metadata group may lose positions and epochs. */
+  boolean hasOverride(int shard) {
+    return observer.isOverridden(shard) || observer.isOverridden(shards.size());
+  }
+
+  private void require(boolean condition, int shard, String finding) {
+    if (!condition) {
+      throw new PromiseViolation("P4", "shard", shard, "of group", name, "from", from, finding);
+    }
+  }
+}
