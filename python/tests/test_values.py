@@ -65,6 +65,7 @@ def test_invalid_client_option_is_refused(address, options, expected_message):
     ("codes", "expected_code"),
     [
         (["NO_QUORUM", "OVERLOADED"], "OVERLOADED"),
+        (["NO_QUORUM", "UNAVAILABLE"], "NO_QUORUM"),
         (["OUTCOME_UNKNOWN", "NO_QUORUM"], "OUTCOME_UNKNOWN"),
         (["OUTCOME_UNKNOWN", "STORAGE_FULL"], "OUTCOME_UNKNOWN"),
         (["OUTCOME_UNKNOWN", "CONDITION_FAILED"], "CONDITION_FAILED"),

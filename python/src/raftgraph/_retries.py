@@ -50,6 +50,9 @@ def _merge_errors(earlier: RaftGraphError, latest: RaftGraphError) -> RaftGraphE
     message += f". Last failure: {latest.message}"
     reported = partial.detail.get("results")
     if not reported:
+        # The last attempt often reaches a dead node, or has too little time to learn the cause.
+        if (earlier.code, latest.code) == ("NO_QUORUM", "UNAVAILABLE"):
+            return earlier
         if latest.code in _FINAL_CODES or "OUTCOME_UNKNOWN" not in (earlier.code, latest.code):
             return latest
         return RaftGraphError("OUTCOME_UNKNOWN", message)

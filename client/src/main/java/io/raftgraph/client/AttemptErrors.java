@@ -16,6 +16,12 @@ final class AttemptErrors {
    * @param earlier the combined error of all previous attempts
    */
   static ErrorDetail mergeErrors(ErrorDetail earlier, ErrorDetail latest) {
+    // The last attempt often reaches a dead node, or has too little time left to learn the cause.
+    if (earlier.getCode() == ErrorCode.NO_QUORUM
+        && latest.getCode() == ErrorCode.UNAVAILABLE
+        && latest.getResultsCount() == 0) {
+      return earlier;
+    }
     int resultCount = Math.max(earlier.getResultsCount(), latest.getResultsCount());
     if (resultCount == 0) {
       return getPrecedence(earlier.getCode()) > getPrecedence(latest.getCode())

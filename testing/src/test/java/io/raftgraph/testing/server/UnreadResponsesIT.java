@@ -112,16 +112,11 @@ class UnreadResponsesIT {
     try (RawGrpcClient grpc = connectGrpc()) {
       var stream = grpc.openStream(GraphServiceGrpc.getBatchMethod());
       BatchCall call = BatchCall.newBuilder().setGet(LARGE_GET).build();
+      // Other tests have raised the counter.
+      double earlierRefusalCount = countRefusedGets();
       stream.write(
           BatchRequest.newBuilder().addAllCalls(Collections.nCopies(MAX_CALL_COUNT, call)).build());
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(
-              () ->
-                  cluster
-                      .sendGet(1, "/metrics")
-                      .body()
-                      .contains("code=\"OVERLOADED\",method=\"get\""));
+      await().atMost(TestCluster.TIMEOUT).until(() -> countRefusedGets() > earlierRefusalCount);
 
       List<String> errorMessages = new ArrayList<>();
       while (errorMessages.size() < MAX_CALL_COUNT) {
@@ -197,6 +192,16 @@ class UnreadResponsesIT {
     await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> cluster.sendPost(1, "/v1/get", HTTP_GET).statusCode() == 200);
+  }
+
+  private static double countRefusedGets() {
+    return cluster
+        .sendGet(1, "/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.contains("code=\"OVERLOADED\",method=\"get\""))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
   }
 
   private static RawGrpcClient connectGrpc() {
