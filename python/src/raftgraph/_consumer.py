@@ -10,6 +10,7 @@ from raftgraph._dispatcher import Dispatcher, check_option_names
 from raftgraph._encoding import encode_message
 from raftgraph._errors import RaftGraphError
 from raftgraph._group import GroupMember
+from raftgraph._group_calls import GroupCalls
 from raftgraph._node_calls import NodeCalls
 from raftgraph._subscription import (
     ConsumerContext,
@@ -43,6 +44,7 @@ class ConsumerSession:
         self._context = ConsumerContext(
             dispatcher.router,
             NodeCalls(dispatcher.channels, dispatcher.router, tasks),
+            GroupCalls(dispatcher.channels, dispatcher.router),
             self._queue,
             tasks,
             template,
@@ -54,8 +56,7 @@ class ConsumerSession:
         try:
             await self._dispatcher.connect()
             if self._context.template.group:
-                channels = self._dispatcher.channels
-                self._member = GroupMember(self._context, channels, self._start_fields)
+                self._member = GroupMember(self._context, self._start_fields)
                 positioned = [self._member.joined]
             else:
                 subscriptions = self._subscribe_to_shards()

@@ -7,14 +7,10 @@ import secrets
 from dataclasses import dataclass
 from typing import Any
 
-from raftgraph import _schema
-from raftgraph._channels import Channels
 from raftgraph._delivery import Delivery, StreamBatch
-from raftgraph._encoding import encode_message
 from raftgraph._errors import TRANSIENT_CODES, RaftGraphError
 from raftgraph._subscription import LOGGER, ConsumerContext, Subscription, sleep_backoff
 
-_CALL_TIMEOUT_S = 2.5
 _ACKNOWLEDGE_INTERVAL_S = 0.5
 _FINAL_ACKNOWLEDGE_ATTEMPT_COUNT = 3
 # The interval of the joins of a member that is to end.
@@ -33,15 +29,12 @@ class GroupMember:
     keeps its shards; a shard fences it if that is wrong.
     """
 
-    def __init__(self, context: ConsumerContext, channels: Channels, start: dict[str, Any]):
+    def __init__(self, context: ConsumerContext, start: dict[str, Any]):
         self.joined = asyncio.Event()
         self._context = context
-        self._channels = channels
         self._start = start
         self._member_id = f"pid{os.getpid()}-{secrets.token_hex(6)}"
         self._shards: dict[int, _OwnedShard] = {}
-        self._address = ""
-        self._search_lock = asyncio.Lock()
         self._applied_generation = 0
         self._join_lock = asyncio.Lock()
         context.tasks.start_task(self._renew_membership())
@@ -76,7 +69,11 @@ class GroupMember:
             await asyncio.sleep(interval_ms / 1000)
 
     async def _join_group(self) -> Any:
-        fields = {"member_id": self._member_id, "applied_generation": self._applied_generation}
+        fields = {
+            "member_id": self._member_id,
+            "applied_generation": self._applied_generation,
+            "waits_for_handler": True,
+        }
         failure_count = 0
         while True:
             try:
@@ -112,6 +109,7 @@ class GroupMember:
         batch = StreamBatch(token=token).SerializeToString()
         queue.add_delivery(Delivery(subscription.shard, batch, handled.set, is_revocation=True))
         await handled.wait()
+        subscription.stop_renewals()
         await self._save_final_token(owned)
 
     async def _save_tokens(self, owned: _OwnedShard) -> None:
@@ -151,16 +149,5 @@ class GroupMember:
             subscription.is_fenced = True
 
     async def _call_method(self, name: str, **fields: Any) -> Any:
-        """Makes one attempt. After a transient failure, the next uses a node that has answered."""
-        method_name = f"ConsumerGroups/{name}"
-        fields["group"] = self._context.template.group
-        request = encode_message(_schema.METHODS[method_name].input_type, fields)
-        async with self._search_lock:
-            self._address = self._address or await self._context.router.find_responsive_address()
-            address = self._address
-        try:
-            return await self._channels.call_unary(address, method_name, request, _CALL_TIMEOUT_S)
-        except RaftGraphError as error:
-            if error.code in TRANSIENT_CODES and address == self._address:
-                self._address = ""
-            raise
+        group = self._context.template.group
+        return await self._context.group_calls.call_method(name, group=group, **fields)

@@ -1,6 +1,7 @@
 """One shard of a consumer."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import random
@@ -16,6 +17,7 @@ from raftgraph._decoding import decode_error
 from raftgraph._delivery import Delivery, DeliveryQueue, StreamBatch
 from raftgraph._encoding import encode_message
 from raftgraph._errors import TRANSIENT_CODES, RaftGraphError
+from raftgraph._group_calls import GroupCalls
 from raftgraph._node_calls import NodeCalls, SilenceError
 from raftgraph._routing import Router
 from raftgraph._tasks import TaskSet
@@ -28,6 +30,8 @@ _WINDOW_BYTES = 512 << 10
 _WARNING_FAILURE_COUNT = 10
 _MIN_MOVE_INTERVAL_S = 1.0
 _MAX_MOVE_INTERVAL_S = 32.0
+_RENEWALS_PER_LEASE = 6
+_MIN_RENEWAL_INTERVAL_S = 0.1
 
 
 class ConsumerOptions(TypedDict, total=False):
@@ -55,6 +59,7 @@ class ConsumerContext:
 
     router: Router
     calls: NodeCalls
+    group_calls: GroupCalls
     queue: DeliveryQueue
     tasks: TaskSet
     template: Any
@@ -87,12 +92,31 @@ class Subscription:
         self._unhandled_bytes = 0
         self._credit_bytes = 0
         self._send_command: Callable[..., None] | None = None
+        self._leased_token = ""
+        self._leased_batch_count = 0
+        self._renewal: asyncio.Task[None] | None = None
         self._task = context.tasks.start_task(self._follow_shard())
 
     def stop(self) -> None:
         """Discards the batches that the application has not received."""
         self._task.cancel()
         self._context.queue.discard_shard(self.shard)
+
+    def stop_renewals(self) -> None:
+        if self._renewal:
+            self._renewal.cancel()
+            self._renewal = None
+
+    async def _renew_snapshot(self, lease_ms: int) -> None:
+        """A node keeps a snapshot only while sending it, and the application can spend many leases
+        on the buffered batches.
+        """
+        calls = self._context.group_calls
+        while True:
+            await asyncio.sleep(max(_MIN_RENEWAL_INTERVAL_S, lease_ms / 1000 / _RENEWALS_PER_LEASE))
+            # The next renewal uses another node.
+            with contextlib.suppress(RaftGraphError):
+                await calls.call_method("RenewSnapshot", token=self._leased_token)
 
     async def _follow_shard(self) -> None:
         node = self._context.calls.list_replicas(self.shard, 0)[0]
@@ -151,8 +175,18 @@ class Subscription:
         self._failure_count = 0
         self._unhandled_bytes += len(encoded_batch)
         self._credit_bytes -= len(encoded_batch)
+        if lease_ms := batch.snapshot_lease_ms:
+            self._leased_token = batch.token
+            self._leased_batch_count += 1
+            if not self._renewal:
+                self._renewal = self._context.tasks.start_task(self._renew_snapshot(lease_ms))
         on_handled = partial(
-            self._finish_batch, batch.type, batch.token, batch.last_sequence, len(encoded_batch)
+            self._finish_batch,
+            batch.type,
+            batch.token,
+            batch.last_sequence,
+            len(encoded_batch),
+            lease_ms,
         )
         self._context.queue.add_delivery(Delivery(self.shard, encoded_batch, on_handled))
         self.positioned.set()
@@ -170,7 +204,13 @@ class Subscription:
                 )
         self._sequence = batch.last_sequence
 
-    def _finish_batch(self, batch_type: int, token: str, sequence: int, byte_count: int) -> None:
+    def _finish_batch(
+        self, batch_type: int, token: str, sequence: int, byte_count: int, lease_ms: int
+    ) -> None:
+        if lease_ms:
+            self._leased_batch_count -= 1
+        elif self._leased_batch_count == 0:
+            self.stop_renewals()
         self._is_in_snapshot |= batch_type in (
             StreamBatch.SNAPSHOT_BEGIN,
             StreamBatch.SNAPSHOT_ROWS,

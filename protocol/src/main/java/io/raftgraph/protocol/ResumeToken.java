@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the last change that the token covers; this is the token's position
  * @param snapshotCursor while rows of the snapshot at {@code index} remain, the position of the
  *     next row; otherwise null
+ * @param catchUpPinId after the rows of a snapshot and until the stream has caught up, the pin that
+ *     retains the log; otherwise 0
  */
 public record ResumeToken(
     long historyId,
@@ -27,24 +29,32 @@ public record ResumeToken(
     long index,
     long term,
     long sequence,
-    @Nullable ByteString snapshotCursor) {
+    @Nullable ByteString snapshotCursor,
+    long catchUpPinId) {
   private static final int FORMAT_VERSION = 1;
   private static final int MIN_BYTES = 19;
   private static final int MAX_CHARACTERS = 6000;
 
   public ResumeToken(long historyId, int shard, long index, long term, long sequence) {
-    this(historyId, shard, index, term, sequence, null);
+    this(historyId, shard, index, term, sequence, null, 0);
   }
 
   /** Returns the token that resumes after {@code laterSequence}, or this one if it is not later. */
   public ResumeToken advanceTo(long laterSequence) {
     return laterSequence <= sequence
         ? this
-        : new ResumeToken(historyId, shard, index, term, laterSequence);
+        : new ResumeToken(historyId, shard, index, term, laterSequence, null, catchUpPinId);
   }
 
   public ResumeToken withSnapshotCursor(@Nullable ByteString cursor) {
-    return new ResumeToken(historyId, shard, index, term, sequence, cursor);
+    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0);
+  }
+
+  /** Returns this token with {@code pinId}, unless it is in a snapshot. */
+  public ResumeToken withCatchUpPin(long pinId) {
+    return isInSnapshot()
+        ? this
+        : new ResumeToken(historyId, shard, index, term, sequence, null, pinId);
   }
 
   public boolean isInSnapshot() {
@@ -103,9 +113,13 @@ public record ResumeToken(
   /** Writes the fields without version and checksum, for use inside another message. */
   public void writeTo(WireWriter writer) {
     writer.writeLong(historyId).writeVarint(shard).writeVarint(index).writeVarint(term);
-    writer.writeVarint(sequence).writeBoolean(snapshotCursor != null);
+    writer.writeVarint(sequence).writeBoolean(snapshotCursor != null || catchUpPinId != 0);
     if (snapshotCursor != null) {
       writer.writeBytes(snapshotCursor.toByteArray());
+    } else if (catchUpPinId != 0) {
+      // Every cursor is longer. Clients of release 0.2.0 decode tokens, and accept this as a
+      // cursor.
+      writer.writeBytes(new WireWriter(Long.BYTES).writeLong(catchUpPinId).toByteArray());
     }
   }
 
@@ -119,7 +133,11 @@ public record ResumeToken(
       throw new MalformedDataException("index, term or sequence is negative");
     }
     ByteString cursor = reader.readBoolean() ? ByteString.copyFrom(reader.readBytes()) : null;
-    return new ResumeToken(historyId, shard, index, term, sequence, cursor);
+    if (cursor != null && cursor.size() == Long.BYTES) {
+      long pinId = new WireReader(cursor.toByteArray()).readLong();
+      return new ResumeToken(historyId, shard, index, term, sequence, null, pinId);
+    }
+    return new ResumeToken(historyId, shard, index, term, sequence, cursor, 0);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

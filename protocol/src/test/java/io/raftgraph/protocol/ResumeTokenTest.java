@@ -48,4 +48,13 @@ class ResumeTokenTest {
     assertThat(TOKEN.advanceTo(1)).isEqualTo(TOKEN);
     assertThat(TOKEN.advanceTo(5000).sequence()).isEqualTo(5000);
   }
+
+  @Test
+  void catchUpPinSurvivesAdvancingAndEncoding() {
+    ResumeToken decoded = ResumeToken.decode(TOKEN.withCatchUpPin(-5).advanceTo(5000).encode());
+
+    assertThat(decoded.catchUpPinId()).isEqualTo(-5);
+    assertThat(decoded.isInSnapshot()).isFalse();
+    assertThat(decoded.withCatchUpPin(0)).isEqualTo(TOKEN.advanceTo(5000));
+  }
 }

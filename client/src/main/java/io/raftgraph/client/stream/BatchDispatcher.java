@@ -32,6 +32,7 @@ final class BatchDispatcher {
 
   private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
 
+  private boolean hasSnapshotLease;
   private final List<Integer> preferredNodes = new ArrayList<>();
   private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
 
@@ -53,6 +54,11 @@ final class BatchDispatcher {
 
   StreamBatch.Type getLastType() {
     return lastType;
+  }
+
+  /** Returns whether the token of the last batch depends on a snapshot. */
+  boolean hasSnapshotLease() {
+    return hasSnapshotLease;
   }
 
   /** Returns the error of the last {@code ERROR} batch. */
@@ -81,6 +87,7 @@ final class BatchDispatcher {
   void dispatchBatch(byte[] array, int offset, int length) throws Exception {
     lastType = StreamBatch.Type.CHANGES;
     preferredNodes.clear();
+    hasSnapshotLease = false;
     String token = "";
     long lastSequence = 0;
     WireReader reader = new WireReader(array, offset, length);
@@ -99,6 +106,8 @@ final class BatchDispatcher {
         case StreamBatch.ERROR_FIELD_NUMBER -> lastError = reader.readMessage(ErrorDetail.parser());
         case StreamBatch.PREFERRED_NODES_FIELD_NUMBER ->
             readPreferredNodes(new WireReader(reader.readBytes()));
+        case StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER ->
+            hasSnapshotLease = reader.readVarint() > 0;
         default -> reader.skipField(tag);
       }
     }

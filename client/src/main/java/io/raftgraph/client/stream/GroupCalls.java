@@ -7,17 +7,15 @@ import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
-/** Sends the unary calls of a group member to one node, and moves to the next after a failure. */
+/** Sends the unary calls of a consumer to one node, and moves to another after a failure. */
 final class GroupCalls {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(2500);
 
   private final ConsumerContext context;
+  private final NodeSelector selector = new NodeSelector();
   private boolean hasTimedOut;
-  private int nodeIndex = ThreadLocalRandom.current().nextInt(1 << 20);
 
   GroupCalls(ConsumerContext context) {
     this.context = context;
@@ -29,11 +27,8 @@ final class GroupCalls {
       Q request,
       Consumer<R> onResponse,
       Consumer<RaftGraphException> onFailure) {
-    int attemptIndex = nodeIndex;
-    List<NodeInfo> nodes = context.client().getTopology().getNodes();
-    Channel channel =
-        context.getChannel(nodes.get(Math.floorMod(attemptIndex, nodes.size())).getId());
-
+    NodeInfo node = selector.selectNode(context.client().getTopology().getNodes());
+    Channel channel = context.getChannel(node.getId());
     if (hasTimedOut) {
       // Whatever dropped the previous node's connection may have dropped this one too.
       hasTimedOut = false;
@@ -43,10 +38,10 @@ final class GroupCalls {
         .whenCompleteAsync(
             (response, failure) -> {
               if (failure == null) {
+                selector.recordSuccess();
                 onResponse.accept(response);
               } else {
-                if (nodeIndex == attemptIndex) {
-                  nodeIndex++;
+                if (selector.recordFailure(node)) {
                   hasTimedOut =
                       Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
                 }

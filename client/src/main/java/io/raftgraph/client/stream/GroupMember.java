@@ -90,6 +90,7 @@ final class GroupMember implements ShardSet {
         JoinGroupRequest.newBuilder()
             .setGroup(context.options().template().getGroup())
             .setMemberId(memberId)
+            .setWaitsForHandler(true)
             .setAppliedGeneration(appliedGeneration);
     StartPosition start = context.options().start();
     if (start != null) {

@@ -29,6 +29,7 @@ final class ShardSubscription {
   private final int shard;
   private final long epoch;
   private final BatchDispatcher dispatcher;
+  private final SnapshotLease snapshotLease;
   private final MoveLimiter moveLimiter = new MoveLimiter();
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
@@ -43,6 +44,7 @@ final class ShardSubscription {
   private int unreturnedCreditBytes;
   private int nodeId;
   private int failureCount;
+  private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
   private boolean isStopped;
@@ -61,6 +63,7 @@ final class ShardSubscription {
     this.shard = shard;
     this.epoch = epoch;
     this.start = start;
+    this.snapshotLease = new SnapshotLease(context);
     this.dispatcher =
         new BatchDispatcher(
             shard, context.options().isFiltered(), context.options().handler(), token);
@@ -96,6 +99,7 @@ final class ShardSubscription {
   private void connectTo(int newNodeId) {
     nodeId = newNodeId;
     hasTimedOut = false;
+    awaitsFirstBatch = true;
     SubscribeRequest.Builder request =
         context.options().template().toBuilder().setShard(shard).setEpoch(epoch);
     String token = dispatcher.getBatchToken();
@@ -128,6 +132,7 @@ final class ShardSubscription {
     isStopped = true;
     leaveCall();
     if (!isHandlerRunning) {
+      snapshotLease.stopRenewals();
       ended.complete(null);
     }
   }
@@ -142,6 +147,11 @@ final class ShardSubscription {
 
   /** Receives an encoded {@link StreamBatch} that is a range of {@code response}. */
   void onBatch(byte[] response, int offset, int length) {
+    if (awaitsFirstBatch) {
+      // Before the handler runs, because it may wait for its thread for longer than a lease.
+      awaitsFirstBatch = false;
+      snapshotLease.startRenewals(response, offset, length);
+    }
     if (isHandlerRunning) {
       // A copy, because the credit does not cover the other shards' batches in the response.
       queuedBatches.add(Arrays.copyOfRange(response, offset, offset + length));
@@ -167,6 +177,9 @@ final class ShardSubscription {
     }
     failureCount = 0;
     started.complete(null);
+    if (!dispatcher.hasSnapshotLease()) {
+      snapshotLease.stopRenewals();
+    }
     if (!dispatcher.getPreferredNodes().isEmpty() && tryMoveToPreferredNode()) {
       return;
     }

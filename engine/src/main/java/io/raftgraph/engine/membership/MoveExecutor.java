@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.stream.SnapshotMoveGuard;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
@@ -30,6 +31,7 @@ final class MoveExecutor implements ReplicaListener {
   private static final String PLACEMENT_KEY = "placement";
   private static final long STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private final SnapshotMoveGuard snapshotGuard = new SnapshotMoveGuard();
   private final HistoryCheck historyCheck;
 
   private MoveExecutor(EngineLoop loop, Replicas replicas) {
@@ -59,7 +61,10 @@ final class MoveExecutor implements ReplicaListener {
   private void pollMove(Replica replica) {
     ShardPlacement placement = replica.getLoop().getTopology().getPlacement(replica.getShard());
     if (replica.isLeader() && placement.getJoiningNode() != placement.getLeavingNode()) {
-      historyCheck.queryDestination(replica.getShard(), placement);
+      snapshotGuard.runUnlessLastHolder(
+          replica,
+          placement.getLeavingNode(),
+          () -> historyCheck.queryDestination(replica.getShard(), placement));
     }
     runStep(replica);
   }

@@ -11,6 +11,7 @@ import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -66,7 +67,12 @@ final class FloorAdvancer {
   /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
   long getPinnedIndex(long timeMs) {
     long pinnedIndex = Long.MAX_VALUE;
-    for (SystemValue pin : replica.getState().listSystemValues(PIN_PREFIX).values()) {
+    // A new floor would follow the pins that are not applied yet.
+    Map<String, SystemValue> pins =
+        replica.isWritable()
+            ? replica.getEvaluator().listSystemValues(PIN_PREFIX)
+            : replica.getState().listSystemValues(PIN_PREFIX);
+    for (SystemValue pin : pins.values()) {
       WireReader input = new WireReader(pin.bytes());
       long index = input.readLong();
       if (input.readLong() > timeMs) {

@@ -1,11 +1,13 @@
 package io.raftgraph.engine.runtime;
 
 import com.google.protobuf.MessageLite;
+import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -49,6 +51,12 @@ public final class Endpoints {
           ResetGroupRequest.class,
           RevokeCredentialRequest.class,
           UpdateRetentionRequest.class);
+
+  /** The answer to a request that must not run during {@link EngineLoop#hasRecentStall}. */
+  public static final ErrorDetail STALL_REFUSAL =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "this node was paused or stalled, so the request may be outdated and was not applied; retry");
 
   private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
   private final BooleanSupplier hasRecentStall;
@@ -102,9 +110,7 @@ public final class Endpoints {
       return;
     }
     if (hasRecentStall.getAsBoolean() && UNCONDITIONAL_COMMANDS.contains(requestType)) {
-      context.fail(
-          ErrorCode.UNAVAILABLE,
-          "this node was paused or stalled, so the request may be outdated and was not applied; retry");
+      context.fail(STALL_REFUSAL);
       return;
     }
     try {

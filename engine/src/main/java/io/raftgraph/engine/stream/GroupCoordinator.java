@@ -17,6 +17,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +45,7 @@ final class GroupCoordinator {
 
   private static final int MAX_GROUP_COUNT = 4096;
   private static final int MAX_MEMBER_COUNT = 1024;
+  private static final int REJOIN_DELAY_TIMEOUT_COUNT = 10;
   private static final int HEARTBEATS_PER_SESSION = 10;
   private static final int REBALANCE_HEARTBEAT_INTERVAL_MS = 100;
 
@@ -53,6 +55,9 @@ final class GroupCoordinator {
   /** The time of each member's last call, by group and member. */
   private final Map<String, Map<String, Long>> lastCallTimesNs = new TreeMap<>();
 
+  /** When a stalled member may join again, by group and member. A new leader forgets this. */
+  private final Map<List<String>, Long> rejoinTimesNs = new HashMap<>();
+
   /** The term in which {@code lastCallTimesNs} was loaded. */
   private long sessionTerm;
 
@@ -61,7 +66,7 @@ final class GroupCoordinator {
     this.sessionTimeout = loop.getSettings().get(StreamSettings.SESSION_TIMEOUT);
   }
 
-  static void install(EngineLoop loop, Replicas replicas) {
+  static GroupCoordinator install(EngineLoop loop, Replicas replicas) {
 
     GroupCoordinator coordinator = new GroupCoordinator(loop);
     LeaderCommand.register(replicas, StreamCalls.JOIN_GROUP, coordinator::joinGroup);
@@ -87,6 +92,26 @@ final class GroupCoordinator {
     loop.scheduleRepeating(
         TimeUnit.MILLISECONDS.toNanos(coordinator.getHeartbeatIntervalMs()),
         () -> coordinator.expireSessions(replicas.get(loop.getTopology().getMetadataShard())));
+    return coordinator;
+  }
+
+  /** Removes {@code member} because its acknowledgements are overdue. */
+  void removeStalledMember(Replica leader, String group, String member) {
+    removeMember(leader, group, member);
+    long timeoutNs = loop.getSettings().get(StreamSettings.PROCESSING_TIMEOUT).toNanos();
+    rejoinTimesNs.values().removeIf(timeNs -> timeNs < loop.getNowNs());
+    rejoinTimesNs.put(
+        List.of(group, member), loop.getNowNs() + REJOIN_DELAY_TIMEOUT_COUNT * timeoutNs);
+  }
+
+  /** A member that only echoes generations would otherwise stall its next shards at once. */
+  private boolean mustDelayRejoin(GroupState state, JoinGroupRequest request) {
+    Long rejoinTimeNs = rejoinTimesNs.get(List.of(request.getGroup(), request.getMemberId()));
+    return rejoinTimeNs != null
+        && loop.getNowNs() < rejoinTimeNs
+        && !request.getWaitsForHandler()
+        && !state.getMembers().isEmpty()
+        && !state.getMembers().contains(request.getMemberId());
   }
 
   /**
@@ -102,8 +127,8 @@ final class GroupCoordinator {
     if (state == null) {
       state = createGroup(replica, request, start);
       needsTokens = StartResolver.dependsOnCallTime(start);
-    } else if (state.mustReleaseFormerShards(
-        request.getMemberId(), request.getAppliedGeneration())) {
+    } else if (state.mustReleaseFormerShards(request.getMemberId(), request.getAppliedGeneration())
+        || mustDelayRejoin(state, request)) {
       reply.writeBoolean(true);
       reply.writeRaw(createJoinResponse(state, request.getMemberId(), true).toByteArray());
       return;

@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireWriter;
@@ -48,6 +49,7 @@ final class GroupEndpoints {
     endpoints.register(JoinGroupRequest.class, groups::joinGroup);
     endpoints.register(LeaveGroupRequest.class, groups::leaveGroup);
     endpoints.register(AcknowledgeRequest.class, groups::acknowledge);
+    endpoints.register(RenewSnapshotRequest.class, groups::renewSnapshot);
     endpoints.register(
         ListGroupsRequest.class,
         (_, context) -> groups.forwardToCoordinator(StreamCalls.LIST_GROUPS, _ -> {}, context));
@@ -78,16 +80,24 @@ final class GroupEndpoints {
     StreamErrors.checkName("member_id", request.getMemberId());
     SubscribeRequest start =
         createStart(request.getFromValue(), request.hasFromTimeMs(), request.getFromTimeMs());
-    sendJoin(output -> output.writeMessage(request).writeMessage(start), _ -> {}, context);
+    sendJoin(request, start, _ -> {}, context);
   }
 
   private void sendJoin(
-      Consumer<WireWriter> request, Consumer<WireWriter> startTokens, RequestContext context) {
+      JoinGroupRequest request,
+      SubscribeRequest requestedStart,
+      Consumer<WireWriter> startTokens,
+      RequestContext context) {
+    // An abandoned first join could create a deleted group again, with its former start.
+    if (request.getAppliedGeneration() == 0 && loop.hasRecentStall()) {
+      context.fail(Endpoints.STALL_REFUSAL);
+      return;
+    }
     StreamCalls.callLeader(
         loop,
         loop.getTopology().getMetadataShard(),
         StreamCalls.JOIN_GROUP,
-        request.andThen(startTokens),
+        output -> startTokens.accept(output.writeMessage(request).writeMessage(requestedStart)),
         reply -> {
           if (reply.readBoolean()) {
             context.respond(reply.array(), reply.position(), reply.remaining());
@@ -100,6 +110,7 @@ final class GroupEndpoints {
               tokens ->
                   sendJoin(
                       request,
+                      requestedStart,
                       output ->
                           output
                               .writeMessage(start)
@@ -126,6 +137,17 @@ final class GroupEndpoints {
     new GroupPositionCalls(
             loop, request.getGroup(), request.getShard(), request.getEpoch(), context::fail)
         .acknowledge(token, () -> context.respond(EMPTY_RESPONSE, 0, 0));
+  }
+
+  private void renewSnapshot(RenewSnapshotRequest request, RequestContext context) {
+    ResumeToken token = ResumeToken.decode(request.getToken());
+    loop.getTopology().checkShard(token.shard());
+    PinLease lease = PinLease.fromToken(loop, token);
+    if (lease == null) {
+      context.respond(EMPTY_RESPONSE, 0, 0);
+    } else {
+      lease.renewOnce(() -> context.respond(EMPTY_RESPONSE, 0, 0), context::fail);
+    }
   }
 
   private void describeGroup(DescribeGroupRequest request, RequestContext context) {

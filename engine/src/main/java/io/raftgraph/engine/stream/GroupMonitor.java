@@ -7,6 +7,7 @@ import io.raftgraph.engine.retention.RetentionPolicies;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.Problem;
 import java.time.Duration;
@@ -39,11 +40,17 @@ final class GroupMonitor {
   private final ClusterClock clock;
   private final Duration processingTimeout;
   private final RetentionPolicies policies;
+  private final GroupCoordinator coordinator;
   private final List<GroupGauge> gauges = new ArrayList<>();
   private final Map<String, GroupProgress> progressByGroup = new TreeMap<>();
   private boolean isSampling;
 
-  private GroupMonitor(EngineLoop loop, ClusterClock clock, RetentionPolicies policies) {
+  private GroupMonitor(
+      EngineLoop loop,
+      ClusterClock clock,
+      RetentionPolicies policies,
+      GroupCoordinator coordinator) {
+    this.coordinator = coordinator;
     this.policies = policies;
     this.loop = loop;
     this.clock = clock;
@@ -51,8 +58,12 @@ final class GroupMonitor {
   }
 
   static void install(
-      EngineLoop loop, Replicas replicas, ClusterClock clock, RetentionPolicies policies) {
-    GroupMonitor monitor = new GroupMonitor(loop, clock, policies);
+      EngineLoop loop,
+      Replicas replicas,
+      ClusterClock clock,
+      RetentionPolicies policies,
+      GroupCoordinator coordinator) {
+    GroupMonitor monitor = new GroupMonitor(loop, clock, policies, coordinator);
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
     monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
     monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
@@ -105,12 +116,12 @@ final class GroupMonitor {
             ? GroupCoordinator.listGroupNames(replica)
             : List.of();
     progressByGroup.keySet().retainAll(Set.copyOf(groups));
-    sampleNextGroup(groups.iterator());
+    sampleNextGroup(replica, groups.iterator());
   }
 
   /** Describes one group at a time, because each description reads every shard. */
-  private void sampleNextGroup(Iterator<String> groups) {
-    if (!groups.hasNext()) {
+  private void sampleNextGroup(@Nullable Replica replica, Iterator<String> groups) {
+    if (replica == null || !groups.hasNext()) {
       isSampling = false;
       gauges.forEach(this::updateGauge);
       return;
@@ -122,34 +133,34 @@ final class GroupMonitor {
         policies,
         group,
         description -> {
-          recordSample(description);
-          sampleNextGroup(groups);
+          recordSample(replica, description);
+          sampleNextGroup(replica, groups);
         },
         _ -> {
           progressByGroup.remove(group);
-          sampleNextGroup(groups);
+          sampleNextGroup(replica, groups);
         });
   }
 
-  private void recordSample(DescribeGroupResponse description) {
+  private void recordSample(Replica replica, DescribeGroupResponse description) {
     String group = description.getGroup();
     GroupProgress progress =
         progressByGroup.computeIfAbsent(group, _ -> new GroupProgress(processingTimeout));
     progress.addSample(description, loop.getNowNs());
     for (String member : progress.findStalledMembers(loop.getNowNs())) {
-      LOG.warn(
-          "group {}: removing member {}, whose acknowledgements are overdue by {}",
-          group,
-          member,
-          StreamSettings.PROCESSING_TIMEOUT.key());
-      // After a failure, the next sample repeats the call.
-      StreamCalls.callLeader(
-          loop,
-          loop.getTopology().getMetadataShard(),
-          StreamCalls.LEAVE_GROUP,
-          output -> output.writeString(group).writeString(member),
-          _ -> {},
-          _ -> {});
+      // Not a call, which a later leader would execute on this node's outdated samples.
+      replica.awaitWritable(
+          Waiter.of(
+              () -> {
+                LOG.warn(
+                    "group {}: removing member {}, whose acknowledgements are overdue by {}",
+                    group,
+                    member,
+                    StreamSettings.PROCESSING_TIMEOUT.key());
+                coordinator.removeStalledMember(replica, group, member);
+                progress.recordRemoval(member, loop.getNowNs());
+              },
+              () -> {}));
     }
   }
 

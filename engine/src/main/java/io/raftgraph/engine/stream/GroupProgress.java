@@ -3,8 +3,6 @@ package io.raftgraph.engine.stream;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +16,16 @@ final class GroupProgress {
   /** A shard that has had unacknowledged work at {@code token} since {@code startNs}. */
   private record Wait(String owner, long epoch, String token, long startNs) {}
 
+  private static final int MAX_DOUBLING_COUNT = 6;
+
   private final long timeoutNs;
+
+  /**
+   * A batch can take a working handler longer than the timeout, and its next owner as long. Each
+   * removal therefore doubles the timeout of the overdue shards, until their backlog is gone.
+   */
+  private final Map<Integer, Integer> doublingCountsByShard = new TreeMap<>();
+
   private final Map<Integer, Wait> waitsByShard = new TreeMap<>();
   private final Map<String, Long> acknowledgementTimesNs = new TreeMap<>();
   private DescribeGroupResponse description = DescribeGroupResponse.getDefaultInstance();
@@ -32,6 +39,9 @@ final class GroupProgress {
     for (DescribeGroupResponse.Shard shard : sample.getShardsList()) {
       if (hasAcknowledged(shard)) {
         acknowledgementTimesNs.put(shard.getOwner(), nowNs);
+      }
+      if (hasNoBacklog(shard)) {
+        doublingCountsByShard.remove(shard.getShard());
       }
       Wait wait = waitsByShard.get(shard.getShard());
       if (shard.getOwner().isEmpty() || !hasPendingWork(shard)) {
@@ -51,20 +61,20 @@ final class GroupProgress {
 
   /** Returns the members to remove: those that are stalled, unless no other member would remain. */
   List<String> findStalledMembers(long nowNs) {
-    Map<String, List<Long>> overdueWaitsNs = new TreeMap<>();
-    for (Wait wait : waitsByShard.values()) {
-      if (nowNs - wait.startNs() >= timeoutNs) {
-        overdueWaitsNs
-            .computeIfAbsent(wait.owner(), _ -> new ArrayList<>())
-            .add(nowNs - wait.startNs());
-      }
-    }
     List<String> stalledMembers =
-        overdueWaitsNs.entrySet().stream()
-            .filter(entry -> isStalled(entry.getKey(), entry.getValue(), nowNs))
-            .map(Map.Entry::getKey)
+        waitsByShard.values().stream()
+            .map(Wait::owner)
+            .distinct()
+            .sorted()
+            .filter(member -> isStalled(member, nowNs))
             .toList();
     return stalledMembers.size() < description.getMembersCount() ? stalledMembers : List.of();
+  }
+
+  void recordRemoval(String member, long nowNs) {
+    for (int shard : listOverdueShards(member, nowNs)) {
+      doublingCountsByShard.merge(shard, 1, (count, _) -> Math.min(count + 1, MAX_DOUBLING_COUNT));
+    }
   }
 
   /** Returns whether the group has members, and a lag that exceeds the timeout and is growing. */
@@ -99,11 +109,36 @@ final class GroupProgress {
    * A member that still acknowledges may be handling its overdue shards one after another, so it
    * gets one timeout for each of them.
    */
-  private boolean isStalled(String member, List<Long> overdueWaitsNs, long nowNs) {
+  private boolean isStalled(String member, long nowNs) {
+    List<Integer> shards = listOverdueShards(member, nowNs);
     Long acknowledgementNs = acknowledgementTimesNs.get(member);
-    return acknowledgementNs == null
-        || nowNs - acknowledgementNs >= timeoutNs
-        || Collections.max(overdueWaitsNs) / overdueWaitsNs.size() >= timeoutNs;
+    long memberTimeoutNs = shards.stream().mapToLong(this::getTimeoutNs).max().orElse(0);
+    return shards.stream()
+        .map(waitsByShard::get)
+        .anyMatch(
+            wait ->
+                acknowledgementNs == null
+                    || nowNs - acknowledgementNs >= memberTimeoutNs
+                    || (nowNs - wait.startNs()) / shards.size() >= memberTimeoutNs);
+  }
+
+  private List<Integer> listOverdueShards(String member, long nowNs) {
+    return waitsByShard.entrySet().stream()
+        .filter(entry -> entry.getValue().owner().equals(member))
+        .filter(entry -> nowNs - entry.getValue().startNs() >= getTimeoutNs(entry.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private long getTimeoutNs(int shard) {
+    return timeoutNs << doublingCountsByShard.getOrDefault(shard, 0);
+  }
+
+  /** The lag of a shard without a token or in a snapshot is unknown. */
+  private boolean hasNoBacklog(DescribeGroupResponse.Shard shard) {
+    return !shard.getToken().isEmpty()
+        && !ResumeToken.decode(shard.getToken()).isInSnapshot()
+        && TimeUnit.MILLISECONDS.toNanos(shard.getLagMs()) < timeoutNs;
   }
 
   private boolean hasAcknowledged(DescribeGroupResponse.Shard shard) {

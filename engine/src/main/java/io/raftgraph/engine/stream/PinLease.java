@@ -2,7 +2,10 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.protocol.ResumeToken;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews the {@link SnapshotPin} of an open subscription. It does so by timer: a slow consumer can
@@ -18,15 +21,29 @@ final class PinLease {
   private final long pinId;
   private boolean isStopped;
 
-  PinLease(EngineLoop loop, ResumeToken start) {
+  private PinLease(EngineLoop loop, int shard, long pinId) {
     this.loop = loop;
-    this.shard = start.shard();
-    this.pinId = SnapshotCursor.decode(start).pinId();
+    this.shard = shard;
+    this.pinId = pinId;
+  }
+
+  /** Returns null if {@code token} names no pin. */
+  static @Nullable PinLease fromToken(EngineLoop loop, ResumeToken token) {
+    long pinId = token.isInSnapshot() ? SnapshotCursor.decode(token).pinId() : token.catchUpPinId();
+    return pinId == 0 ? null : new PinLease(loop, token.shard(), pinId);
+  }
+
+  long getPinId() {
+    return pinId;
+  }
+
+  void renewOnce(Runnable onDone, Consumer<ErrorDetail> onFailure) {
+    updatePin(true, onDone, onFailure);
   }
 
   void renewUntilStopped() {
     if (!isStopped) {
-      updatePin(true);
+      renewOnce(() -> {}, _ -> {});
       long leaseNs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos();
       loop.schedule(
           Math.max(MIN_RENEWAL_INTERVAL_NS, leaseNs / RENEWALS_PER_LEASE), this::renewUntilStopped);
@@ -39,20 +56,21 @@ final class PinLease {
   }
 
   /**
-   * Frees the retention floor. The rows stay readable for one lease: some may still be in transit.
+   * Lets a new snapshot evict this one. Otherwise the rows and the log stay for one lease, because
+   * the consumer may still buffer batches, and then renews the pin itself.
    */
   void release() {
     stopRenewals();
-    updatePin(false);
+    updatePin(false, () -> {}, _ -> {});
   }
 
-  private void updatePin(boolean isActive) {
+  private void updatePin(boolean isActive, Runnable onDone, Consumer<ErrorDetail> onFailure) {
     StreamCalls.callLeader(
         loop,
         shard,
         StreamCalls.UPDATE_PIN,
         output -> output.writeLong(pinId).writeBoolean(isActive),
-        _ -> {},
-        _ -> {});
+        _ -> onDone.run(),
+        onFailure);
   }
 }

@@ -10,29 +10,37 @@ import io.raftgraph.protocol.wire.WireWriter;
  * that retention reads from every system value under {@code pin/}.
  *
  * @param index the entry after which each replica freezes the bootstrap's {@link SnapshotView}
- * @param isActive whether the pin holds the retention floor at {@code index}
+ * @param isActive whether its rows are still needed; the floor is held until {@code expiryMs}
+ *     either way
  */
 record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) {
   static final String KEY_PREFIX = "pin/snapshot/";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   static String createKey(long pinId) {
     return KEY_PREFIX + Long.toHexString(pinId);
   }
 
   byte[] encode() {
-    WireWriter output = new WireWriter().writeLong(index).writeLong(isActive ? expiryMs : 0);
-    return output.writeByte(FORMAT_VERSION).writeLong(createdMs).writeLong(expiryMs).toByteArray();
+    WireWriter output = new WireWriter().writeLong(index).writeLong(expiryMs);
+    return output
+        .writeByte(FORMAT_VERSION)
+        .writeLong(createdMs)
+        .writeBoolean(isActive)
+        .toByteArray();
   }
 
   static SnapshotPin decode(SystemValue value) {
     WireReader input = new WireReader(value.bytes());
     long index = input.readLong();
-    boolean isActive = input.readLong() != 0;
+    long floorExpiryMs = input.readLong();
     int version = input.readByte();
+    if (version == 1) {
+      return new SnapshotPin(index, input.readLong(), input.readLong(), floorExpiryMs != 0);
+    }
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException("unsupported snapshot pin format version " + version);
     }
-    return new SnapshotPin(index, input.readLong(), input.readLong(), isActive);
+    return new SnapshotPin(index, input.readLong(), floorExpiryMs, input.readBoolean());
   }
 }

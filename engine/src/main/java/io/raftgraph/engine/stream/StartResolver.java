@@ -10,9 +10,19 @@ import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
-/** Turns the start fields of a {@link SubscribeRequest} into a position in one shard. */
-record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
+/**
+ * Turns the start fields of a {@link SubscribeRequest} into a position in one shard.
+ *
+ * @param onLogPinned receives the id of the pin of a start at EARLIEST; see {@link LogPins}
+ */
+record StartResolver(
+    EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure, LongConsumer onLogPinned) {
+  StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure) {
+    this(loop, shard, onFailure, _ -> {});
+  }
+
   /** With a group, also fences earlier owners. */
   void resolveStart(SubscribeRequest start, Consumer<ResumeToken> onResolved) {
     if (start.getGroup().isEmpty()) {
@@ -32,7 +42,7 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
           StreamCalls.FIND_TIME, output -> output.writeLong(start.getFromTimeMs()), onResolved);
     } else {
       switch (start.getFrom()) {
-        case EARLIEST -> findOnAnyReplica(StreamCalls.FIND_EARLIEST, _ -> {}, onResolved);
+        case EARLIEST -> pinEarliest(onResolved);
         case LATEST -> findLatest(onResolved);
         case SNAPSHOT -> openSnapshot(start.hasFollow() && !start.getFollow(), onResolved);
         default -> throw new IllegalArgumentException("start has no start field");
@@ -73,6 +83,28 @@ record StartResolver(EngineLoop loop, int shard, Consumer<ErrorDetail> onFailure
       MessageType type, Consumer<WireWriter> request, Consumer<WireReader> onReply) {
     ShardCall call = ShardCall.of(request, onReply, onFailure);
     loop.getCalls().callAnyReplica(shard, type, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
+  }
+
+  /** Only the leader is certain to have applied the last floor that precedes the pin. */
+  private void pinEarliest(Consumer<ResumeToken> onResolved) {
+    long pinId = loop.getRandom().nextLong();
+    onLogPinned.accept(pinId);
+    Consumer<ErrorDetail> startUnpinned =
+        _ -> findOnAnyReplica(StreamCalls.FIND_EARLIEST, _ -> {}, onResolved);
+    StreamCalls.callLeader(
+        loop,
+        shard,
+        StreamCalls.CREATE_LOG_PIN,
+        output -> output.writeLong(pinId),
+        _ ->
+            StreamCalls.callLeader(
+                loop,
+                shard,
+                StreamCalls.FIND_EARLIEST,
+                _ -> {},
+                readToken(onResolved),
+                startUnpinned),
+        startUnpinned);
   }
 
   private void openSnapshot(boolean mustBeCurrent, Consumer<ResumeToken> onResolved) {

@@ -26,6 +26,9 @@ final class StreamCalls {
   static final MessageType CREATE_PIN = new MessageType(112);
   static final MessageType FIND_EARLIEST = new MessageType(113);
   static final MessageType GET_GROUP_EPOCH = new MessageType(114);
+  static final MessageType CREATE_LOG_PIN = new MessageType(115);
+  static final MessageType DELETE_LOG_PIN = new MessageType(116);
+  static final MessageType HOLDS_RENEWED_SNAPSHOT = new MessageType(117);
 
   static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 

@@ -98,10 +98,12 @@ public final class StreamService {
     PositionFinder.install(replicas, clock, fetches);
     LostSnapshotCheck.install(replicas, views);
     SnapshotPins.install(loop, replicas, clock, views);
+    SnapshotMoveGuard.install(loop, replicas, clock, views);
+    LogPins.install(loop, replicas, clock);
     GroupPositions.install(replicas);
     if (loop.equals(loop.getNode().getControlLoop())) {
-      GroupCoordinator.install(loop, replicas);
-      GroupMonitor.install(loop, replicas, clock, policies);
+      GroupMonitor.install(
+          loop, replicas, clock, policies, GroupCoordinator.install(loop, replicas));
     }
     GroupEndpoints.install(loop, clock, policies);
   }
@@ -155,7 +157,7 @@ public final class StreamService {
 
   private void runTick() {
     tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats);
-    if (!subscriptions.isEmpty()) {
+    if (!subscriptions.isEmpty() || !openSets.isEmpty()) {
       loop.markActive();
       // After the heartbeats, which make a keepalive unnecessary.
       loop.runAtCycleEnd(() -> List.copyOf(openSets).forEach(SubscriptionSet::sendKeepaliveIfDue));
@@ -227,6 +229,11 @@ public final class StreamService {
     batchBuffer.writeVarintField(StreamBatch.TYPE_FIELD_NUMBER, type.getNumber());
     batchBuffer.writeDelimitedTag(StreamBatch.TOKEN_FIELD_NUMBER).writeString(token.encode());
     batchBuffer.writeVarintField(StreamBatch.LAST_SEQUENCE_FIELD_NUMBER, token.sequence());
+    if (token.isInSnapshot() || token.catchUpPinId() != 0) {
+      long leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
+      batchBuffer.writeVarintField(
+          StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER, Math.clamp(leaseMs, 1, Integer.MAX_VALUE));
+    }
     sentBatches.increment();
     sentBytes.increment(batchBuffer.size());
     return batchView.wrap(batchBuffer);

@@ -58,6 +58,12 @@ public final class Subscription {
   private @Nullable FetchOptions options;
   private @Nullable ResumeToken position;
   private @Nullable PinLease lease;
+
+  /**
+   * The pin of a start at EARLIEST, or 0. That of a group is left to expire, for the next owner.
+   */
+  private long logPinId;
+
   private long nextIndex;
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
@@ -87,7 +93,12 @@ public final class Subscription {
     this.lingerTimer = lingerTimer;
     this.request = request;
     this.subscriber = subscriber;
-    this.resolver = new StartResolver(loop, request.getShard(), this::close);
+    this.resolver =
+        new StartResolver(
+            loop,
+            request.getShard(),
+            this::close,
+            pinId -> logPinId = request.getGroup().isEmpty() ? pinId : 0);
   }
 
   /** Reports that {@link StreamSubscriber#isReady} may have become true. */
@@ -136,8 +147,7 @@ public final class Subscription {
     byte[] fields = StreamBatch.newBuilder().addAllPreferredNodes(nodeIds).build().toByteArray();
     // The next regular heartbeat stays due, because its fetch ends a stream that no replica serves.
     subscriber.onBatch(
-        service.encodeBatch(
-            StreamBatch.Type.HEARTBEAT, Slice.of(fields), requireNonNull(position)));
+        encodeBatch(StreamBatch.Type.HEARTBEAT, Slice.of(fields), requireNonNull(position)));
     return true;
   }
 
@@ -309,8 +319,8 @@ public final class Subscription {
   private void sendStart(ResumeToken start) {
     hasSentStart = true;
     // Only now, because the pin of a snapshot that no replica can serve has to expire.
-    if (start.isInSnapshot() && !isClosed) {
-      lease = new PinLease(loop, start);
+    lease = isClosed ? null : PinLease.fromToken(loop, start);
+    if (lease != null) {
       lease.renewUntilStopped();
     }
     boolean beginsSnapshot =
@@ -331,6 +341,10 @@ public final class Subscription {
     if (lease != null && !current.isInSnapshot() && (hasEnded || isCaughtUp)) {
       lease.release();
       lease = null;
+    }
+    if (logPinId != 0 && (hasEnded || isCaughtUp)) {
+      LogPins.releasePin(loop, request.getShard(), logPinId);
+      logPinId = 0;
     }
     if (hasEnded) {
       sendBatch(StreamBatch.Type.END, NO_ITEMS, current);
@@ -365,7 +379,12 @@ public final class Subscription {
   private void sendBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
     if (!isClosed) {
       heartbeatDeadlineNs = loop.getNowNs() + HEARTBEAT_INTERVAL_NS;
-      subscriber.onBatch(service.encodeBatch(type, items, token));
+      subscriber.onBatch(encodeBatch(type, items, token));
     }
+  }
+
+  private Slice encodeBatch(StreamBatch.Type type, Slice items, ResumeToken token) {
+    return service.encodeBatch(
+        type, items, token.withCatchUpPin(lease == null ? 0 : lease.getPinId()));
   }
 }

@@ -86,7 +86,7 @@ public final class SubscriptionSet {
   }
 
   void sendKeepaliveIfDue() {
-    if (!membersById.isEmpty() && sender.isKeepaliveDue()) {
+    if (sender.isKeepaliveDue()) {
       responseBuffer.beginResponse(sender);
     }
   }

@@ -73,6 +73,23 @@ class GroupProgressTest {
   }
 
   @Test
+  void removalDoublesTheTimeoutUntilTheBacklogIsGone() {
+    group.getShardsBuilderList().forEach(shard -> shard.setLagMs(TimeUnit.HOURS.toMillis(1)));
+    assertThat(sampleAfter(TIMEOUT_SECONDS)).containsExactly("owner");
+    progress.recordRemoval("owner", TimeUnit.SECONDS.toNanos(nowSeconds));
+    group.getShardsBuilderList().forEach(shard -> shard.setOwner("other").setEpoch(2));
+    sampleAfter(1);
+
+    assertThat(sampleAfter(2 * TIMEOUT_SECONDS - 1)).isEmpty();
+    assertThat(sampleAfter(1)).containsExactly("other");
+
+    group.getShardsBuilderList().forEach(shard -> shard.setLagMs(1));
+    List.of(0, 1, 2, 3).forEach(this::acknowledgeShard);
+    sampleAfter(1);
+    assertThat(sampleAfter(TIMEOUT_SECONDS)).containsExactly("other");
+  }
+
+  @Test
   void groupFallsBehindOnlyWhileALargeLagGrows() {
     List<Boolean> results = new ArrayList<>();
     for (long lagMs : List.of(50_000L, 90_000L, 80_000L)) {

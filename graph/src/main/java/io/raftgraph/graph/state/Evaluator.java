@@ -18,6 +18,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -261,6 +263,18 @@ public final class Evaluator {
   public @Nullable SystemValue getSystemValue(String key) {
     SystemValueUpdate pending = pendingSystemValues.get(key);
     return pending != null ? pending.value() : state.getSystemValue(key);
+  }
+
+  /** Returns the values whose keys start with {@code prefix}, after all pending entries. */
+  public SortedMap<String, SystemValue> listSystemValues(String prefix) {
+    SortedMap<String, SystemValue> values = new TreeMap<>(state.listSystemValues(prefix));
+    pendingSystemValues.forEach(
+        (key, update) -> {
+          if (key.startsWith(prefix)) {
+            values.compute(key, (_, _) -> update.value());
+          }
+        });
+    return values;
   }
 
   /** Sets {@code key}, or removes it if {@code bytes} is null; returns its new version. */

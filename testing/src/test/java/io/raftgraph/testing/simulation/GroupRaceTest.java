@@ -11,6 +11,7 @@ import com.google.protobuf.Message;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
@@ -102,6 +103,27 @@ class GroupRaceTest {
     assertThat(streams.callNode(join.build()))
         .isInstanceOfSatisfying(
             ErrorDetail.class, error -> assertThat(error.getMessage()).contains("was deleted"));
+  }
+
+  @Test
+  void firstJoinThatWaitedOnAPausedNodeDoesNotCreateADeletedGroupAgain() {
+    JoinGroupRequest join =
+        JoinGroupRequest.newBuilder()
+            .setGroup("risk")
+            .setMemberId("old")
+            .setFrom(From.LATEST)
+            .build();
+    Machine follower = streams.findFollower();
+    follower.process.pause(5 * SECOND_NS);
+    ClientConnection.sendRequest(streams.cluster, follower.process, join, _ -> {});
+    streams.joinGroup(join);
+    streams.leaveGroup("risk", "old");
+    streams.requireSuccess(createDelete("risk"));
+    scheduler.runFor(7 * SECOND_NS);
+
+    assertThat(streams.callNode(DescribeGroupRequest.newBuilder().setGroup("risk").build()))
+        .isInstanceOfSatisfying(
+            ErrorDetail.class, error -> assertThat(error.getMessage()).contains("does not exist"));
   }
 
   @ParameterizedTest

@@ -95,6 +95,22 @@ class SubscriptionSetTest {
   }
 
   @Test
+  void callWithoutSubscriptionsStillSendsResponses() {
+    executeCommands(createOpen(1, 0));
+    executeCommands(SubscriptionCommand.newBuilder().setSubscriptionId(1).setCancel(true));
+    runUntil(() -> !transport.responses.isEmpty());
+
+    for (int count = 0; count < 100; count++) {
+      long timeoutMs = transport.responses.getLast().getNextResponseMs() + 10L;
+      transport.responses.clear();
+      assertThat(
+              scheduler.runUntil(
+                  () -> !transport.responses.isEmpty(), timeoutMs * Scheduler.MILLISECOND_NS))
+          .isTrue();
+    }
+  }
+
+  @Test
   void subscriptionWithoutCreditPausesAloneAndResumesWithNoGap() {
     executeCommands(createOpen(1, 0).setCreditBytes(25_000), createOpen(2, 0));
     writeVertices(0, 10, 10_000);

@@ -51,6 +51,36 @@ class GroupStatusTest {
     assertThat(listProblems()).isEmpty();
   }
 
+  @Test
+  void stalledMemberThatEchoesGenerationsRejoinsOnlyWhenItIsAlone() {
+    JoinGroupRequest.Builder stalled =
+        JoinGroupRequest.newBuilder()
+            .setGroup(GROUP)
+            .setMemberId(MEMBER)
+            .setFrom(SubscribeRequest.From.EARLIEST);
+    // The second member gets its shards later, and keeps them because it is then the only one.
+    JoinGroupRequest.Builder second = stalled.clone().setMemberId("member-2");
+    for (int seconds = 0; seconds < 25; seconds++) {
+      int assignmentCount = sendHeartbeat(stalled).getAssignmentsCount();
+      sendHeartbeat(second);
+      assertThat(assignmentCount == 0 || seconds < 10).isTrue();
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    cluster.call(
+        LeaveGroupRequest.newBuilder().setGroup(GROUP).setMemberId("member-2").build(),
+        LeaveGroupResponse.parser());
+
+    sendHeartbeat(stalled);
+    assertThat(sendHeartbeat(stalled).getAssignmentsList()).isNotEmpty();
+  }
+
+  private JoinGroupResponse sendHeartbeat(JoinGroupRequest.Builder request) {
+    JoinGroupResponse response = cluster.call(request.build(), JoinGroupResponse.parser());
+    request.setAppliedGeneration(response.getGeneration());
+    return response;
+  }
+
   private List<String> listProblems() {
     return cluster
         .call(StatusRequest.getDefaultInstance(), StatusResponse.parser())

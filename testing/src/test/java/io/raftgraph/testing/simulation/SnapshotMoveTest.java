@@ -1,0 +1,59 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static io.raftgraph.testing.simulation.ScriptedStreams.getKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class SnapshotMoveTest {
+  @AutoClose
+  private final ScriptedStreams streams =
+      new ScriptedStreams(
+          6,
+          Map.of(
+              "raft.tail.size", "1KiB",
+              "raft.replay.entries", "4",
+              "checkpoint.log.size", "8KiB",
+              "stream.snapshot.lease", "10s"));
+
+  @Test
+  void lastHolderOfASnapshotMovesOnlyAfterItsBootstrap() {
+    streams.putVertex("row");
+    List<Integer> holders = getMembers();
+    RecordingSubscriber bootstrap =
+        new RecordingSubscriber(
+            streams.findLeader(0),
+            SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.SNAPSHOT));
+    bootstrap.afterBatch = () -> bootstrap.setStalled(true);
+    streams.runUntil(() -> !bootstrap.batches.isEmpty());
+    for (int count = 0; count < 40; count++) {
+      streams.putVertex("history", "x".repeat(1000 + count));
+    }
+
+    for (int nodeId : holders) {
+      streams.requireSuccess(MembershipChange.newBuilder().setDrainNode(nodeId).build());
+      streams.scheduler.runFor(20 * SECOND_NS);
+    }
+
+    assertThat(getMembers()).contains(holders.getLast()).doesNotContain(holders.getFirst());
+    assertThat(
+            getKeys(
+                streams.readToEnd(SubscribeRequest.newBuilder().setToken(bootstrap.getToken()))))
+        .hasSize(40);
+
+    bootstrap.disconnect();
+    streams.scheduler.runFor(30 * SECOND_NS);
+    assertThat(Collections.disjoint(getMembers(), holders)).isTrue();
+  }
+
+  private List<Integer> getMembers() {
+    return streams.findLeader(0).process.findReplica(0).getRaft().configuration().members();
+  }
+}

@@ -1,0 +1,152 @@
+package io.raftgraph.testing.simulation;
+
+import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
+import static io.raftgraph.testing.simulation.ScriptedStreams.createClaim;
+import static io.raftgraph.testing.simulation.ScriptedStreams.getKeys;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.RenewSnapshotRequest;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What retention keeps for a consumer that is starting, and when it stops keeping it. */
+class StreamPinTest {
+  private static final long LEASE_NS = 12 * SECOND_NS;
+
+  @AutoClose
+  private final ScriptedStreams streams =
+      new ScriptedStreams(
+          3,
+          Map.of(
+              "log.retention.time", "4s",
+              "log.segment.size", "1KiB",
+              "stream.batch.size", "1KiB",
+              "stream.snapshot.lease", "12s"));
+
+  private final Scheduler scheduler = streams.scheduler;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startAtEarliestHoldsTheFloorUntilItCatchesUp(boolean hasGroup) {
+    writeChanges(20);
+    RecordingSubscriber subscriber =
+        subscribeUntil(
+            hasGroup
+                ? createClaim("risk", streams.joinGroup("risk", "member", From.EARLIEST))
+                : createRequest(From.EARLIEST),
+            StreamBatch.Type.HEARTBEAT);
+    scheduler.runFor(8 * SECOND_NS);
+
+    subscriber.setStalled(false);
+
+    streams.runUntil(() -> subscriber.isClosed || subscriber.getSequence() == 20);
+    assertThat(getKeys(subscriber)).hasSize(20);
+    scheduler.runFor(hasGroup ? LEASE_NS : 2 * SECOND_NS);
+    assertThat(getFloorSequence()).isEqualTo(21);
+  }
+
+  @Test
+  void uncommittedPinHoldsTheFloor() {
+    writeChanges(5);
+    scheduler.runFor(3 * SECOND_NS);
+    streams.cluster.getMachines().forEach(machine -> machine.stallsWalSyncs = true);
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(
+            streams.findLeader(0), createRequest(From.EARLIEST).setFollow(false));
+    scheduler.runFor(2 * SECOND_NS);
+
+    streams.cluster.getMachines().forEach(machine -> machine.stallsWalSyncs = false);
+
+    streams.runUntil(() -> subscriber.isClosed);
+    assertThat(getKeys(subscriber)).hasSize(5);
+  }
+
+  @Test
+  void chainOfAbandonedStartsAtEarliestDoesNotStopRetention() {
+    writeChanges(20);
+    for (int second = 0; second < 70; second++) {
+      subscribeUntil(createRequest(From.EARLIEST), StreamBatch.Type.HEARTBEAT).disconnect();
+      scheduler.runFor(SECOND_NS);
+    }
+    assertThat(getFloorSequence()).isEqualTo(21);
+  }
+
+  @Test
+  void bootstrapThatReconnectsAfterItsRowsKeepsTheLog() {
+    RecordingSubscriber first =
+        subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_END);
+    writeChanges(20);
+    first.disconnect();
+    RecordingSubscriber second =
+        subscribeUntil(createResumeRequest(first.getToken()), StreamBatch.Type.HEARTBEAT);
+    scheduler.runFor(3 * LEASE_NS);
+
+    second.setStalled(false);
+
+    streams.runUntil(() -> second.isClosed || second.getSequence() == 20);
+    assertThat(getKeys(second)).hasSize(20);
+    scheduler.runFor(LEASE_NS + 2 * SECOND_NS);
+    assertThat(second.batches.getLast().getSnapshotLeaseMs()).isZero();
+    assertThat(getFloorSequence()).isEqualTo(21);
+  }
+
+  @Test
+  void renewalsKeepASnapshotThatWasSentCompletely() {
+    streams.putVertex("row");
+    StreamBatch begin = streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst();
+    assertThat(begin.getSnapshotLeaseMs()).isEqualTo(12_000);
+    streams.putVertex("change");
+
+    for (int count = 0; count < 4; count++) {
+      scheduler.runFor(LEASE_NS * 2 / 3);
+      streams.requireSuccess(RenewSnapshotRequest.newBuilder().setToken(begin.getToken()).build());
+    }
+
+    assertThat(getKeys(streams.readToEnd(createResumeRequest(begin.getToken()))))
+        .containsExactly("change");
+    scheduler.runFor(2 * LEASE_NS);
+    assertThat(streams.readToEnd(createResumeRequest(begin.getToken())).error.getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  /** Returns a subscriber that has stalled after the first batch of {@code type}. */
+  private RecordingSubscriber subscribeUntil(
+      SubscribeRequest.Builder request, StreamBatch.Type type) {
+    RecordingSubscriber subscriber = new RecordingSubscriber(streams.findFollower(), request);
+    subscriber.afterBatch =
+        () -> {
+          if (subscriber.batches.getLast().getType() == type) {
+            subscriber.afterBatch = () -> {};
+            subscriber.setStalled(true);
+          }
+        };
+    streams.runUntil(() -> subscriber.batches.stream().anyMatch(batch -> batch.getType() == type));
+    return subscriber;
+  }
+
+  private void writeChanges(int count) {
+    for (int index = 0; index < count; index++) {
+      streams.putVertex("k" + index, "x".repeat(1000));
+    }
+  }
+
+  private long getFloorSequence() {
+    return RetentionFloor.read(streams.findLeader(0).process.findReplica(0).getState()).sequence();
+  }
+
+  private static SubscribeRequest.Builder createRequest(From from) {
+    return SubscribeRequest.newBuilder().setFrom(from);
+  }
+
+  private static SubscribeRequest.Builder createResumeRequest(String token) {
+    return SubscribeRequest.newBuilder().setToken(token);
+  }
+}
