@@ -8,8 +8,15 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.loop.Pacer;
+import io.raftgraph.server.loop.ServerLoops;
+import io.raftgraph.server.peer.PeerSockets;
+import io.raftgraph.server.peer.PeerTransport;
 import io.raftgraph.server.security.TlsContexts;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
@@ -20,6 +27,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -99,17 +107,7 @@ class CertificatesIT {
     Path secrets = installCertificates("730d").getParent();
     CommandResult.run("admin", "certificates", "--dir=" + secrets, "--host=unrelated.invalid")
         .requireSuccess();
-    try (TestCluster cluster =
-        TestCluster.start(
-            directory.resolve("cluster"),
-            options ->
-                options
-                    .setNodeCount(2)
-                    .setShardCount(1)
-                    .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
-                    .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
-                    .putSetting("security.private_key", secrets + "/127.0.0.1.key")
-                    .putSetting("security.ca_certificate", secrets + "/ca.pem"))) {
+    try (TestCluster cluster = startCluster(secrets)) {
       cluster.killNodes(2);
       for (String suffix : List.of(".pem", ".key")) {
         Files.copy(
@@ -130,6 +128,57 @@ class CertificatesIT {
           .content()
           .containsOnlyOnce(" connected to node 2");
     }
+  }
+
+  @Test
+  @ExpectedFailure(
+      "A certificate of the authority can connect under a node id that is not in the cluster")
+  void nodeThatIsNotInTheMapIsRefused() throws IOException {
+    try (TestCluster cluster = startCluster(installCertificates("730d").getParent());
+        ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
+      Map<String, String> settings = ConfigFile.read(cluster.getLauncher().getConfigFile(2));
+      settings.put("node.id", "99");
+      ServerConfig config = ServerConfig.create(settings, directory, false);
+      ClusterMap map = cluster.getClient().getTopology().routing().getClusterMap();
+      cluster.killNodes(2);
+      new PeerTransport(
+              loops, new PeerSockets(config, TlsContexts.load(config)), map, new IdleListener())
+          .start();
+
+      Path logFile = cluster.getLauncher().getLogFile(1);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(logFile)
+                      .content()
+                      .containsPattern("connected to node 99|refused the peer"));
+      assertThat(logFile).content().doesNotContain("connected to node 99");
+    }
+  }
+
+  private static final class IdleListener implements PeerTransport.Listener {
+    @Override
+    public void onBatch(int loopIndex, int senderNode, byte[] batch, int length) {}
+
+    @Override
+    public void onConnected(int nodeId) {}
+
+    @Override
+    public void onDisconnected(int nodeId) {}
+  }
+
+  private TestCluster startCluster(Path secrets) {
+    return TestCluster.start(
+        directory.resolve("cluster"),
+        options ->
+            options
+                .setNodeCount(2)
+                .setShardCount(1)
+                .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
+                .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
+                .putSetting("security.private_key", secrets + "/127.0.0.1.key")
+                .putSetting("security.ca_certificate", secrets + "/ca.pem"));
   }
 
   /** Returns the configuration file, which is in another directory than the issued files were. */
