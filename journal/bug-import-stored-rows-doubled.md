@@ -5,4 +5,4 @@
 - Cause: the key hashes the text of a row, and positional keys were sought only for a sample.
 - Fix: `StoredEdgeMatcher` reads the edges of every source in the time range of the files. A row whose key is not stored reuses a derived key of an edge with equal values that no other row has. Hashing values instead of text would have changed every stored key. Rows with an ignored column or a sub-millisecond time are not matched, because equal values do not prove equal rows.
 - Test: `StoredDataImportIT.rowsInAnotherSpellingKeepTheirEdges`, `positionalKeyOutsideTheSampleIsReused` and `rowsThatDifferOnlyInWhatIsNotStoredStaySeparate`.
-- Cost: two or three more passes over a keyless file, and one read per distinct source.
+- Cost: two or three more passes over a keyless file, and one read per distinct source. One run on a busy machine with 3 nodes and 1M rows among 200,000 vertices took 34.8 s, against 9.4 s with `--key`.

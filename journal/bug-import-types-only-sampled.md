@@ -5,4 +5,4 @@
 - Cause: the search stopped after 256 pages, 10,000 vertices or 100 edges of a vertex.
 - Fix: it filters for the missing properties and runs until each is found. Open: edges whose source label is not in the file, because a scan needs a label, and vertices whose edges exceed the work budget. A snapshot would cover both, but needs the stream role and would read all edges for each new property.
 - Test: `StoredDataImportIT.typeOfAPropertyThatOnlyAnOldEdgeHasIsFound`; `typeOfAnEdgeFromAnotherSourceLabelIsFound` is expected to fail.
-- Cost: a new edge property costs one read per vertex with the source label, unless `--type` names it.
+- Cost: a new edge property costs one read per vertex with the source label, unless `--type` names it. One run on a busy machine with 3 nodes and 1M rows among 200,000 vertices took 26.1 s, against 9.4 s with `--type`.
