@@ -17,9 +17,11 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ final class GroupCoordinator {
 
   /** Holds the highest generation of a deleted group, so that a group's epochs never repeat. */
   private static final String DELETED_GENERATION_KEY = "group-generation";
+
+  /** One check of the sessions logs this much, and one group more. The next check continues. */
+  private static final long MAX_EXPIRY_BYTES = 2 << 20;
 
   private static final int MAX_GROUP_COUNT = 4096;
   private static final int MAX_MEMBER_COUNT = 1024;
@@ -204,11 +209,18 @@ final class GroupCoordinator {
   }
 
   private void removeMember(Replica replica, String group, String member) {
-    GroupState state = findGroup(replica, group);
-    if (state != null && state.getMembers().contains(member)) {
-      requireNonNull(getSessions(replica).get(group)).remove(member);
-      clearSilence(replica, group, member);
-      state.removeMember(member);
+    removeMembers(replica, group, Set.of(member));
+  }
+
+  /** Logs the group once, because each copy holds all its members. */
+  private void removeMembers(Replica replica, String group, Set<String> members) {
+    GroupState state = members.isEmpty() ? null : findGroup(replica, group);
+    if (state != null && !Collections.disjoint(state.getMembers(), members)) {
+      for (String member : members) {
+        requireNonNull(getSessions(replica).get(group)).remove(member);
+        clearSilence(replica, group, member);
+      }
+      state.removeMembers(members);
       saveGroup(replica, group, state);
     }
   }
@@ -270,26 +282,43 @@ final class GroupCoordinator {
     }
   }
 
+  /** Removals go first, so that logging silences cannot use up {@code MAX_EXPIRY_BYTES} forever. */
   private void removeSilentMembers(Replica replica) {
-    getSessions(replica)
-        .forEach(
-            (group, members) ->
-                new TreeMap<>(members)
-                    .forEach(
-                        (member, callTimeNs) ->
-                            checkSilence(replica, group, member, loop.getNowNs() - callTimeNs)));
+    long maxEntryBytes = replica.getEvaluator().getOpenEntryBytes() + MAX_EXPIRY_BYTES;
+    Map<String, Map<String, Long>> sessions = getSessions(replica);
+    for (String group : sessions.keySet()) {
+      if (replica.getEvaluator().getOpenEntryBytes() < maxEntryBytes) {
+        removeMembers(
+            replica, group, findSilences(replica, group, sessionTimeout.toNanos()).keySet());
+      }
+    }
+    long overdueNs =
+        OVERDUE_HEARTBEAT_COUNT * TimeUnit.MILLISECONDS.toNanos(getHeartbeatIntervalMs());
+    for (String group : sessions.keySet()) {
+      if (replica.getEvaluator().getOpenEntryBytes() < maxEntryBytes) {
+        findSilences(replica, group, overdueNs)
+            .forEach(
+                (member, silenceNs) ->
+                    replica
+                        .getEvaluator()
+                        .setSystemValue(
+                            createSilenceKey(group, member),
+                            new WireWriter().writeLong(silenceNs).toByteArray()));
+      }
+    }
   }
 
-  private void checkSilence(Replica replica, String group, String member, long silenceNs) {
-    if (silenceNs > sessionTimeout.toNanos()) {
-      removeMember(replica, group, member);
-    } else if (silenceNs
-        > OVERDUE_HEARTBEAT_COUNT * TimeUnit.MILLISECONDS.toNanos(getHeartbeatIntervalMs())) {
-      replica
-          .getEvaluator()
-          .setSystemValue(
-              createSilenceKey(group, member), new WireWriter().writeLong(silenceNs).toByteArray());
-    }
+  /** Returns the silence of each member of {@code group} that exceeds {@code limitNs}. */
+  private Map<String, Long> findSilences(Replica replica, String group, long limitNs) {
+    Map<String, Long> silencesNs = new TreeMap<>();
+    requireNonNull(getSessions(replica).get(group))
+        .forEach(
+            (member, callTimeNs) -> {
+              if (loop.getNowNs() - callTimeNs > limitNs) {
+                silencesNs.put(member, loop.getNowNs() - callTimeNs);
+              }
+            });
+    return silencesNs;
   }
 
   private static long getLoggedSilenceNs(Replica replica, String group, String member) {

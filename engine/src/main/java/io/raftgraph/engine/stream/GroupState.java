@@ -128,8 +128,12 @@ final class GroupState {
   }
 
   void removeMember(String member) {
-    if (members.remove(member)) {
-      releaseShards(member, _ -> true);
+    removeMembers(Set.of(member));
+  }
+
+  void removeMembers(Set<String> removedMembers) {
+    if (members.removeAll(removedMembers)) {
+      removedMembers.forEach(member -> releaseShards(member, _ -> true));
       rebalance();
     }
   }

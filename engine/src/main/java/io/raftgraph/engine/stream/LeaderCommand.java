@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Caller;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -33,6 +34,7 @@ interface LeaderCommand {
 
   private static void executeAndAnswer(
       LeaderCommand command, Replica replica, Caller caller, byte[] request) {
+    LeaderCalls.proposeLargeEntry(replica);
     Runnable answer;
     try {
       WireWriter reply = new WireWriter();
