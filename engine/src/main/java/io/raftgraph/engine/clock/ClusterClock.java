@@ -288,9 +288,12 @@ public final class ClusterClock {
       isEstablished = true;
       return;
     }
-    // Of two possible medians, one that is before an earlier expiry time is behind.
+    // Of the possible medians, those that are before an earlier expiry time are behind.
+    long minOffsetMs = Math.max(median.lowerMs, findLatestExpiryOffset() - TOLERANCE_MS);
     clusterOffsetMs =
-        median.lowerMs + TOLERANCE_MS >= findLatestExpiryOffset() ? median.lowerMs : median.upperMs;
+        Arrays.stream(listWallOffsets(wallOffsetMs))
+            .filter(offsetMs -> offsetMs >= minOffsetMs)
+            .reduce(median.upperMs, Math::min);
     isEstablished =
         median.isDetermined()
             && (isNewCluster
@@ -330,14 +333,17 @@ public final class ClusterClock {
     supportedSinceMs = nowMs;
   }
 
+  private long[] listWallOffsets(long wallOffsetMs) {
+    return LongStream.concat(
+            LongStream.of(wallOffsetMs),
+            samplesByNode.values().stream()
+                .mapToLong(sample -> sample.getWallOffsetNear(wallOffsetMs)))
+        .sorted()
+        .toArray();
+  }
+
   private Median computeMedian(long wallOffsetMs) {
-    long[] offsets =
-        LongStream.concat(
-                LongStream.of(wallOffsetMs),
-                samplesByNode.values().stream()
-                    .mapToLong(sample -> sample.getWallOffsetNear(wallOffsetMs)))
-            .sorted()
-            .toArray();
+    long[] offsets = listWallOffsets(wallOffsetMs);
     int quorumSize = Math.max(nodeCount.getAsInt(), offsets.length) / 2 + 1;
     int usedCount = Math.min(quorumSize, offsets.length);
     return new Median(

@@ -15,8 +15,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +35,21 @@ final class DeletionQueue implements SystemValueListener {
 
   private record Wait(long deadlineNs, Waiter waiter) {}
 
+  private record SuspendedKey(String key, int valueBytes) {}
+
   private final Replica leader;
   private final ShardState state;
   private final Mirrors mirrors;
+  private final ErasureBounds erasureBounds;
+
+  /** The keys of all deletions: queued, running or suspended. */
+  private final Set<String> knownKeys = new HashSet<>();
+
   private final ArrayDeque<String> queuedKeys = new ArrayDeque<>();
   private final Map<String, List<Wait>> waitsByKeyPrefix = new TreeMap<>();
 
   /** Has an entry for each blocked shard. */
-  private final Map<Integer, List<String>> suspendedKeysByShard = new HashMap<>();
+  private final Map<Integer, List<SuspendedKey>> suspendedKeysByShard = new HashMap<>();
 
   private long suspendedBytes;
   private int runningCount;
@@ -50,8 +59,9 @@ final class DeletionQueue implements SystemValueListener {
     this.mirrors = mirrors;
     this.leader = leader;
     this.state = leader.getState();
+    this.erasureBounds = new ErasureBounds(leader, mirrors);
     state.addSystemValueListener(this);
-    state.listSystemValues(Deletion.KEY_PREFIX).keySet().forEach(this::enqueueKey);
+    state.listSystemValues(Deletion.KEY_PREFIX).forEach(this::updateDeletion);
   }
 
   void awaitCompletion(String keyPrefix, long deadlineNs, Waiter waiter) {
@@ -70,8 +80,10 @@ final class DeletionQueue implements SystemValueListener {
       return;
     }
     if (value != null) {
-      enqueueKey(key);
+      updateDeletion(key, value);
     } else {
+      knownKeys.remove(key);
+      erasureBounds.updateDeletion(key, null);
       // The replica's applied index, which bookmarks use, includes this entry only afterwards.
       leader
           .getLoop()
@@ -108,12 +120,12 @@ final class DeletionQueue implements SystemValueListener {
 
   /** Ends a task, and starts it again once {@code shard} is not blocked. */
   void suspendTask(String key, int shard) {
-    List<String> keys = suspendedKeysByShard.get(shard);
+    List<SuspendedKey> keys = suspendedKeysByShard.get(shard);
     if (keys == null) {
       queuedKeys.add(key);
     } else {
-      keys.add(key);
-      suspendedBytes += getValueBytes(key);
+      keys.add(new SuspendedKey(key, getValueBytes(key)));
+      suspendedBytes += keys.getLast().valueBytes;
     }
     onTaskEnded();
   }
@@ -151,9 +163,9 @@ final class DeletionQueue implements SystemValueListener {
     if (isClosed) {
       return;
     }
-    for (String key : requireNonNull(suspendedKeysByShard.remove(shard))) {
-      suspendedBytes -= getValueBytes(key);
-      enqueueKey(key);
+    for (SuspendedKey suspended : requireNonNull(suspendedKeysByShard.remove(shard))) {
+      suspendedBytes -= suspended.valueBytes;
+      enqueueKey(suspended.key);
     }
   }
 
@@ -166,6 +178,13 @@ final class DeletionQueue implements SystemValueListener {
     if (waits != null && !state.hasSystemValues(keyPrefix)) {
       waitsByKeyPrefix.remove(keyPrefix);
       waits.forEach(wait -> wait.waiter.onReady());
+    }
+  }
+
+  private void updateDeletion(String key, SystemValue value) {
+    erasureBounds.updateDeletion(key, value);
+    if (knownKeys.add(key)) {
+      enqueueKey(key);
     }
   }
 

@@ -2,7 +2,6 @@ package io.raftgraph.engine.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
-import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.mirror.MirrorSender;
 import io.raftgraph.engine.mirror.Mirrors;
 import io.raftgraph.engine.runtime.EngineLoop;
@@ -12,6 +11,7 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.SelectedEdgeCursor;
+import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
@@ -37,7 +37,9 @@ final class DeletionTask {
   private final Replica leader;
   private final EngineLoop loop;
   private final String key;
+  private final long valueVersion;
   private final Deletion deletion;
+  private final SelectedEdgeCursor cursor;
   private final Mirrors mirrors;
 
   /** The version received from each unflushed source shard when the scan began. */
@@ -49,7 +51,6 @@ final class DeletionTask {
   /** The blocked shards whose edges this attempt has left. */
   private final BitSet skippedShards = new BitSet();
 
-  private SelectedEdgeCursor cursor;
   private boolean isScanComplete;
   private boolean hasFailedCall;
   private int pendingCallCount;
@@ -60,11 +61,12 @@ final class DeletionTask {
     this.leader = leader;
     this.loop = leader.getLoop();
     this.key = key;
-    deletion = Deletion.decode(requireNonNull(leader.getState().getSystemValue(key)).bytes());
+    valueVersion = getValue().version();
+    deletion = Deletion.decode(getValue().bytes());
     deletion
         .getUnflushedShards()
         .forEach(shard -> unflushedVersions.put(shard, getReceivedVersion(shard)));
-    cursor = createCursor();
+    cursor = new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
   }
 
   void runStep() {
@@ -74,10 +76,11 @@ final class DeletionTask {
     if (hasFailedCall) {
       queue.blockShards(stepShards);
       failAttempt();
+    } else if (getValue().version() != valueVersion || hasLateMirrors()) {
+      // The next attempt scans again, with the bound that ErasureBounds logs for the source shard.
+      failAttempt();
     } else if (isScanComplete && !skippedShards.isEmpty()) {
       queue.suspendTask(key, skippedShards.nextSetBit(0));
-    } else if (isScanComplete && hasLateMirrors()) {
-      mirrors.getInboundFlush(leader).awaitMirrors(InboundFlush.TIMEOUT_NS, this::restartScan);
     } else if (isScanComplete) {
       finishDeletion();
     } else if (!Deletions.createGuard(leader).runStep(this::deleteNextEdges)) {
@@ -85,25 +88,14 @@ final class DeletionTask {
     }
   }
 
-  private SelectedEdgeCursor createCursor() {
-    return new SelectedEdgeCursor(leader.getState().getGraph(), deletion.getSelector());
+  private SystemValue getValue() {
+    return requireNonNull(leader.getState().getSystemValue(key));
   }
 
   /** A late mirror may have changed an edge that the scan has passed or could not delete. */
   private boolean hasLateMirrors() {
     return unflushedVersions.entrySet().stream()
         .anyMatch(entry -> entry.getValue() != getReceivedVersion(entry.getKey()));
-  }
-
-  private void restartScan(BitSet unflushedShards) {
-    if (queue.isClosed()) {
-      return;
-    }
-    unflushedVersions.keySet().removeIf(shard -> !unflushedShards.get(shard));
-    unflushedVersions.replaceAll((shard, _) -> getReceivedVersion(shard));
-    isScanComplete = false;
-    hasFailedCall = !Deletions.createGuard(leader).runStep(() -> cursor = createCursor());
-    runStep();
   }
 
   private long getReceivedVersion(int sourceShard) {

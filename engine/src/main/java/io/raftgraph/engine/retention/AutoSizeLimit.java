@@ -21,6 +21,10 @@ final class AutoSizeLimit {
   private long limitBytes;
   private boolean isLimiting;
   private long lastSufficientNs;
+  private boolean hasSample;
+
+  /** Whether the space has sufficed once, so that {@link #limitBytes} has a meaning. */
+  private boolean hasLimit;
 
   /**
    * Returns the new limit.
@@ -29,8 +33,14 @@ final class AutoSizeLimit {
    */
   long updateLimit(long nowNs, long logBytes, long spareBytes, long writtenBytes) {
     long targetBytes = (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
-    if (targetBytes >= logBytes) {
+    if (targetBytes >= logBytes || !hasSample) {
       lastSufficientNs = nowNs;
+    }
+    hasSample = true;
+    hasLimit |= targetBytes >= logBytes || nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS;
+    if (!hasLimit) {
+      // The replica was opened during a shortage of unknown duration.
+      return Long.MAX_VALUE;
     }
     long baseBytes = isLimiting ? limitBytes : Math.max(limitBytes, logBytes);
     if (nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS) {

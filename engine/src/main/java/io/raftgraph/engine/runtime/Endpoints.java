@@ -14,11 +14,12 @@ import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
 import io.raftgraph.protocol.v1.RevokeCredentialRequest;
 import io.raftgraph.protocol.v1.UpdateRetentionRequest;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's handlers of unary client requests, by the class of the request message. */
 public final class Endpoints {
@@ -59,15 +60,15 @@ public final class Endpoints {
           "this node was paused or stalled, so the request may be outdated and was not applied; retry");
 
   private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
-  private final BooleanSupplier hasRecentStall;
+  private final @Nullable EngineLoop loop;
 
   /** Creates endpoints that belong to no loop. */
   public Endpoints() {
-    this(() -> false);
+    this(null);
   }
 
-  Endpoints(BooleanSupplier hasRecentStall) {
-    this.hasRecentStall = hasRecentStall;
+  Endpoints(@Nullable EngineLoop loop) {
+    this.loop = loop;
   }
 
   /** Registers a handler that can avoid creating generated messages. */
@@ -109,10 +110,43 @@ public final class Endpoints {
           ErrorCode.INVALID_ARGUMENT, "this node does not serve " + requestType.getSimpleName());
       return;
     }
-    if (hasRecentStall.getAsBoolean() && UNCONDITIONAL_COMMANDS.contains(requestType)) {
-      context.fail(STALL_REFUSAL);
-      return;
+    if (loop != null && UNCONDITIONAL_COMMANDS.contains(requestType)) {
+      deferCommand(
+          loop, handler, Arrays.copyOfRange(bytes, offset, offset + length), decoder, context);
+    } else {
+      runHandler(handler, bytes, offset, length, decoder, context);
     }
+  }
+
+  private static void deferCommand(
+      EngineLoop loop,
+      EncodedHandler handler,
+      byte[] bytes,
+      Decoder decoder,
+      RequestContext context) {
+    Runnable runCommand =
+        () -> {
+          if (loop.hasRecentStall()) {
+            context.fail(STALL_REFUSAL);
+          } else if (context.mayBeCancelled()) {
+            context.fail(
+                ErrorCode.UNAVAILABLE,
+                "the client has closed its side of the connection, so the request was not applied; keep it open");
+          } else {
+            runHandler(handler, bytes, 0, bytes.length, decoder, context);
+          }
+        };
+    // Two more polls deliver a cancellation that follows the request in its socket.
+    loop.runNextCycle(() -> loop.runNextCycle(runCommand));
+  }
+
+  private static void runHandler(
+      EncodedHandler handler,
+      byte[] bytes,
+      int offset,
+      int length,
+      Decoder decoder,
+      RequestContext context) {
     try {
       handler.handleRequest(bytes, offset, length, decoder, context);
     } catch (RaftGraphException e) {

@@ -55,7 +55,7 @@ public final class EngineLoop implements Executor {
   private final int index;
   private final Topology topology;
   private final RandomGenerator random;
-  private final Endpoints endpoints = new Endpoints(this::hasRecentStall);
+  private final Endpoints endpoints = new Endpoints(this);
   private final Timers timers = new Timers();
   private final Timers repeatingTimers = new Timers();
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();

@@ -13,6 +13,11 @@ public interface RequestContext {
   /** Returns whether the client no longer waits. The request must still be completed. */
   boolean isCancelled();
 
+  /** Like {@link #isCancelled}, but also true if a client that still waits has half-closed. */
+  default boolean mayBeCancelled() {
+    return isCancelled();
+  }
+
   /** Returns whether reads prefer the replicas of this node's rack to the leaders. */
   default boolean isRackLocal() {
     return false;

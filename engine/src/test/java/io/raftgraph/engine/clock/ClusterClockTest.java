@@ -50,6 +50,16 @@ class ClusterClockTest {
   }
 
   @Test
+  void clockBetweenOneAheadAndOneBehindIsChosen() {
+    nodeCount = 7;
+    ClusterClock clock = createClock(START_MS - 60_000, false);
+    clock.addSample(2, createStartingPeerSample(0));
+    clock.addSample(3, createStartingPeerSample(HOUR_MS));
+    clock.addSample(4, createStartingPeerSample(-HOUR_MS));
+    assertThat(clock.getTimeMs()).isEqualTo(START_MS);
+  }
+
+  @Test
   void nodeWhoseClocksWereSuspendedFollowsItsPeerAtOnce() {
     ClusterClock clock = createClock(0, true);
     clock.addSample(2, createStartingPeerSample(0));

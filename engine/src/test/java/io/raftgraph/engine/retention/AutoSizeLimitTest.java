@@ -37,8 +37,13 @@ class AutoSizeLimitTest {
 
   @Test
   void oversizedLogShrinksInProportionToNewChanges() {
-    assertThat(limit.updateLimit(0, 5000, 1000, 100)).isEqualTo(4800);
-    assertThat(limit.updateLimit(0, 5100, 900, 100)).isEqualTo(4600);
-    assertThat(limit.updateLimit(0, 5100, 900, 3000)).isEqualTo(2000);
+    long nowNs = 3 * AutoSizeLimit.SHORTAGE_DELAY_NS;
+    assertThat(limit.updateLimit(nowNs, 5000, 1000, 100))
+        .as("the first sample does not show a lasting shortage")
+        .isEqualTo(Long.MAX_VALUE);
+    nowNs += AutoSizeLimit.SHORTAGE_DELAY_NS;
+    assertThat(limit.updateLimit(nowNs, 5000, 1000, 100)).isEqualTo(4800);
+    assertThat(limit.updateLimit(nowNs, 5100, 900, 100)).isEqualTo(4600);
+    assertThat(limit.updateLimit(nowNs, 5100, 900, 3000)).isEqualTo(2000);
   }
 }

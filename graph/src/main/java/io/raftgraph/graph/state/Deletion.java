@@ -1,5 +1,7 @@
 package io.raftgraph.graph.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
@@ -8,6 +10,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +89,13 @@ public final class Deletion {
       return Cause.ERASURE;
     }
     return includesVertex ? Cause.CASCADE : Cause.WRITE;
+  }
+
+  /** Returns the encoding with {@code getBound} applied to each unflushed shard. */
+  byte[] encodeWithBounds(IntToLongFunction getBound) {
+    long[] versions = lastVersions.clone();
+    getUnflushedShards().forEach(shard -> versions[shard] = getBound.applyAsLong(shard));
+    return appendVersionKey(encode(selector, includesVertex, versions), requireNonNull(versionKey));
   }
 
   boolean includesVertex() {

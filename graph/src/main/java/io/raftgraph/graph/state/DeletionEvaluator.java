@@ -139,6 +139,25 @@ final class DeletionEvaluator {
     stagedBytes = 0;
   }
 
+  void boundErasure(String key, long expectedVersion, BitSet stillUnflushedShards) {
+    SystemValue value = evaluator.getSystemValue(key);
+    if (value == null || value.version() != expectedVersion) {
+      return;
+    }
+    byte[] bounded =
+        Deletion.decode(value.bytes())
+            .encodeWithBounds(
+                shard ->
+                    stillUnflushedShards.get(shard)
+                        ? Deletion.UNKNOWN_VERSION
+                        : evaluator.getReceivedVersion(shard));
+    if (!Arrays.equals(bounded, value.bytes())) {
+      evaluator.setSystemValue(key, bounded);
+      runningBytes -= value.bytes().length;
+      addRunning(key, bounded);
+    }
+  }
+
   void finishDeletion(String key) {
     byte[] encoded = requireNonNull(evaluator.getSystemValue(key), key).bytes();
     Deletion deletion = Deletion.decode(encoded);

@@ -218,6 +218,14 @@ public final class Evaluator {
     deletions.setUnflushedShards(shards);
   }
 
+  /**
+   * Limits the erasure under {@code key}, if that has {@code expectedVersion}, to the versions
+   * received so far from each source shard that is not in {@code unflushedShards}.
+   */
+  public void boundErasure(String key, long expectedVersion, BitSet unflushedShards) {
+    deletions.boundErasure(key, expectedVersion, unflushedShards);
+  }
+
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */
   public void finishDeletion(String key) {
     deletions.finishDeletion(key);

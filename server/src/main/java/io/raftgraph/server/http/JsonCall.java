@@ -2,6 +2,7 @@ package io.raftgraph.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -66,6 +67,11 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   @Override
   public boolean isCancelled() {
     return HttpConnection.isCancelled(channel);
+  }
+
+  @Override
+  public boolean mayBeCancelled() {
+    return isCancelled() || (channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
   }
 
   @Override

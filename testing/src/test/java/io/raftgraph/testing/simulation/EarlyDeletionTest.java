@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DescribeGroupRequest;
+import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
+import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.v1.SubscribeRequest.From;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -143,6 +149,24 @@ final class EarlyDeletionTest {
                 .getTtls(0)
                 .getTtlMs())
         .isEqualTo(Duration.ofDays(365).toMillis());
+  }
+
+  @Test
+  void groupResetThatIsCancelledAsItArrivesDoesNotRun() {
+    JoinGroupRequest join =
+        JoinGroupRequest.newBuilder().setGroup("g").setMemberId("m").setFrom(From.EARLIEST).build();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.call(join, JoinGroupResponse.parser());
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster
+        .send(1, ResetGroupRequest.newBuilder().setGroup("g").setFrom(From.LATEST).build())
+        .cancel(false);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    DescribeGroupRequest describe = DescribeGroupRequest.newBuilder().setGroup("g").build();
+    assertThat(cluster.call(describe, DescribeGroupResponse.parser()).getShardsList())
+        .isNotEmpty()
+        .allMatch(shard -> shard.getToken().isEmpty());
   }
 
   private static EdgeTtl createTtl(Duration ttl) {

@@ -8,7 +8,9 @@ import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
+import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
@@ -60,6 +62,34 @@ final class ErasureCoverageTest {
   }
 
   @Test
+  void edgeAddedAfterItsShardHasReturnedSurvives() {
+    int thirdShard =
+        IntStream.range(1, BlockingCluster.SHARD_COUNT)
+            .filter(
+                shard ->
+                    !List.of(targetNodeId, sourceNodeId)
+                        .contains(cluster.findLeader(shard).orElseThrow()))
+            .findFirst()
+            .orElseThrow();
+    int thirdNodeId = cluster.findLeader(thirdShard).orElseThrow();
+    cluster.write(
+        List.of(
+            Mutations.putEdge(findVertex("payer", thirdShard), "paid", payee, "", 1, Map.of())));
+    cluster.stallWalSyncs(thirdNodeId, true);
+    cluster.isolateNode(sourceNodeId);
+    CompletableFuture<byte[]> erasure = startErasure();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(4));
+    cluster.call(sourceNodeId, Mutations.createRequest(createPayment(1)), WriteResponse.parser());
+    assertThat(erasure).isNotDone();
+    cluster.stallWalSyncs(thirdNodeId, false);
+    cluster.runUntil(erasure::isDone);
+    assertThat(erasure).isCompleted();
+    assertThat(readPayees()).hasSize(1);
+  }
+
+  @Test
   void laterDeletionStreamsAnErasedEdgeAsErased() {
     VertexId device = findVertex("device", 0);
     for (int batch = 0; batch < 2; batch++) {
@@ -101,11 +131,15 @@ final class ErasureCoverageTest {
     cluster.runUntil(erasure::isDone);
     assertThat(erasure).isCompleted();
     cluster.runFor(Duration.ofSeconds(10));
-    TraverseRequest traversal =
-        TraverseRequest.newBuilder().addStart(payer).addSteps(Step.getDefaultInstance()).build();
-    assertThat(cluster.traverse(traversal).getVerticesList()).isEmpty();
+    assertThat(readPayees()).isEmpty();
     assertThat(cluster.getChanges(0).getLast().getOperation())
         .isEqualTo(Change.Operation.DELETE_VERTEX);
+  }
+
+  private List<Vertex> readPayees() {
+    TraverseRequest traversal =
+        TraverseRequest.newBuilder().addStart(payer).addSteps(Step.getDefaultInstance()).build();
+    return cluster.traverse(traversal).getVerticesList();
   }
 
   private Mutation createPayment(long amount) {
