@@ -30,6 +30,10 @@ final class SourceSet {
   static final int WINDOW_SIZE = 16;
 
   private static final long FAILURE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Bounds the share of the time for which a silent source with a grown timeout stalls a transfer. */
+  private static final int TIMEOUTS_PER_BACKOFF = 5;
+
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** While a follower serves, the leader gets at most one of this many requests. */
@@ -127,7 +131,7 @@ final class SourceSet {
         () -> {
           source.inFlightCount--;
           loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
-          tryOtherSource.accept(FAILURE_BACKOFF_NS);
+          tryOtherSource.accept(Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * source.window.getTimeoutNs()));
         };
     source.window.submitRequest(
         () ->
