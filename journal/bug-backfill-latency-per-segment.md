@@ -6,3 +6,4 @@
   backfill took one to three minutes, and consecutive moves added theirs.
 - Fix: A step copies up to 64 small segments concurrently. A first form without a bound by the rate delayed their adoption for seconds, which `HistoryLossTest` showed.
 - Test: `RepairProgressTest`.
+- `Convergence` no longer gives a backfill 300 s more than everything else.

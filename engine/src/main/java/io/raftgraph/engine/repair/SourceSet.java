@@ -31,7 +31,9 @@ final class SourceSet {
 
   private static final long FAILURE_BACKOFF_NS = TimeUnit.SECONDS.toNanos(30);
 
-  /** Bounds the share of the time for which a silent source with a grown timeout stalls a transfer. */
+  /**
+   * Bounds the share of the time for which a silent source with a grown timeout stalls a transfer.
+   */
   private static final int TIMEOUTS_PER_BACKOFF = 5;
 
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -131,7 +133,8 @@ final class SourceSet {
         () -> {
           source.inFlightCount--;
           loop.getMeterRegistry().counter("raftgraph.repair.source.failures").increment();
-          tryOtherSource.accept(Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * source.window.getTimeoutNs()));
+          tryOtherSource.accept(
+              Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * source.window.getTimeoutNs()));
         };
     source.window.submitRequest(
         () ->

@@ -26,14 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the replicas of a healed cluster have reached the same state. */
 final class Convergence {
-  /** The prefix of each unmet condition that a backfill in progress explains. */
-  static final String AWAITS_BACKFILL = "awaiting backfill: ";
-
   private static final long PROGRESS_TIMEOUT_NS = 60 * Scheduler.SECOND_NS;
   private static final long SCRUB_PASS_NS = 3 * Scheduler.SECOND_NS;
-  private static final long BACKFILL_STEP_TIMEOUT_NS = 3 * Scheduler.SECOND_NS;
-  private static final long MAX_BACKFILL_NS = 300 * Scheduler.SECOND_NS;
-  private static final String BACKFILL_COUNTER = "raftgraph.repair.backfilled.segments";
 
   private Convergence() {}
 
@@ -51,23 +45,7 @@ final class Convergence {
     BooleanSupplier hasConverged =
         () -> clients.getPendingCount() == 0 && unmetConditions.get().isEmpty();
 
-    // Only a backfill may take longer: its duration grows with the number of segments.
-    long timeoutEndNs = scheduler.getNowNs() + PROGRESS_TIMEOUT_NS;
-    boolean isBackfilling =
-        scheduler.runUntil(
-            () ->
-                clients.getPendingCount() == 0
-                    && unmetConditions.get().stream()
-                        .allMatch(condition -> condition.startsWith(Convergence.AWAITS_BACKFILL)),
-            PROGRESS_TIMEOUT_NS);
-    boolean settled = scheduler.runUntil(hasConverged, timeoutEndNs - scheduler.getNowNs());
-    long deadlineNs = scheduler.getNowNs() + MAX_BACKFILL_NS;
-    while (!settled && isBackfilling && scheduler.getNowNs() < deadlineNs) {
-      double segmentCount = sumCounters(cluster, BACKFILL_COUNTER);
-      settled = scheduler.runUntil(hasConverged, BACKFILL_STEP_TIMEOUT_NS);
-      isBackfilling = sumCounters(cluster, BACKFILL_COUNTER) > segmentCount;
-    }
-    if (!settled) {
+    if (!scheduler.runUntil(hasConverged, PROGRESS_TIMEOUT_NS)) {
       throw new PromiseViolation(
           "progress",
           clients.getPendingCount(),
@@ -127,7 +105,7 @@ final class Convergence {
           unmetConditions.add(describeReplica(replica));
         } else if (replica.getLog().getFirstIndex()
             > RetentionFloor.read(replica.getState()).index()) {
-          unmetConditions.add(AWAITS_BACKFILL + describeReplica(replica));
+          unmetConditions.add("awaiting backfill: " + describeReplica(replica));
         } else if (!replica.getLog().getCorruptRanges().isEmpty()) {
           unmetConditions.add(
               "the segments %s are corrupt in %s"
