@@ -2,9 +2,11 @@
 
 import functools
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from local_cluster import SHARD_COUNT, read_batches, wait_until, write_vertices
 
 from raftgraph import Client, IncompleteWriteError, RaftGraphError, _clock, put_vertex
 
@@ -18,6 +20,25 @@ def test_deeply_nested_filter_is_refused(client, condition_count):
     executor.shutdown(wait=False)
     with pytest.raises(RaftGraphError, match="INVALID_ARGUMENT"):
         call.result(timeout=20)
+
+
+def test_member_leaves_after_a_break_from_its_loop(client):
+    for _ in client.start_consumer(group="abandoned", start="EARLIEST"):
+        break
+    start_time = time.monotonic()
+    wait_until(lambda: not client.describe_group(group="abandoned")["members"])
+    assert time.monotonic() - start_time < 20
+
+
+def test_member_closes_while_no_node_answers(cluster):
+    with Client(cluster.get_addresses(), timeout_ms=10_000) as client:
+        consumer = client.start_consumer(group="closing", start="LATEST", labels=["closing"])
+        read_batches(consumer, len(write_vertices(client, "closing", range(8 * SHARD_COUNT))))
+        with cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes):
+            consumer.mark_handled()
+            start_time = time.monotonic()
+            consumer.close()
+            assert time.monotonic() - start_time < 20
 
 
 def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):

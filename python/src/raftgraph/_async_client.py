@@ -21,6 +21,7 @@ class AsyncConsumer:
     def __init__(self, session: ConsumerSession) -> None:
         self._session = session
         self._delivery: Delivery | None = None
+        session.close_with(self)
 
     async def mark_handled(self) -> None:
         """Lets a group acknowledge the last batch, although no further one is requested."""

@@ -76,6 +76,7 @@ class Consumer:
     def __init__(self, session: ConsumerSession) -> None:
         self._session = session
         self._delivery: Delivery | None = None
+        session.close_with(self)
 
     def mark_handled(self) -> None:
         """Lets a group acknowledge the last batch, although no further one is requested."""

@@ -1,6 +1,8 @@
 """Starts and stops the parts of a consumer. Both clients run this on an event loop."""
 
 import asyncio
+import contextlib
+import weakref
 from collections.abc import Callable
 from datetime import datetime
 from typing import Any
@@ -29,6 +31,7 @@ class ConsumerSession:
         on_closed: Callable[["ConsumerSession"], None],
     ) -> None:
         _check_options(options)
+        self._loop = asyncio.get_running_loop()
         self._queue = DeliveryQueue()
         self._dispatcher = dispatcher
         self._options = options
@@ -80,9 +83,21 @@ class ConsumerSession:
         self._queue.mark_handled(delivery)
 
     async def close(self) -> None:
+        await asyncio.shield(self._start_closing())
+
+    def close_with(self, consumer: object) -> None:
+        """Closes this session once `consumer` is unreferenced, as after a `break` from its loop."""
+        weakref.finalize(consumer, self._schedule_closing).atexit = False  # type: ignore[misc]
+
+    def _schedule_closing(self) -> None:
+        """Runs on any thread, and also after the loop has closed."""
+        with contextlib.suppress(RuntimeError):
+            self._loop.call_soon_threadsafe(self._start_closing)
+
+    def _start_closing(self) -> asyncio.Task[None]:
         self._queue.end_deliveries()
         self._closing = self._closing or asyncio.create_task(self._release_resources())
-        await asyncio.shield(self._closing)
+        return self._closing
 
     async def _release_resources(self) -> None:
         if self._member:

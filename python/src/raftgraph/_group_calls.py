@@ -25,12 +25,19 @@ class GroupCalls:
         """Makes one attempt. After a transient failure, the next uses a node that has answered."""
         method_name = f"ConsumerGroups/{name}"
         request = encode_message(_schema.METHODS[method_name].input_type, fields)
-        async with self._search_lock:
-            self._address = self._address or await self._router.find_responsive_address()
-            address = self._address
+        address = await self._find_address()
         try:
             return await self._channels.call_unary(address, method_name, request, _CALL_TIMEOUT_S)
         except RaftGraphError as error:
             if error.code in TRANSIENT_CODES and address == self._address:
                 self._address = ""
             raise
+
+    async def _find_address(self) -> str:
+        """The timeout includes the wait for the searches of other shards."""
+        try:
+            async with asyncio.timeout(_CALL_TIMEOUT_S), self._search_lock:
+                self._address = self._address or await self._router.find_responsive_address()
+                return self._address
+        except TimeoutError:
+            raise RaftGraphError("UNAVAILABLE", "no node of the cluster answers") from None

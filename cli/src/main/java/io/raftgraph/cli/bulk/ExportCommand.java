@@ -85,6 +85,7 @@ public final class ExportCommand implements Callable<Integer> {
           ChangeConsumer.newBuilder(client)
               .setStart(StartPosition.snapshot())
               .setFollow(false)
+              .setRetryTimeout(connection.getTimeout())
               .setOperations(Change.Operation.PUT_VERTEX, Change.Operation.PUT_OUT_EDGE)
               .setHandlerExecutor(encoders)
               .start(writer)) {

@@ -128,7 +128,7 @@ public final class ImportCommand implements Callable<Integer> {
       Function<RejectsFile, ImportDestination> destinationFactory)
       throws IOException, InterruptedException {
     PrintWriter errorOutput = output.getErrorWriter();
-    StoredGraph graph = client == null ? null : new StoredGraph(client);
+    StoredGraph graph = client == null ? null : new StoredGraph(client, connection.getTimeout());
     ExpiryCheck expiry =
         new ExpiryCheck(
             client == null

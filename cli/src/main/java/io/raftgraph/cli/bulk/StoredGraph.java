@@ -21,6 +21,7 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,8 +38,10 @@ final class StoredGraph {
   private static final int EDGE_PAGE_SIZE = 1000;
 
   private final RaftGraphClient client;
+  private final Duration timeout;
 
-  StoredGraph(RaftGraphClient client) {
+  StoredGraph(RaftGraphClient client, Duration timeout) {
+    this.timeout = timeout;
     this.client = client;
   }
 
@@ -134,6 +137,7 @@ final class StoredGraph {
         ChangeConsumer.newBuilder(client)
             .setStart(StartPosition.snapshot())
             .setFollow(false)
+            .setRetryTimeout(timeout)
             .setOperations(operation)
             .start(handler)) {
       snapshot.awaitCompletion();

@@ -41,6 +41,10 @@ public final class ClientOptions {
     return addresses.stream().map(HostPort::toString).toList();
   }
 
+  public Duration getTimeout() {
+    return timeout;
+  }
+
   public ClientBuilder createBuilder() {
     if (timeout.toMillis() < 1) {
       throw new ParameterException(command.commandLine(), "--timeout must be at least 1ms");

@@ -104,7 +104,8 @@ public final class ChangeConsumer implements AutoCloseable {
     ChangeConsumer reader =
         new ChangeConsumer(
             client,
-            new ConsumerOptions(template, shards, options.start(), Map.of(), tokenCollector, null),
+            new ConsumerOptions(
+                template, shards, options.start(), Map.of(), tokenCollector, null, null),
             Runnable::run);
     reader.startAndAwait(reader.completion);
     return options.withTokens(tokens);

@@ -3,6 +3,7 @@ package io.raftgraph.client.stream;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class ConsumerBuilder {
   private Map<Integer, String> tokens = Map.of();
   private @Nullable ResetHandler resetHandler;
   private @Nullable Executor handlerExecutor;
+  private @Nullable Duration retryTimeout;
 
   ConsumerBuilder(RaftGraphClient client) {
     this.client = client;
@@ -28,6 +30,15 @@ public final class ConsumerBuilder {
   /** Consumes only {@code shards}. The default is all shards. */
   public ConsumerBuilder setShards(Collection<Integer> shards) {
     this.shards = new TreeSet<>(shards);
+    return this;
+  }
+
+  /**
+   * Stops the consumer once every attempt to stream one shard has failed for {@code retryTimeout}.
+   * By default it retries without a limit.
+   */
+  public ConsumerBuilder setRetryTimeout(Duration retryTimeout) {
+    this.retryTimeout = retryTimeout;
     return this;
   }
 
@@ -101,7 +112,7 @@ public final class ConsumerBuilder {
    */
   public Map<Integer, String> resolveStartTokens() {
     ConsumerOptions options =
-        new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null);
+        new ConsumerOptions(request.build(), shards, start, tokens, event -> {}, null, null);
     return options.startsAtLatest() && !options.hasGroup()
         ? Map.copyOf(ChangeConsumer.addLatestTokens(client, options).tokens())
         : tokens;
@@ -122,7 +133,8 @@ public final class ConsumerBuilder {
       throw new IllegalArgumentException("group cannot be combined with shards or tokens");
     }
     ConsumerOptions options =
-        new ConsumerOptions(request.build(), shards, start, tokens, handler, resetHandler);
+        new ConsumerOptions(
+            request.build(), shards, start, tokens, handler, resetHandler, retryTimeout);
     return ChangeConsumer.start(client, options, handlerExecutor);
   }
 }

@@ -1,6 +1,7 @@
 package io.raftgraph.client.stream;
 
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param template the fields that all of the consumer's requests share
  * @param shards null for all shards
+ * @param retryTimeout null to retry without a limit
  */
 record ConsumerOptions(
     SubscribeRequest template,
@@ -19,7 +21,8 @@ record ConsumerOptions(
     @Nullable StartPosition start,
     Map<Integer, String> tokens,
     ChangeHandler handler,
-    @Nullable ResetHandler resetHandler) {
+    @Nullable ResetHandler resetHandler,
+    @Nullable Duration retryTimeout) {
 
   boolean isFiltered() {
     return template.getOperationsCount() > 0 || template.getLabelsCount() > 0;
@@ -43,7 +46,8 @@ record ConsumerOptions(
   }
 
   ConsumerOptions withTokens(Map<Integer, String> newTokens) {
-    return new ConsumerOptions(template, shards, start, newTokens, handler, resetHandler);
+    return new ConsumerOptions(
+        template, shards, start, newTokens, handler, resetHandler, retryTimeout);
   }
 
   boolean hasGroup() {

@@ -5,6 +5,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -44,6 +45,7 @@ final class ShardSubscription {
   private int unreturnedCreditBytes;
   private int nodeId;
   private int failureCount;
+  private long firstFailureNs;
   private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
@@ -241,6 +243,18 @@ final class ShardSubscription {
   }
 
   private void retryAfter(RaftGraphException error) {
+    if (failureCount == 0) {
+      firstFailureNs = System.nanoTime();
+    }
+    Duration timeout = context.options().retryTimeout();
+    if (timeout != null && System.nanoTime() - firstFailureNs > timeout.toNanos()) {
+      String message = "shard " + shard + " was unavailable for " + timeout.toMillis() + " ms: ";
+      context
+          .onFailure()
+          .accept(
+              new RaftGraphException(error.getCode(), message + error.getDetail().getMessage()));
+      return;
+    }
     if (hasTimedOut) {
       // The timeout was the backoff.
       connect();

@@ -52,7 +52,8 @@ public record TlsContexts(
     try {
       return new TlsContexts(
           GrpcSslContexts.configure(SslContextBuilder.forServer(key, chain), provider).build(),
-          SslContextBuilder.forServer(key, chain).sslProvider(provider).build(),
+          // Netty's BoringSSL engine ends its output at close_notify, the half-close of TLS 1.3.
+          SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.JDK).build(),
           new PeerTls(
               SslContextBuilder.forServer(key, chain)
                   .trustManager(authority)

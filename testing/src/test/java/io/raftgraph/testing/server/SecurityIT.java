@@ -39,6 +39,7 @@ import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -102,6 +103,23 @@ class SecurityIT {
   static void stopCluster() {
     httpClient.shutdownNow();
     cluster.close();
+  }
+
+  @Test
+  void responseFollowsTheHalfCloseOfTls() throws IOException {
+    URI uri = cluster.getHttpUri(1, "/v1/get");
+    String body = "{\"vertex\":{\"label\":\"account\",\"key\":\"missing\"}}";
+    String request =
+        "POST /v1/get HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(Files.readString(secrets.resolve("root.token")), body.length(), body);
+    try (Socket socket =
+        httpClient.sslContext().getSocketFactory().createSocket(uri.getHost(), uri.getPort())) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8))
+          .isEqualTo("HTTP/1.1 200");
+    }
   }
 
   private static Path createSecrets(String name) {
