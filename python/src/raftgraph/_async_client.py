@@ -21,7 +21,10 @@ class AsyncConsumer:
     def __init__(self, session: ConsumerSession) -> None:
         self._session = session
         self._delivery: Delivery | None = None
-        session.close_with(self)
+
+    def __del__(self) -> None:
+        # After a `break` from an unnamed consumer's loop, a member would keep its shards.
+        self._session.schedule_closing()
 
     async def mark_handled(self) -> None:
         """Lets a group acknowledge the last batch, although no further one is requested."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import weakref
+import sys
 from collections.abc import Callable
 from datetime import datetime
 from typing import Any
@@ -85,14 +85,11 @@ class ConsumerSession:
     async def close(self) -> None:
         await asyncio.shield(self._start_closing())
 
-    def close_with(self, consumer: object) -> None:
-        """Closes this session once `consumer` is unreferenced, as after a `break` from its loop."""
-        weakref.finalize(consumer, self._schedule_closing).atexit = False  # type: ignore[misc]
-
-    def _schedule_closing(self) -> None:
-        """Runs on any thread, and also after the loop has closed."""
-        with contextlib.suppress(RuntimeError):
-            self._loop.call_soon_threadsafe(self._start_closing)
+    def schedule_closing(self) -> None:
+        """For finalizers, which run on any thread and also after the loop has closed."""
+        if self._closing is None and not sys.is_finalizing():
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(self._start_closing)
 
     def _start_closing(self) -> asyncio.Task[None]:
         self._queue.end_deliveries()
