@@ -89,6 +89,18 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Reports that the group has had a leader in {@code leaderTerm}. If that is of a later epoch,
+   * this replica stops serving and voting, but keeps its log.
+   */
+  public void observeLeaderTerm(long leaderTerm) {
+    if (!notifier.isStopped()
+        && HistoryEpochs.getEpoch(leaderTerm) > HistoryEpochs.getEpoch(getHighestSeenTerm())) {
+      roles.markSuperseded(leaderTerm);
+      notifier.notifyHost();
+    }
+  }
+
   /** Reports a closed connection. If it was the leader's, a pre-vote starts without a timeout. */
   public void onPeerDisconnected(int nodeId) {
     if (!notifier.isStopped()) {

@@ -7,10 +7,14 @@ import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.DescribeNodeResponse;
 import io.raftgraph.protocol.v1.InitRequest;
+import io.raftgraph.protocol.v1.InitResponse;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.protocol.v1.PrepareInitResponse;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -59,15 +63,21 @@ public final class ClusterInitializer {
         placement.toBuilder()
             .addAllInitNonces(preparations.stream().map(PrepareInitResponse::getNonce).toList())
             .build();
-    callNodes(
-        addresses,
+    Function<String, InitResponse> sendInit =
         address -> {
           long nonce = preparations.get(addresses.indexOf(address)).getNonce();
           return client.callNode(
               address,
               NodeServiceGrpc.getInitMethod(),
               InitRequest.newBuilder().setNonce(nonce).setClusterMap(map).build());
-        });
+        };
+
+    // A node accepts one map only, so the lowest node id decides between concurrent commands.
+    DescribeNodeResponse firstNode =
+        Collections.min(nodes, Comparator.comparingInt(node -> node.getNode().getId()));
+    List<String> otherAddresses = new ArrayList<>(addresses);
+    callNodes(List.of(otherAddresses.remove(nodes.indexOf(firstNode))), sendInit);
+    callNodes(otherAddresses, sendInit);
     return map;
   }
 

@@ -22,9 +22,9 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Brings back the credentials and policies that an override of the metadata group has lost. Every
- * node caches them, and keeps its cache until the new history includes it. Runs on the control
- * loop.
+ * Brings back the credentials, policies and consumer groups that an override of the metadata group
+ * has lost. Every node caches them, and keeps its cache until the new history includes it. Runs on
+ * the control loop.
  */
 final class MetadataRecovery implements ReplicaListener {
   private static final MessageType OFFER_VALUES = new MessageType(35);
@@ -56,7 +56,7 @@ final class MetadataRecovery implements ReplicaListener {
 
   static void offerValues(EngineLoop loop, Map<String, SystemValue> values) {
     Map<String, SystemValue> offered = new TreeMap<>(values);
-    offered.keySet().removeIf(key -> !isRecoverable(key) && !key.equals(OverrideRecord.KEY));
+    offered.keySet().removeIf(key -> !isRanked(key) && !key.equals(OverrideRecord.KEY));
     loop.getCalls()
         .callLeader(
             loop.getTopology().getMetadataShard(),
@@ -119,12 +119,38 @@ final class MetadataRecovery implements ReplicaListener {
             mergedVersions.add(recoverValue(evaluator, key, value));
           }
         });
+    recoverGroups(evaluator, record, offered);
     mergedVersions.headSet(record.lastInheritedVersion() + 1).clear();
     evaluator.setSystemValue(
         OverrideRecord.KEY,
         new OverrideRecord(
                 record.epoch(), getRank(offered), record.lastInheritedVersion(), mergedVersions)
             .encode());
+  }
+
+  /**
+   * Adds the groups of {@code offered} that this history lacks. A delete since the override ends
+   * that, because it leaves no record of its group's name.
+   */
+  private static void recoverGroups(
+      Evaluator evaluator, OverrideRecord record, Map<String, SystemValue> offered) {
+    SystemValue lastDelete = evaluator.getSystemValue(GroupKeys.DELETED_GENERATION);
+    if (lastDelete != null && !record.isInherited(lastDelete.version())) {
+      return;
+    }
+
+    offered.forEach(
+        (key, state) -> {
+          if (key.startsWith(GroupKeys.STATE_PREFIX) && evaluator.getSystemValue(key) == null) {
+            evaluator.setSystemValue(key, state.bytes());
+            String tokensKey =
+                GroupKeys.START_TOKENS_PREFIX + key.substring(GroupKeys.STATE_PREFIX.length());
+            SystemValue tokens = offered.get(tokensKey);
+            if (tokens != null) {
+              evaluator.setSystemValue(tokensKey, tokens.bytes());
+            }
+          }
+        });
   }
 
   /**
@@ -146,10 +172,15 @@ final class MetadataRecovery implements ReplicaListener {
     return ((long) OverrideRecord.decode(values.get(OverrideRecord.KEY)).epoch()
             << MetadataSync.EPOCH_SHIFT)
         | values.entrySet().stream()
-            .filter(entry -> isRecoverable(entry.getKey()))
+            .filter(entry -> isRanked(entry.getKey()))
             .mapToLong(entry -> entry.getValue().version())
             .max()
             .orElse(0);
+  }
+
+  /** A group's delete sets one of these keys too, so the rank never falls within an epoch. */
+  private static boolean isRanked(String key) {
+    return isRecoverable(key) || GroupKeys.isGroupKey(key);
   }
 
   private static boolean isRecoverable(String key) {

@@ -6,7 +6,9 @@ import io.raftgraph.engine.shard.LeaderCalls;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
 
 /**
@@ -70,8 +72,18 @@ final class MirrorReceiver {
 
   /** Applies no admission control: two shards with full outboxes would deadlock. */
   private static void acceptBatch(Replica leader, Caller caller, WireReader request) {
-    boolean isAccepted =
-        leader.getEvaluator().acceptMirrors(MirrorBatchHeader.decode(request), request);
+    MirrorBatchHeader header = MirrorBatchHeader.decode(request);
+    long sourceTerm = leader.getLoop().getTopology().getLeaderTerm(header.sourceShard());
+    if (header.sourceEpoch() < HistoryEpochs.getEpoch(sourceTerm)) {
+      // The repair of half edges may already have passed these edges.
+      caller.fail(
+          ErrorCode.UNAVAILABLE,
+          "an override has replaced epoch %d of shard %d"
+              .formatted(header.sourceEpoch(), header.sourceShard()));
+      return;
+    }
+
+    boolean isAccepted = leader.getEvaluator().acceptMirrors(header, request);
     LeaderCalls.awaitCommit(
         leader,
         caller,

@@ -54,7 +54,7 @@ public final class Endpoints {
           UpdateRetentionRequest.class);
 
   /** The answer to a request that must not run during {@link EngineLoop#hasRecentStall}. */
-  public static final ErrorDetail STALL_REFUSAL =
+  private static final ErrorDetail STALL_REFUSAL =
       Errors.createDetail(
           ErrorCode.UNAVAILABLE,
           "this node was paused or stalled, so the request may be outdated and was not applied; retry");
@@ -111,19 +111,18 @@ public final class Endpoints {
       return;
     }
     if (loop != null && UNCONDITIONAL_COMMANDS.contains(requestType)) {
-      deferCommand(
-          loop, handler, Arrays.copyOfRange(bytes, offset, offset + length), decoder, context);
+      byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+      deferCommand(loop, context, () -> runHandler(handler, copy, 0, length, decoder, context));
     } else {
       runHandler(handler, bytes, offset, length, decoder, context);
     }
   }
 
-  private static void deferCommand(
-      EngineLoop loop,
-      EncodedHandler handler,
-      byte[] bytes,
-      Decoder decoder,
-      RequestContext context) {
+  /**
+   * Runs {@code command} two cycles later, or fails {@code context} if its client may have
+   * abandoned the request.
+   */
+  public static void deferCommand(EngineLoop loop, RequestContext context, Runnable command) {
     Runnable runCommand =
         () -> {
           if (loop.hasRecentStall()) {
@@ -133,7 +132,7 @@ public final class Endpoints {
                 ErrorCode.UNAVAILABLE,
                 "the client has closed its side of the connection, so the request was not applied; keep it open");
           } else {
-            runHandler(handler, bytes, 0, bytes.length, decoder, context);
+            command.run();
           }
         };
     // Two more polls deliver a cancellation that follows the request in its socket.

@@ -63,6 +63,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
           new Replicas(loop, storage.getLoop(loop.getIndex()), generationFile, replicasByLoop);
       replicasByLoop.add(replicas);
       LeaderNotices.install(loop, replicas);
+      EpochNotices.install(loop, replicas);
       balancersByLoop.add(LeaderBalancer.install(loop, replicas, ramp));
       SystemValueCalls.install(loop, replicas);
     }

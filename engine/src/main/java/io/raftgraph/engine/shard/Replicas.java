@@ -345,6 +345,7 @@ public final class Replicas implements Topology.Listener {
     setReplica(shard, replica);
     notifyListeners(listener -> listener.onOpened(replica));
     replica.getRaft().start();
+    replica.getRaft().observeLeaderTerm(topology.getLeaderTerm(shard));
     return replica;
   }
 

@@ -2,7 +2,9 @@ package io.raftgraph.engine.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.metadata.GroupKeys;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.OverrideRecord;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
@@ -32,18 +34,10 @@ import org.jspecify.annotations.Nullable;
  * adds up over leaders that each last less than the session timeout.
  */
 final class GroupCoordinator {
-  private static final String KEY_PREFIX = "group/";
-
-  /** Separate from the group's state, which every heartbeat decodes and every rebalance logs. */
-  private static final String START_TOKENS_KEY_PREFIX = "group-start/";
-
   /** Holds how long a member with overdue heartbeats has been silent, for the next leader. */
   private static final String SILENCE_KEY_PREFIX = "group-silence/";
 
   private static final int OVERDUE_HEARTBEAT_COUNT = 2;
-
-  /** Holds the highest generation of a deleted group, so that a group's epochs never repeat. */
-  private static final String DELETED_GENERATION_KEY = "group-generation";
 
   /** One check of the sessions logs this much, and one group more. The next check continues. */
   private static final long MAX_EXPIRY_BYTES = 2 << 20;
@@ -65,6 +59,9 @@ final class GroupCoordinator {
 
   /** The term in which {@code lastCallTimesNs} was loaded. */
   private long sessionTerm;
+
+  /** The version of the {@link OverrideRecord} whose groups {@code lastCallTimesNs} includes. */
+  private long sessionOverrideVersion;
 
   private GroupCoordinator(EngineLoop loop) {
     this.loop = loop;
@@ -126,7 +123,7 @@ final class GroupCoordinator {
   private void joinGroup(Replica replica, WireReader input, WireWriter reply) {
     JoinGroupRequest request = input.readMessage(JoinGroupRequest.parser());
     SubscribeRequest start = input.readMessage(SubscribeRequest.parser());
-    String tokensKey = START_TOKENS_KEY_PREFIX + request.getGroup();
+    String tokensKey = GroupKeys.START_TOKENS_PREFIX + request.getGroup();
     GroupState state = findGroup(replica, request.getGroup());
     boolean needsTokens;
     if (state == null) {
@@ -217,7 +214,7 @@ final class GroupCoordinator {
     GroupState state = members.isEmpty() ? null : findGroup(replica, group);
     if (state != null && !Collections.disjoint(state.getMembers(), members)) {
       for (String member : members) {
-        requireNonNull(getSessions(replica).get(group)).remove(member);
+        getSessions(replica).computeIfAbsent(group, _ -> new TreeMap<>()).remove(member);
         clearSilence(replica, group, member);
       }
       state.removeMembers(members);
@@ -226,8 +223,8 @@ final class GroupCoordinator {
   }
 
   static List<String> listGroupNames(Replica replica) {
-    return replica.getState().listSystemValues(KEY_PREFIX).keySet().stream()
-        .map(key -> key.substring(KEY_PREFIX.length()))
+    return replica.getState().listSystemValues(GroupKeys.STATE_PREFIX).keySet().stream()
+        .map(key -> key.substring(GroupKeys.STATE_PREFIX.length()))
         .toList();
   }
 
@@ -271,9 +268,9 @@ final class GroupCoordinator {
     replica
         .getEvaluator()
         .setSystemValue(
-            DELETED_GENERATION_KEY, new WireWriter().writeLong(generation).toByteArray());
-    replica.getEvaluator().setSystemValue(KEY_PREFIX + group, null);
-    replica.getEvaluator().setSystemValue(START_TOKENS_KEY_PREFIX + group, null);
+            GroupKeys.DELETED_GENERATION, new WireWriter().writeLong(generation).toByteArray());
+    replica.getEvaluator().setSystemValue(GroupKeys.STATE_PREFIX + group, null);
+    replica.getEvaluator().setSystemValue(GroupKeys.START_TOKENS_PREFIX + group, null);
   }
 
   private void expireSessions(@Nullable Replica replica) {
@@ -343,24 +340,27 @@ final class GroupCoordinator {
     if (sessionTerm != replica.getTerm()) {
       sessionTerm = replica.getTerm();
       lastCallTimesNs.clear();
-      replica
-          .getState()
-          .listSystemValues(KEY_PREFIX)
-          .forEach(
-              (key, value) -> {
-                String group = key.substring(KEY_PREFIX.length());
-                Map<String, Long> members = new TreeMap<>();
-                GroupState.decode(value.bytes())
-                    .getMembers()
-                    .forEach(
-                        member ->
-                            members.put(
-                                member,
-                                loop.getNowNs() - getLoggedSilenceNs(replica, group, member)));
-                lastCallTimesNs.put(group, members);
-              });
+      sessionOverrideVersion = -1;
+    }
+
+    // A node that returns after an override can add groups during the term.
+    SystemValue override = replica.getState().getSystemValue(OverrideRecord.KEY);
+    long overrideVersion = override == null ? 0 : override.version();
+    if (sessionOverrideVersion != overrideVersion) {
+      sessionOverrideVersion = overrideVersion;
+      listGroupNames(replica).forEach(group -> addMissingSessions(replica, group));
     }
     return lastCallTimesNs;
+  }
+
+  private void addMissingSessions(Replica replica, String group) {
+    GroupState state = findGroup(replica, group);
+    if (state != null) {
+      Map<String, Long> members = lastCallTimesNs.computeIfAbsent(group, _ -> new TreeMap<>());
+      for (String member : state.getMembers()) {
+        members.putIfAbsent(member, loop.getNowNs() - getLoggedSilenceNs(replica, group, member));
+      }
+    }
   }
 
   private int getHeartbeatIntervalMs() {
@@ -368,12 +368,12 @@ final class GroupCoordinator {
   }
 
   private static long getDeletedGeneration(Replica replica) {
-    SystemValue value = replica.getEvaluator().getSystemValue(DELETED_GENERATION_KEY);
+    SystemValue value = replica.getEvaluator().getSystemValue(GroupKeys.DELETED_GENERATION);
     return value == null ? 0 : new WireReader(value.bytes()).readLong();
   }
 
   private static @Nullable GroupState findGroup(Replica replica, String group) {
-    SystemValue value = replica.getEvaluator().getSystemValue(KEY_PREFIX + group);
+    SystemValue value = replica.getEvaluator().getSystemValue(GroupKeys.STATE_PREFIX + group);
     return value == null
         ? null
         : GroupState.decode(value.bytes())
@@ -386,13 +386,14 @@ final class GroupCoordinator {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT, "group " + group + " does not exist");
     }
-    SystemValue tokens = replica.getEvaluator().getSystemValue(START_TOKENS_KEY_PREFIX + group);
+    SystemValue tokens =
+        replica.getEvaluator().getSystemValue(GroupKeys.START_TOKENS_PREFIX + group);
     return new GroupDefinition(
         state, tokens == null ? List.of() : GroupDefinition.decodeTokens(tokens.bytes()));
   }
 
   private static void saveGroup(Replica replica, String group, GroupState state) {
-    replica.getEvaluator().setSystemValue(KEY_PREFIX + group, state.encode());
+    replica.getEvaluator().setSystemValue(GroupKeys.STATE_PREFIX + group, state.encode());
   }
 
   private static RaftGraphException createInUseError(String group) {

@@ -88,11 +88,20 @@ final class GroupEndpoints {
       SubscribeRequest requestedStart,
       Consumer<WireWriter> startTokens,
       RequestContext context) {
-    // An abandoned first join could create a deleted group again, with its former start.
-    if (request.getAppliedGeneration() == 0 && loop.hasRecentStall()) {
-      context.fail(Endpoints.STALL_REFUSAL);
-      return;
+    Runnable forwardJoin = () -> forwardJoin(request, requestedStart, startTokens, context);
+    if (request.getAppliedGeneration() == 0) {
+      // An abandoned first join could create a deleted group again, with its former start.
+      Endpoints.deferCommand(loop, context, forwardJoin);
+    } else {
+      forwardJoin.run();
     }
+  }
+
+  private void forwardJoin(
+      JoinGroupRequest request,
+      SubscribeRequest requestedStart,
+      Consumer<WireWriter> startTokens,
+      RequestContext context) {
     StreamCalls.callLeader(
         loop,
         loop.getTopology().getMetadataShard(),

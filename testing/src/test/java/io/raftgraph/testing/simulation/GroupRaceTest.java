@@ -126,6 +126,28 @@ class GroupRaceTest {
             ErrorDetail.class, error -> assertThat(error.getMessage()).contains("does not exist"));
   }
 
+  @Test
+  void firstJoinThatWasCancelledDuringAShortPauseDoesNotCreateADeletedGroupAgain() {
+    JoinGroupRequest join =
+        JoinGroupRequest.newBuilder()
+            .setGroup("risk")
+            .setMemberId("old")
+            .setFrom(From.LATEST)
+            .build();
+    Machine follower = streams.findFollower();
+    follower.process.pause(SECOND_NS);
+    BlockingCluster.send(follower, join, false).cancel(false);
+    streams.joinGroup(join);
+    streams.leaveGroup("risk", "old");
+    streams.requireSuccess(createDelete("risk"));
+
+    scheduler.runFor(3 * SECOND_NS);
+
+    assertThat(streams.callNode(DescribeGroupRequest.newBuilder().setGroup("risk").build()))
+        .isInstanceOfSatisfying(
+            ErrorDetail.class, error -> assertThat(error.getMessage()).contains("does not exist"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"token", "from", "from_time_ms"})
   void subscriptionWithAStartFieldFencesTheFormerOwner(String field) {

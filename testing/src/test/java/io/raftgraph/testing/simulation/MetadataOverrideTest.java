@@ -4,9 +4,11 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import io.raftgraph.engine.metadata.MetadataStore;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.SystemValue;
+import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
@@ -14,6 +16,8 @@ import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
+import io.raftgraph.protocol.v1.ListGroupsRequest;
+import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.List;
@@ -95,6 +99,70 @@ class MetadataOverrideTest {
 
     assertThat(joinAndLeave(3, "existing")).isGreaterThan(lostEpoch);
     assertThat(joinAndLeave(3, "lost")).isGreaterThan(lostEpoch);
+  }
+
+  @Test
+  void groupThatTheSurvivorMissedKeepsItsMemberAndStart() {
+    ScriptedShard.callSuccessfully(
+        cluster, survivor, MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build());
+    stopSurvivor();
+    JoinGroupRequest heartbeat = joinLatestGroup();
+    String startTokens = readCache(4, "group-start/missed");
+
+    overrideSurvivor();
+
+    assertThat(shard.call(3, heartbeat, JoinGroupResponse.parser()).getAssignmentsList())
+        .hasSize(1);
+    shard.scheduler.runFor(SECOND_NS);
+    assertThat(readCache(3, "group-start/missed")).isEqualTo(startTokens);
+  }
+
+  @Test
+  void returningNodeRestoresAGroupWhoseSessionsThenExpire() {
+    stopSurvivor();
+    joinLatestGroup();
+    overrideSurvivor();
+    assertThat(listGroups()).isEmpty();
+
+    startNodes(1);
+    shard.scheduler.runFor(30 * SECOND_NS);
+
+    assertThat(listGroups()).containsExactly("missed:0");
+  }
+
+  @Test
+  void returningNodeRestoresNoGroupThatWasDeletedSinceTheOverride() {
+    joinAndLeave(1, "deleted");
+    stopSurvivor();
+    joinAndLeave(1, "deleted");
+    overrideSurvivor();
+    shard.call(3, DeleteGroupRequest.newBuilder().setGroup("deleted").build(), Empty.parser());
+
+    startNodes(1, 2);
+
+    assertThat(listGroups()).isEmpty();
+  }
+
+  /** Creates the group "missed", and returns its member's next heartbeat. */
+  private JoinGroupRequest joinLatestGroup() {
+    JoinGroupRequest.Builder join =
+        JoinGroupRequest.newBuilder()
+            .setGroup("missed")
+            .setMemberId("member")
+            .setFrom(SubscribeRequest.From.LATEST);
+    long generation = shard.call(1, join.build(), JoinGroupResponse.parser()).getGeneration();
+    shard.scheduler.runFor(SECOND_NS);
+    return join.setAppliedGeneration(generation).build();
+  }
+
+  /** Returns "name:member count" for each group. */
+  private List<String> listGroups() {
+    return shard
+        .call(3, ListGroupsRequest.getDefaultInstance(), ListGroupsResponse.parser())
+        .getGroupsList()
+        .stream()
+        .map(group -> group.getGroup() + ":" + group.getMemberCount())
+        .toList();
   }
 
   private void stopSurvivor() {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
@@ -100,6 +104,25 @@ class MirrorOverrideTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 0"})
+  void verifyReportsALostHalfUntilARequestRepairsIt(int overriddenShard, int intactShard) {
+    cluster.runFor(Duration.ofSeconds(5));
+    disableAutomaticRepair(intactShard, overriddenShard);
+    cluster.isolateNode(3);
+    putEdgeWithout(3, "lost");
+    cluster.forceLeader(3, overriddenShard);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(listMismatchedKeys(intactShard, false)).containsExactly("lost");
+    assertThat(listMismatchedKeys(intactShard, true)).containsExactly("lost");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(listMismatchedKeys(SOURCE_SHARD, false)).isEmpty();
+    assertThat(listMismatchedKeys(TARGET_SHARD, false)).isEmpty();
+  }
+
   @Test
   @ExpectedFailure("an override that loses writes repeats their versions")
   void versionOfALostWriteIsNotRepeated() {
@@ -109,6 +132,27 @@ class MirrorOverrideTest {
     cluster.forceLeader(3, TARGET_SHARD);
 
     assertThat(putEdge(3, "edge").getResults(0).getVersion()).isNotEqualTo(lostVersion);
+  }
+
+  /** Records in {@code shard} that it has repaired every epoch of {@code overriddenShard}. */
+  private void disableAutomaticRepair(int shard, int overriddenShard) {
+    Replica leader = cluster.getReplica(cluster.findLeader(shard).orElseThrow(), shard);
+    byte[] epoch = new WireWriter().writeVarint(Short.MAX_VALUE).toByteArray();
+    Runnable storeEpoch =
+        () -> leader.getEvaluator().setSystemValue("repaired-epoch/" + overriddenShard, epoch);
+    leader.getLoop().execute(() -> leader.awaitWritable(Waiter.of(storeEpoch, () -> {})));
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<String> listMismatchedKeys(int shard, boolean isRepair) {
+    return cluster
+        .call(
+            VerifyEdgesRequest.newBuilder().setShard(shard).setRepair(isRepair).build(),
+            VerifyEdgesResponse.parser())
+        .getMismatchesList()
+        .stream()
+        .map(Edge::getKey)
+        .toList();
   }
 
   /** Writes just after a trim, so that the next one is not yet due. */
