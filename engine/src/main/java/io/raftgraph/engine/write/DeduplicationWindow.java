@@ -16,8 +16,12 @@ final class DeduplicationWindow {
   /** Logged time that is further ahead of cluster time results from a clock error, and is reset. */
   private static final long MAX_SKEW_MS = 2 * ClusterClock.TOLERANCE_MS;
 
+  /** Exceeds the tolerated clock difference and the tick interval of {@link PauseGuard}. */
+  private static final long MIN_RETRY_MARGIN_MS = 3000;
+
   private final ClusterClock clock;
   private final long windowMs;
+  private final long retryMarginMs;
 
   /** Cluster time without the forward steps since this process first saw it confirmed. */
   private LongSupplier steplessClockMs = () -> Long.MAX_VALUE;
@@ -25,14 +29,33 @@ final class DeduplicationWindow {
   DeduplicationWindow(ClusterClock clock, Duration window) {
     this.clock = clock;
     windowMs = window.toMillis();
+    retryMarginMs = getRetryMarginMs(window);
+  }
+
+  /**
+   * Returns how long a write of unknown age may be delayed. Its client stops retrying a fifth of
+   * {@code window} before the outcome expires.
+   */
+  static long getRetryMarginMs(Duration window) {
+    return Math.max(window.toMillis() / 5, MIN_RETRY_MARGIN_MS);
   }
 
   /**
    * Refuses a request without an outcome if its first attempt's outcome may have expired.
    *
    * @param firstAttemptTimeMs 0 if unknown
+   * @param isAgeUnknown whether {@code firstAttemptTimeMs} is only the arrival time of this attempt
    */
-  void checkRetryAge(ShardState state, long firstAttemptTimeMs) {
+  void checkRetryAge(ShardState state, long firstAttemptTimeMs, boolean isAgeUnknown) {
+    if (isAgeUnknown
+        && firstAttemptTimeMs != 0
+        && firstAttemptTimeMs <= getRetryTimeMs() - retryMarginMs) {
+      throw new RaftGraphException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "this attempt has no first_attempt_time_ms and waited for a fifth of"
+              + " write.deduplication.window, so it was refused; read the data to learn whether an"
+              + " earlier attempt was applied");
+    }
     // The shard's limit is in the future if outcomes expired while cluster time was ahead.
     boolean mayHaveExpired =
         firstAttemptTimeMs <= state.getOutcomesExpiredThroughMs()

@@ -26,8 +26,8 @@ final class PauseGuard {
 
   PauseGuard(EngineLoop loop, Duration deduplicationWindow) {
     this.loop = loop;
-    // Clients stop retrying a fifth of the window before its end, so a shorter pause is harmless.
-    minPauseNs = Math.max(deduplicationWindow.toNanos() / 5, 3 * TICK_INTERVAL_NS);
+    minPauseNs =
+        TimeUnit.MILLISECONDS.toNanos(DeduplicationWindow.getRetryMarginMs(deduplicationWindow));
     maxRefusalNs = deduplicationWindow.toNanos() / 2;
     lastActiveNs = readTimeNs();
     refusalEndNs = lastActiveNs;

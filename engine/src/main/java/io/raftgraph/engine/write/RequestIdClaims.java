@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +26,18 @@ import org.jspecify.annotations.Nullable;
  * that during a failover, and skips it only if the home shard has no working majority.
  */
 final class RequestIdClaims {
-  /** Empty request and reply. Shows whether a node of a home shard is reachable. */
+  /** Empty request and reply. Shows whether a node is reachable. */
   private static final MessageType PING = new MessageType(53);
 
   /** A write polls at least this often per timeout, so that it has time left after a skip. */
   private static final int MIN_POLL_COUNT = 8;
 
   private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * After a pause of this node a timer may precede the replies, so they get this much more time.
+   */
+  private static final long CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A leaderless home shard is skipped after this many probes, which outlast an election. */
   private static final int LEADERLESS_PROBE_COUNT = 4;
@@ -79,11 +85,10 @@ final class RequestIdClaims {
     return nodes.stream().filter(isCounted).count() > nodes.size() / 2;
   }
 
-  /** Counts the nodes of {@code shard} that have left no ping unanswered for {@code timeoutNs}. */
-  private boolean hasResponsiveMajority(int shard, Outage outage, long timeoutNs) {
-    long nowNs = loop.getNowNs();
+  /** Counts the nodes of {@code shard} that have answered all pings up to {@code pingTimeNs}. */
+  private boolean hasResponsiveMajority(int shard, Outage outage, long pingTimeNs) {
     return hasMajority(
-        shard, node -> nowNs - outage.unansweredSinceNs.getOrDefault(node, nowNs) < timeoutNs);
+        shard, node -> outage.unansweredSinceNs.getOrDefault(node, Long.MAX_VALUE) > pingTimeNs);
   }
 
   /** Counts probes and not time, so that a pause of this node does not look like an outage. */
@@ -91,15 +96,18 @@ final class RequestIdClaims {
     /** By node: when its oldest unanswered ping was sent. */
     final Map<Integer, Long> unansweredSinceNs = new HashMap<>();
 
+    /** The time of the latest probe that is at least {@link #CONFIRMATION_DELAY_NS} old. */
+    long confirmedProbeNs;
+
     int probeCount;
     boolean hasOutlastedFailover;
-    boolean isMajoritySilent;
     boolean hasEnded;
   }
 
   private void recordSilence(int homeShard, RequestIdentity identity) {
     if (outages[homeShard] == null) {
       Outage outage = new Outage();
+      outage.confirmedProbeNs = loop.getNowNs();
       outages[homeShard] = outage;
       probeHomeShard(homeShard, identity, outage);
     }
@@ -115,20 +123,27 @@ final class RequestIdClaims {
             >= (isLeaderless(homeShard) ? LEADERLESS_PROBE_COUNT : STALLED_PROBE_COUNT);
     new Claim(null, PROBE_INTERVAL_NS, homeShard, identity)
         .sendCall(loop.getNowNs() + STALLED_PROBE_COUNT * PROBE_INTERVAL_NS);
-    for (int node : loop.getTopology().getPlacement(homeShard).getNodesList()) {
-      pingNode(node, homeShard, outage);
-    }
+    loop.getTopology()
+        .getClusterMap()
+        .getNodesList()
+        .forEach(node -> pingNode(node.getId(), outage));
+    long probeNs = loop.getNowNs();
+    loop.schedule(CONFIRMATION_DELAY_NS, () -> confirmProbe(homeShard, outage, probeNs));
     loop.schedule(PROBE_INTERVAL_NS, () -> probeHomeShard(homeShard, identity, outage));
   }
 
-  private void pingNode(int node, int homeShard, Outage outage) {
+  private void confirmProbe(int homeShard, Outage outage, long probeNs) {
+    outage.confirmedProbeNs = probeNs;
+    if (!hasResponsiveMajority(homeShard, outage, probeNs - PROBE_INTERVAL_NS)) {
+      // This node may be the isolated one, so a failover is timed from the majority's return.
+      outage.probeCount = 0;
+      outage.hasOutlastedFailover = false;
+    }
+  }
+
+  private void pingNode(int node, Outage outage) {
     outage.unansweredSinceNs.putIfAbsent(node, loop.getNowNs());
-    Consumer<WireReader> onReply =
-        _ -> {
-          outage.unansweredSinceNs.remove(node);
-          outage.isMajoritySilent &=
-              !hasMajority(homeShard, other -> !outage.unansweredSinceNs.containsKey(other));
-        };
+    Consumer<WireReader> onReply = _ -> outage.unansweredSinceNs.remove(node);
     long deadlineNs = loop.getNowNs() + STALLED_PROBE_COUNT * PROBE_INTERVAL_NS;
     loop.getCalls().callAnyLoop(node, PING, deadlineNs, ShardCall.of(_ -> {}, onReply, _ -> {}));
   }
@@ -148,7 +163,7 @@ final class RequestIdClaims {
     private @Nullable WriteOperation waitingOperation;
     private final long pollIntervalNs;
     private boolean isCallPending;
-    private boolean wasMajoritySilent;
+    private long previousPollNs = Long.MIN_VALUE;
 
     Claim(
         @Nullable WriteOperation operation,
@@ -168,7 +183,8 @@ final class RequestIdClaims {
         refuseOperation(createTimeoutError(operation));
         return;
       }
-      boolean isSkipped = detectLostMajority() && hasOtherReachableShard(operation);
+      boolean isSkipped = canSkipClaim(operation);
+      previousPollNs = loop.getNowNs();
       if (!isCallPending) {
         sendCall(isSkipped ? loop.getNowNs() + PROBE_INTERVAL_NS : operation.getDeadlineNs());
       }
@@ -190,16 +206,20 @@ final class RequestIdClaims {
           : error;
     }
 
-    /** Needs two silent polls, because after a pause of this node one may precede the replies. */
-    private boolean detectLostMajority() {
+    /**
+     * Measures silence against this write's own poll interval, and only up to an earlier poll or
+     * probe, because after a pause of this node the current poll may precede the replies. A
+     * deciding shard must have answered the same pings, or this node may be the isolated one.
+     */
+    private boolean canSkipClaim(WriteOperation operation) {
       Outage outage = outages[homeShard];
       if (outage == null) {
         return false;
       }
-      boolean isMajoritySilent = !hasResponsiveMajority(homeShard, outage, pollIntervalNs);
-      outage.isMajoritySilent |= isMajoritySilent && wasMajoritySilent;
-      wasMajoritySilent = isMajoritySilent;
-      return outage.isMajoritySilent || outage.hasOutlastedFailover;
+      long pingTimeNs = Math.max(previousPollNs, outage.confirmedProbeNs) - pollIntervalNs;
+      Predicate<Integer> isResponsive = shard -> hasResponsiveMajority(shard, outage, pingTimeNs);
+      return (outage.hasOutlastedFailover || !isResponsive.test(homeShard))
+          && findOtherConnectedShards(operation).anyMatch(isResponsive);
     }
 
     void sendCall(long deadlineNs) {
@@ -229,15 +249,16 @@ final class RequestIdClaims {
       isCallPending = false;
       WriteOperation operation = waitingOperation;
       if (error.getCode() == ErrorCode.OVERLOADED
-          || (operation != null && !hasOtherReachableShard(operation))) {
+          || (operation != null && findOtherConnectedShards(operation).findAny().isEmpty())) {
         refuseOperation(error);
       }
     }
 
     /** Without one, a skip gains nothing, and this node may be the one that is cut off. */
-    private boolean hasOtherReachableShard(WriteOperation operation) {
+    private Stream<Integer> findOtherConnectedShards(WriteOperation operation) {
       return operation.getParts().stream()
-          .anyMatch(part -> part.getShard() != homeShard && hasConnectedMajority(part.getShard()));
+          .map(ShardPart::getShard)
+          .filter(shard -> shard != homeShard && hasConnectedMajority(shard));
     }
 
     private void resumeOperation(boolean isIdReused) {

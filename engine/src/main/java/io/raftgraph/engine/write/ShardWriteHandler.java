@@ -91,6 +91,7 @@ final class ShardWriteHandler {
     }
     RequestIdentity identity = RequestIdentity.decode(request);
     boolean isIdReused = request.readBoolean();
+    boolean isAgeUnknown = request.readBoolean();
     long firstAttemptTimeMs = request.readVarint();
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
     long writerId = request.readVarint();
@@ -103,11 +104,11 @@ final class ShardWriteHandler {
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
     } else if (outcome != null || isIdReused || hasRefusal(leader, identity)) {
-      refuseReusedId(leader, caller, identity, firstAttemptTimeMs);
+      refuseReusedId(leader, caller, identity, firstAttemptTimeMs, isAgeUnknown);
       return;
     } else {
       window.resetFutureTimes(leader);
-      window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
+      window.checkRetryAge(leader.getState(), firstAttemptTimeMs, isAgeUnknown);
       admission.checkCapacity(leader, sender, summary);
       if (summary.deletesInEdges() && !isFlushed) {
         byte[] copy = Arrays.copyOfRange(request.array(), requestOffset, mutations.position());
@@ -131,9 +132,13 @@ final class ShardWriteHandler {
 
   /** Commits the refusal first, so that it also holds for an attempt whose claim was skipped. */
   private void refuseReusedId(
-      Replica leader, Caller caller, RequestIdentity identity, long firstAttemptTimeMs) {
+      Replica leader,
+      Caller caller,
+      RequestIdentity identity,
+      long firstAttemptTimeMs,
+      boolean isAgeUnknown) {
     if (!hasRefusal(leader, identity)) {
-      window.checkRetryAge(leader.getState(), firstAttemptTimeMs);
+      window.checkRetryAge(leader.getState(), firstAttemptTimeMs, isAgeUnknown);
       admission.checkOutcomeCapacity(leader);
       leader
           .getEvaluator()

@@ -75,7 +75,8 @@ final class WriteCoordinator {
     long timeoutMs =
         request.timeoutMs == 0 ? defaultTimeoutMs : Math.min(request.timeoutMs, MAX_TIMEOUT_MS);
     long firstAttemptTimeMs = getFirstAttemptTimeMs();
-    if (request.firstAttemptTimeMs == 0 && !request.requestId.isEmpty()) {
+    boolean isAgeUnknown = request.firstAttemptTimeMs == 0 && !request.requestId.isEmpty();
+    if (isAgeUnknown) {
       pauseGuard.checkWriteOfUnknownAge();
     }
 
@@ -84,7 +85,7 @@ final class WriteCoordinator {
     RequestIdentity identity = new RequestIdentity(key, bodyHash, loop.getRandom().nextInt());
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     operation.setWriter(request.writerId, request.writerEpoch);
-    operation.setIdentity(identity, firstAttemptTimeMs, loop.getNowNs() + timeoutNs);
+    operation.setIdentity(identity, firstAttemptTimeMs, isAgeUnknown, loop.getNowNs() + timeoutNs);
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {

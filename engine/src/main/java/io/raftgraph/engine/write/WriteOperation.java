@@ -38,6 +38,7 @@ final class WriteOperation {
   private int completedCount;
   private boolean isDuplicate;
   private boolean isIdReused;
+  private boolean isAgeUnknown;
   private MessageType callType = Writes.SHARD_WRITE;
 
   WriteOperation(WriteCoordinator coordinator, RequestContext context, int mutationCount) {
@@ -72,7 +73,9 @@ final class WriteOperation {
     this.writerEpoch = writerEpoch;
   }
 
-  void setIdentity(RequestIdentity identity, long firstAttemptTimeMs, long deadlineNs) {
+  void setIdentity(
+      RequestIdentity identity, long firstAttemptTimeMs, boolean isAgeUnknown, long deadlineNs) {
+    this.isAgeUnknown = isAgeUnknown;
     this.identity = identity;
     this.firstAttemptTimeMs = firstAttemptTimeMs;
     this.deadlineNs = deadlineNs;
@@ -119,6 +122,7 @@ final class WriteOperation {
   void writeCallHeader(WireWriter output) {
     requireNonNull(identity).encode(output);
     output.writeBoolean(isIdReused);
+    output.writeBoolean(isAgeUnknown);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
     output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
     output.writeVarint(writerId);

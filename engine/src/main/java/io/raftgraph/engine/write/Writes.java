@@ -56,10 +56,11 @@ public final class Writes {
           MemoryLimit.LIMIT);
 
   /**
-   * Request: {@code RequestIdentity}, whether another body has claimed the id, the first attempt's
-   * time, the remaining milliseconds, the writer id and, unless that is 0, its epoch, then the
-   * mutations. Reply: whether it is a duplicate, the count of (shard, index) pairs for the
-   * bookmark, the pairs, then the results. An empty reply means that a vertex is being deleted.
+   * Request: {@code RequestIdentity}, whether another body has claimed the id, whether the age is
+   * unknown, the first attempt's time, the remaining milliseconds, the writer id and, unless that
+   * is 0, its epoch, then the mutations. Reply: whether it is a duplicate, the count of (shard,
+   * index) pairs for the bookmark, the pairs, then the results. An empty reply means that a vertex
+   * is being deleted.
    */
   static final MessageType SHARD_WRITE = new MessageType(50);
 

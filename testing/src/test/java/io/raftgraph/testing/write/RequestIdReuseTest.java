@@ -216,6 +216,75 @@ final class RequestIdReuseTest {
     }
   }
 
+  @Test
+  void retryThatWaitsOnItsCoordinatorUntilItsOutcomeExpiresIsNotAppliedAgain() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, 1, Map.of("write.deduplication.window", "10s"))) {
+      cluster.runFor(Duration.ofSeconds(2));
+      int coordinator = cluster.findLeader(0).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+      WriteRequest.Builder request = createRequest(0, 0).setTimeoutMs(30_000);
+      sendWrite(cluster, coordinator, request);
+      cluster.runFor(Duration.ofSeconds(7));
+      cluster.isolateNode(coordinator);
+      var retry = cluster.send(coordinator, request.build());
+      cluster.runFor(Duration.ofSeconds(6));
+      cluster.healNetwork();
+      cluster.runUntil(retry::isDone);
+      assertThatThrownBy(retry::join)
+          .hasMessageContaining("OUTCOME_UNKNOWN: this attempt has no first_attempt_time_ms");
+    }
+  }
+
+  @Test
+  void shortTimeoutOfAnotherWriteSkipsNoClaim() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.isolateNode(leader % BlockingCluster.NODE_COUNT + 1);
+      for (int id = ID_COUNT; id < 2 * ID_COUNT; id++) {
+        var _ = cluster.send(leader, createRequest(id, 0).setTimeoutMs(200).build());
+      }
+      cluster.runFor(Duration.ofMillis(150));
+      var writes =
+          IntStream.range(0, ID_COUNT)
+              .mapToObj(id -> cluster.send(leader, createRequest(id, 0).build()))
+              .toList();
+      cluster.runFor(Duration.ofMillis(150));
+      cluster.healNetwork();
+      cluster.runUntil(() -> writes.stream().allMatch(write -> write.isDone()));
+      for (var write : writes) {
+        assertThatThrownBy(write::join).hasMessageContaining("REQUEST_ID_REUSED");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 4000})
+  void isolatedCoordinatorSkipsNoClaim(int isolationMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      cluster.runFor(Duration.ofSeconds(2));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      cluster.isolateNode(1);
+      for (int elapsedMs = 0; elapsedMs < isolationMs + 2000; elapsedMs += 100) {
+        if (elapsedMs == isolationMs) {
+          cluster.healNetwork();
+        }
+        for (int id = 0; id < ID_COUNT; id++) {
+          var _ = cluster.send(1, createRequest(id, 0).setTimeoutMs(1000).build());
+        }
+        cluster.runFor(Duration.ofMillis(100));
+      }
+      EngineLoop loop = cluster.getReplica(1, 0).getLoop();
+      assertThat(loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids").count())
+          .isZero();
+    }
+  }
+
   private static WriteRequest.Builder createRequest(int id, int... shards) {
     WriteRequest.Builder request = WriteRequest.newBuilder().setRequestId("pay-" + id);
     for (int shard : shards) {
