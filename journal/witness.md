@@ -35,5 +35,5 @@ its sender knows for the shard's members.
 
 If all peers rebooted while a node returned to its former machine, none knew its higher generation, and the node counted as current with an old log. That
 alone loses nothing, because recovering peers elect only unanimously. At `f17426fd`, seed 94323 then also wiped the only other copy of five entries, because the
-simulator took the returned node for recovered. It now waits until that node has applied what was committed before its return.
+simulator took the returned node for recovered. It now waits until that node reports that it has caught up with a leader, as an operator would.
 The node still voted with an old log, so peers now also copy their records to disk in the background. Only a power loss of all of them before that copy hides the move.

@@ -226,6 +226,7 @@ final class SegmentRestorer implements ReplicaListener {
                         .increment();
                   } else {
                     supersedeSegment(replica, range);
+                    dropPartlyExpiredSegment(replica, range);
                   }
                   finishStep(replica, isAdopted);
                 }));
@@ -247,6 +248,39 @@ final class SegmentRestorer implements ReplicaListener {
       checkpointIndexes.put(replica.getShard(), replica.getAppliedIndex());
       loop.getMeterRegistry().counter("raftgraph.repair.superseded.segments").increment();
     }
+  }
+
+  /**
+   * Peers seal their segments at other indexes, so they may have deleted the expired start of the
+   * damaged {@code range}. If one holds the rest, a backfill restores that.
+   */
+  private void dropPartlyExpiredSegment(Replica replica, SegmentRange range) {
+    SegmentLog log = replica.getLog();
+    long floorIndex = RetentionFloor.read(replica.getState()).index();
+    if (replica.isClosed()
+        || range.start().index() + 1 >= floorIndex
+        || range.end().index() > replica.getAppliedState().getSnapshotId().index()) {
+      return;
+    }
+    Receiver receiver = Receiver.of(replica);
+    ManifestQuery.start(
+        receiver,
+        receiver.selectPeers(replica.getRaft().configuration().voters()),
+        floorIndex,
+        manifests -> {
+          if (replica.isCurrent()
+              && !replica.getRaft().isRepairing()
+              && log.getCorruptRanges().contains(range)
+              && manifests.stream()
+                  .anyMatch(
+                      manifest ->
+                          !manifest.segmentStarts().isEmpty()
+                              && manifest.end().index() >= range.end().index())) {
+            replica
+                .getFileTasks()
+                .execute(() -> log.truncatePrefix(range.end().index() + 1), () -> {}, _ -> {});
+          }
+        });
   }
 
   /**

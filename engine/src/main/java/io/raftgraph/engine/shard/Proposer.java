@@ -6,10 +6,13 @@ import io.raftgraph.graph.state.Evaluator;
 import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a leader's evaluated changes into log entries, and tracks who waits for them. */
 final class Proposer {
+  private static final long CLOCK_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private final Replica replica;
   private final RaftHost host;
   private final boolean compressesBulkEntries;
@@ -24,6 +27,7 @@ final class Proposer {
   private long evaluatorTerm;
   private long nextProposalNs;
   private long scheduledFlushNs;
+  private boolean isPollingClock;
 
   Proposer(Replica replica, RaftHost host, ClusterClock clock) {
     this.clock = clock;
@@ -73,6 +77,7 @@ final class Proposer {
       waiter.onReady();
     } else {
       writableWaiters.add(waiter);
+      pollClock();
     }
   }
 
@@ -129,8 +134,26 @@ final class Proposer {
     return evaluator != null && evaluator.hasOpenEntry();
   }
 
-  private boolean isWritable() {
-    return evaluator != null && replica.getRaft().canPropose();
+  /** Without cluster time, changes and pins would get an old time, and so expire at once. */
+  boolean isWritable() {
+    return evaluator != null && replica.getRaft().canPropose() && clock.isSynchronized();
+  }
+
+  private void pollClock() {
+    if (!isPollingClock && !clock.isSynchronized()) {
+      isPollingClock = true;
+      replica
+          .getLoop()
+          .schedule(
+              CLOCK_POLL_INTERVAL_NS,
+              () -> {
+                isPollingClock = false;
+                if (!replica.isClosed()) {
+                  requestFlushForWaiters();
+                  pollClock();
+                }
+              });
+    }
   }
 
   private void requestFlushForWaiters() {

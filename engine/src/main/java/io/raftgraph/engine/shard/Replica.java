@@ -160,7 +160,7 @@ public final class Replica {
 
   /** Returns whether the replica leads and admits new work now. */
   public boolean isWritable() {
-    return isLeader() && raft.canPropose();
+    return proposer.isWritable();
   }
 
   public long getLagEntries() {

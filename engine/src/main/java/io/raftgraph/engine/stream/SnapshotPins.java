@@ -68,7 +68,7 @@ final class SnapshotPins {
     if (pins.size() >= MAX_PIN_COUNT) {
       throw createOverloadedError(replica);
     }
-    long nowMs = getSynchronizedTimeMs(replica);
+    long nowMs = clock.getTimeMs();
     SnapshotPin current =
         pins.values().stream()
             .filter(pin -> countLaterChanges(replica, pin) == 0)
@@ -137,22 +137,12 @@ final class SnapshotPins {
     SystemValue value = replica.getEvaluator().getSystemValue(key);
     if (value != null) {
       SnapshotPin pin = SnapshotPin.decode(value);
-      long expiryMs =
-          Math.min(getSynchronizedTimeMs(replica) + leaseMs, pin.createdMs() + maxTimeMs);
+      long expiryMs = Math.min(clock.getTimeMs() + leaseMs, pin.createdMs() + maxTimeMs);
       replica
           .getEvaluator()
           .setSystemValue(
               key, new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, isActive).encode());
     }
-  }
-
-  /** The wall clock of a restarted node could end a lease at once, or extend it by years. */
-  private long getSynchronizedTimeMs(Replica replica) {
-    if (!clock.isSynchronized()) {
-      throw new RaftGraphException(
-          StreamErrors.createUnavailableError(replica.getShard(), "knows the cluster time yet"));
-    }
-    return clock.getTimeMs();
   }
 
   private void expirePins(Replica replica) {

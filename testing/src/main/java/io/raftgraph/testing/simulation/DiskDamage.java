@@ -50,7 +50,8 @@ final class DiskDamage {
 
   /** Wipes a disk that {@code safe-to-stop} has released, so no entry may be lost with it. */
   boolean replaceStoppableDisk(Machine machine) {
-    if (isExcluded(machine)) {
+    // A move could make the machine the only holder of a shard after the check.
+    if (cluster.profile.replicaCount() == 1 || isExcluded(machine)) {
       return false;
     }
     cluster.logEvent("replacing the disk of " + machine);
