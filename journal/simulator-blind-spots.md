@@ -40,6 +40,7 @@ Without any of the membership fixes, seed 199 of 200 lost retained changes in th
 | [A lagging replica expires a snapshot](bug-lagging-replica-expires-snapshot.md) | 10 of 1,000 |
 | [An invalid token after an override](bug-snapshot-token-invalid-after-override.md) | 2 of 1,000 |
 | [A lease from the wall clock](bug-snapshot-lease-from-wall-clock.md) | 1 of 1,000 |
+| [A restart forgets that the clocks were behind](bug-restart-forgets-clocks-behind.md) | 1 of about 5,000 |
 | [Changes without a time expire](bug-changes-without-time-expire.md) | 1 of 400 with disk damage |
 | [A partly expired segment stays corrupt](bug-partly-expired-segment-stays-corrupt.md) | 1 of 400 with disk damage |
 

@@ -202,7 +202,7 @@ public final class ClusterClock {
   }
 
   /** Returns the limit of deletion time, or 0 if it is unknown. */
-  long getDeletionLimitMs() {
+  public long getDeletionLimitMs() {
     long offsetMs = deletionLimitOffsetMs;
     return offsetMs == UNKNOWN_OFFSET ? 0 : getMonotonicTimeMs() + offsetMs;
   }

@@ -7,6 +7,7 @@ import io.raftgraph.graph.log.EntryReader;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
@@ -15,11 +16,18 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Moves the retention floor of a shard while the replica leads it. Owned by the replica's loop. */
 final class FloorAdvancer {
   /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
   private static final String PIN_PREFIX = "pin/";
+
+  /** Holds a deletion time that follows all entries whose logged time may be too early. */
+  private static final String UNRELIABLE_TIMES_KEY = "retention/unreliable-times";
+
+  /** Bounds how often that value is logged, and by how much it delays expiry. */
+  private static final int UNRELIABLE_UPDATES_PER_RETENTION_TIME = 100;
 
   private static final int IDLE_SEARCHES_PER_RETENTION_TIME = 100;
   private static final long MAX_IDLE_SEARCH_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
@@ -64,6 +72,31 @@ final class FloorAdvancer {
         replica.getLoop().getNowNs(), log.getLastIndex(), !clock.mayBeBehind(), policy.getTimeMs());
   }
 
+  /**
+   * Logs that entries get too early a time, if the replica leads. A restart loses {@link #ages},
+   * and a repaired replica never had them.
+   */
+  void logUnreliableTimes() {
+    if (clock.mayBeBehind() && replica.isWritable()) {
+      long limitMs = clock.getDeletionLimitMs();
+      if (limitMs > decodeTimeMs(replica.getEvaluator().getSystemValue(UNRELIABLE_TIMES_KEY))) {
+        long marginMs =
+            Math.clamp(
+                policies.getPolicy().getTimeMs() / UNRELIABLE_UPDATES_PER_RETENTION_TIME,
+                1000,
+                TimeUnit.MINUTES.toMillis(1));
+        replica
+            .getEvaluator()
+            .setSystemValue(
+                UNRELIABLE_TIMES_KEY, new WireWriter().writeLong(limitMs + marginMs).toByteArray());
+      }
+    }
+  }
+
+  private static long decodeTimeMs(@Nullable SystemValue value) {
+    return value == null ? 0 : new WireReader(value.bytes()).readLong();
+  }
+
   /** Returns the first index that an unexpired replicated pin needs, or {@link Long#MAX_VALUE}. */
   long getPinnedIndex(long timeMs) {
     long pinnedIndex = Long.MAX_VALUE;
@@ -100,13 +133,14 @@ final class FloorAdvancer {
     long deletionTimeMs = clock.getDeletionTimeMs();
     long expiredIndex = ages.getExpiredIndex();
     long reliableIndex = ages.findLastReliableIndex();
+    long minTimeMs = decodeTimeMs(replica.getState().getSystemValue(UNRELIABLE_TIMES_KEY));
     searchFloor(
         replica,
         position ->
             position.index() < indexLimit
                 && (position.index() <= expiredIndex
                     || (position.index() <= reliableIndex
-                        && deletionTimeMs - position.timeMs() >= retentionMs)
+                        && deletionTimeMs - Math.max(minTimeMs, position.timeMs()) >= retentionMs)
                     || end.offset() - position.offset() >= sizeBytes),
         floor -> {
           if (!canLogFloor(floor, timeMs)) {

@@ -10,6 +10,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.raft.Entry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,6 +118,16 @@ public final class RetentionService implements ReplicaListener {
     }
   }
 
+  /** The periodic check alone would miss the entries of a leader that stops before it. */
+  @Override
+  public void onEntryApplied(Replica replica, Entry entry) {
+    ReplicaRetention retention =
+        clock.mayBeBehind() ? retentionByShard.get(replica.getShard()) : null;
+    if (retention != null && replica.getRaft().isLeader()) {
+      loop.runNextCycle(retention.advancer()::logUnreliableTimes);
+    }
+  }
+
   /** Drops a request unless the writable leader of the sender's term receives it. */
   private void registerLeaderRequest(
       MessageType type, BiConsumer<ReplicaRetention, WireReader> handler) {
@@ -155,6 +166,7 @@ public final class RetentionService implements ReplicaListener {
       long spareBytes = capacity.getSpareBytes(replica.getShard());
       long autoSizeBytes = updateAutoSize(retention, logBytes, spareBytes);
       retention.advancer().recordEntryAges(policy);
+      retention.advancer().logUnreliableTimes();
       if (replica.isLeader()) {
         long sizeBytes =
             policy.getSizeBytes() == RetentionSettings.AUTO ? autoSizeBytes : policy.getSizeBytes();

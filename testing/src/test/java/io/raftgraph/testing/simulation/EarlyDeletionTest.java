@@ -14,12 +14,15 @@ import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.ListEdgeTtlsRequest;
 import io.raftgraph.protocol.v1.ListEdgeTtlsResponse;
 import io.raftgraph.protocol.v1.ResetGroupRequest;
+import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -111,6 +114,30 @@ final class EarlyDeletionTest {
     cluster.runFor(Duration.ofSeconds(40));
 
     assertThat(cluster.findLeader(0)).contains(nodeId);
+    assertNothingIsDeleted();
+  }
+
+  @Test
+  void restartDoesNotExpireChangesThatWereLoggedWhileAllClocksWereBehind() {
+    RetentionPolicy.Builder policy =
+        RetentionPolicy.newBuilder().setTimeMs(Duration.ofMinutes(14).toMillis());
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.call(
+        UpdateRetentionRequest.newBuilder().setPolicy(policy).build(), RetentionPolicy.parser());
+    // A segment records no time before that of its previous entry, which is now 5 minutes old.
+    cluster.runFor(Duration.ofMinutes(5));
+    for (Duration error : List.of(Duration.ofDays(-365), Duration.ZERO)) {
+      setClockErrors(error);
+      IntStream.rangeClosed(1, 3)
+          .forEach(nodeId -> cluster.crashNode(nodeId, Duration.ofSeconds(1)));
+      cluster.runFor(Duration.ofSeconds(10));
+      writeFor(10);
+      // Retention finds only the ends of segments and every 32 KiB.
+      IntStream.rangeClosed(1, 3)
+          .forEach(nodeId -> cluster.getReplica(nodeId, 0).getLog().sealActiveSegment());
+    }
+    cluster.runFor(Duration.ofMinutes(11));
+
     assertNothingIsDeleted();
   }
 
