@@ -30,6 +30,7 @@ final class GroupMember implements ShardSet {
   private final ConsumerContext context;
   private final Runnable onJoined;
   private final GroupCalls calls;
+  private final OutputFlusher flusher;
   private final String memberId =
       "pid" + ProcessHandle.current().pid() + "-" + UUID.randomUUID().toString().substring(24);
   private final Map<Integer, OwnedShard> ownedShards = new TreeMap<>();
@@ -50,6 +51,7 @@ final class GroupMember implements ShardSet {
   GroupMember(ConsumerContext context, Runnable onJoined) {
     this.onJoined = onJoined;
     this.context = context;
+    this.flusher = new OutputFlusher(context);
     this.calls = new GroupCalls(context);
   }
 
@@ -155,7 +157,7 @@ final class GroupMember implements ShardSet {
     revokedShards.forEach(OwnedShard::release);
     for (ShardAssignment assignment : assignments) {
       if (!isStopping && !ownedShards.containsKey(assignment.getShard())) {
-        OwnedShard owned = new OwnedShard(context, calls, assignment);
+        OwnedShard owned = new OwnedShard(context, calls, flusher, assignment);
         ownedShards.put(assignment.getShard(), owned);
         owned.start();
       }

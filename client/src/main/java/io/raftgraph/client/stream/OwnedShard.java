@@ -22,6 +22,7 @@ final class OwnedShard {
 
   private final ConsumerContext context;
   private final GroupCalls calls;
+  private final OutputFlusher flusher;
   private final ShardAssignment assignment;
   private final ShardSubscription subscription;
   private final CompletableFuture<@Nullable Void> released = new CompletableFuture<>();
@@ -30,7 +31,12 @@ final class OwnedShard {
   private boolean isAcknowledging;
   private boolean isReleasing;
 
-  OwnedShard(ConsumerContext context, GroupCalls calls, ShardAssignment assignment) {
+  OwnedShard(
+      ConsumerContext context,
+      GroupCalls calls,
+      OutputFlusher flusher,
+      ShardAssignment assignment) {
+    this.flusher = flusher;
     this.context = context;
     this.calls = calls;
     this.assignment = assignment;
@@ -111,8 +117,8 @@ final class OwnedShard {
       onDone.run();
       return;
     }
-    CompletableFuture.completedFuture(context.options().handler())
-        .thenCompose(ChangeHandler::flushOutput)
+    flusher
+        .flushOutput()
         .whenCompleteAsync(
             (result, failure) -> {
               if (failure == null) {

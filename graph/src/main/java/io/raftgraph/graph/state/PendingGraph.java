@@ -49,6 +49,9 @@ final class PendingGraph {
   /** Listing and opening an edge list takes about as long as merging this many property bytes. */
   private static final int LIST_BYTES = 512;
 
+  /** The same for looking up an edge among the pending changes. */
+  private static final int PENDING_EDGE_BYTES = 64;
+
   /**
    * The properties that all look-ups have returned, plus {@link #LIST_BYTES} per listed edge list.
    */
@@ -114,12 +117,14 @@ final class PendingGraph {
           cursor.vertex(), cursor.direction(), cursor.label(), edge.neighbor(), edge.key())) {
         return true;
       }
+      readBytes += PENDING_EDGE_BYTES + edge.neighbor().length() + edge.key().length();
     }
     long ownerHash = hashVertex(cursor.vertex());
     ChangeView put = new ChangeView();
     for (long sequence = changes.findEdgePutBefore(changes.getNextSequence(), ownerHash);
         sequence != PendingChanges.NONE;
         sequence = changes.findEdgePutBefore(sequence, ownerHash)) {
+      readBytes += PENDING_EDGE_BYTES + changes.getChange(sequence).length();
       if (cursor.selects(put.decode(changes.getChange(sequence)))
           && findPendingEdge(
               put.getOwner(), put.getDirection(), put.label, put.getNeighbor(), put.key)

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,24 @@ final class RequestWorkTest {
     assertThat(repeatMutation("delete_edges {vertex <a> to_ms: 1}", 1000))
         .containsExactly("READS_TOO_LARGE 66");
     assertThat(shard.write("delete_vertex {vertex <a>}")).containsExactly("DELETED 0");
+  }
+
+  @Test
+  void deletesPayForTheEdgesThatTheRequestHasDeleted() throws IOException {
+    List<String> edges =
+        IntStream.range(0, 1000)
+            .mapToObj(key -> "{source <a> label: 'paid' target <b> key: '%0600d'}".formatted(key))
+            .toList();
+    shard.write(edges.stream().map(edge -> "put_edge " + edge).toArray(String[]::new));
+    shard.commitAll();
+    Stream<String> deletes =
+        Stream.concat(
+            edges.stream().map(edge -> "delete_edge " + edge),
+            Collections.nCopies(1000, "delete_edges {vertex <a>}").stream());
+    assertThat(shard.write(deletes.toArray(String[]::new)))
+        .singleElement()
+        .asString()
+        .startsWith("READS_TOO_LARGE");
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the calls of one gRPC connection share. Confined to the connection's loop. */
-final class GrpcConnection {
+public final class GrpcConnection {
   private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
 
   private final SendBudget sendBudget;
@@ -46,7 +46,7 @@ final class GrpcConnection {
     };
   }
 
-  static GrpcConnection of(ServerCall<?, ?> call) {
+  public static GrpcConnection of(ServerCall<?, ?> call) {
     return requireNonNull(call.getAttributes().get(KEY));
   }
 
@@ -56,7 +56,7 @@ final class GrpcConnection {
     return handler == null ? 0 : handler.connection().numActiveStreams();
   }
 
-  SendBudget getSendBudget() {
+  public SendBudget getSendBudget() {
     return sendBudget;
   }
 

@@ -4,6 +4,7 @@ import io.grpc.ServerCallHandler;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.server.api.ApiContext;
+import io.raftgraph.server.grpc.GrpcConnection;
 import java.util.Map;
 
 /** The handlers of the {@code ChangeStreams} service. */
@@ -14,8 +15,12 @@ public final class GrpcStreamHandlers {
   public static Map<String, ServerCallHandler<byte[], Slice>> createHandlers(ApiContext api) {
     return Map.of(
         ChangeStreamsGrpc.getSubscribeMethod().getFullMethodName(),
-        (call, _) -> new GrpcSubscriber(api.getCurrentDispatcher(), call, api.sendBudget()),
+        (call, _) ->
+            new GrpcSubscriber(
+                api.getCurrentDispatcher(), call, GrpcConnection.of(call).getSendBudget()),
         ChangeStreamsGrpc.getSubscribeManyMethod().getFullMethodName(),
-        (call, _) -> new GrpcSetSubscriber(api.getCurrentDispatcher(), call, api.sendBudget()));
+        (call, _) ->
+            new GrpcSetSubscriber(
+                api.getCurrentDispatcher(), call, GrpcConnection.of(call).getSendBudget()));
   }
 }

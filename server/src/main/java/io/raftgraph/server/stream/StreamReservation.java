@@ -5,12 +5,12 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.server.api.SendBudget;
 
-/** Charges the unsent large batches of one stream to the node's budget. Confined to its loop. */
+/** Charges the unsent large batches of one stream to a budget. Confined to its loop. */
 final class StreamReservation {
   static final ErrorDetail REFUSAL =
       Errors.createDetail(
           ErrorCode.OVERLOADED,
-          "unread responses exceed this node's limit; resume from the last token with backoff");
+          "unread responses exceed the limit of this connection or node; resume from the last token with backoff");
 
   /** Smaller batches are bounded by the number of streams, and so are never refused. */
   private static final int FREE_BYTES_PER_BATCH = 64 << 10;

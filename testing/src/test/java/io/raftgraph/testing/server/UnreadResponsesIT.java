@@ -12,9 +12,12 @@ import io.grpc.Status;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchRequest;
+import io.raftgraph.protocol.v1.ChangeStreamsGrpc;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.StreamBatch;
+import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -128,6 +131,31 @@ class UnreadResponsesIT {
       assertThat(errorMessages).anyMatch(message -> message.contains(REFUSAL));
       assertThat(RawGrpcClient.sendBatch(stream, List.of(call.toBuilder())).getFirst().hasGet())
           .isTrue();
+    }
+  }
+
+  @Test
+  void stalledStreamsOverloadOnlyTheirConnection() {
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder()
+            .setShard(cluster.getClient().getTopology().getShard(LARGE_GET.getVertex()))
+            .setFrom(SubscribeRequest.From.EARLIEST)
+            .build();
+    try (RawGrpcClient grpc = connectGrpc()) {
+      for (int count = 0; count < MAX_CALL_COUNT; count++) {
+        ClientCall<SubscribeRequest, StreamBatch> call =
+            grpc.channel.newCall(ChangeStreamsGrpc.getSubscribeMethod(), CallOptions.DEFAULT);
+        call.start(new ClientCall.Listener<>() {}, new Metadata());
+        call.sendMessage(request);
+        call.halfClose();
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  !grpc.sendRequest(GraphServiceGrpc.getGetMethod(), LARGE_GET.toByteArray())
+                      .equals("OK"));
+      assertThat(cluster.sendPost(1, "/v1/get", HTTP_GET).body()).doesNotContain(REFUSAL);
     }
   }
 

@@ -14,13 +14,16 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.JoinGroupRequest;
 import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.PutVertex;
+import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
+import io.raftgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -218,6 +221,26 @@ class StreamFailureTest {
     putVertex("a");
     long timeMs = scheduler.getTrueTimeMs() + 2000;
     scheduler.runFor(3 * RETENTION_NS);
+    putVertex("b");
+
+    assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFromTimeMs(timeMs))))
+        .containsExactly("b");
+  }
+
+  @Test
+  @ExpectedFailure("the floor stores the time of its last entry, which may hold no change")
+  void startFromATimeIsAcceptedAfterTheFloorHasPassedALaterEntryWithoutChanges() {
+    putVertex("a");
+    long timeMs = scheduler.getTrueTimeMs() + 2000;
+    scheduler.runFor(5 * SECOND_NS);
+    putVertex("a");
+    scheduler.runFor(10 * SECOND_NS);
+    callNode(
+        leader,
+        UpdateRetentionRequest.newBuilder()
+            .setPolicy(RetentionPolicy.newBuilder().setTimeMs(5000))
+            .build());
+    scheduler.runFor(3 * SECOND_NS);
     putVertex("b");
 
     assertThat(getKeys(readToEnd(leader, SubscribeRequest.newBuilder().setFromTimeMs(timeMs))))

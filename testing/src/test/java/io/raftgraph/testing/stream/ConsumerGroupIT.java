@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
+import io.raftgraph.client.stream.ChangeEvent;
+import io.raftgraph.client.stream.ChangeHandler;
 import io.raftgraph.client.stream.ConsumerBuilder;
 import io.raftgraph.client.stream.StartPosition;
 import io.raftgraph.protocol.v1.ConsumerGroupsGrpc;
@@ -25,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,6 +96,35 @@ class ConsumerGroupIT {
     RecordingHandler handler = new RecordingHandler();
     createMember("retry").setFollow(false).start(handler).awaitCompletion();
 
+    assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void changesOfAFailedFlushAreDeliveredAgain() throws InterruptedException {
+    List<String> keys = writeVertices(cluster, "flush", 0, 20);
+    AtomicBoolean hasOutput = new AtomicBoolean();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    ChangeConsumer failing =
+        createMember("flush")
+            .setStart(StartPosition.earliest())
+            .start(
+                new ChangeHandler() {
+                  @Override
+                  public void onChange(ChangeEvent event) {
+                    hasOutput.set(true);
+                  }
+
+                  @Override
+                  public CompletionStage<?> flushOutput() {
+                    return hasOutput.get() && !hasFailed.getAndSet(true)
+                        ? CompletableFuture.failedFuture(new IllegalStateException("flush failure"))
+                        : CompletableFuture.completedFuture(null);
+                  }
+                });
+    assertThatThrownBy(failing::awaitCompletion).hasMessageContaining("flush failure");
+
+    RecordingHandler handler = new RecordingHandler();
+    createMember("flush").setFollow(false).start(handler).awaitCompletion();
     assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
   }
 

@@ -1,0 +1,23 @@
+package io.raftgraph.client.stream;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs a member's calls of {@link ChangeHandler#flushOutput} in turn. After one has failed, all
+ * later ones fail, because the output of any shard may be lost. Confined to the I/O executor.
+ */
+final class OutputFlusher {
+  private final ConsumerContext context;
+  private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
+
+  OutputFlusher(ConsumerContext context) {
+    this.context = context;
+  }
+
+  CompletableFuture<?> flushOutput() {
+    lastFlush =
+        lastFlush.thenComposeAsync(
+            result -> context.options().handler().flushOutput(), context.getIoExecutor());
+    return lastFlush;
+  }
+}
