@@ -5,4 +5,4 @@
 - Cause: `GZIPInputStream` takes any invalid header after a member for the end.
 - Fix: Commons Compress decodes the file, and refuses such input.
 - Test: `EdgeImportTest.damagedHeaderOfALaterGzipMemberIsRefused`.
-- Cost: a dependency. Padding after the last member is refused too.
+- Cost: a dependency.

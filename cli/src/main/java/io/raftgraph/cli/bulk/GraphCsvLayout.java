@@ -48,6 +48,7 @@ final class GraphCsvLayout {
   private final MappingOptions options;
   private final VertexLabelIndex labelIndex;
   private final Map<Role, SystemColumn> systemColumns = new EnumMap<>(Role.class);
+  private final List<Column> keyColumns = new ArrayList<>();
   private final List<Column> properties = new ArrayList<>();
 
   private boolean isNeptuneVertexFile;
@@ -79,7 +80,10 @@ final class GraphCsvLayout {
         layout.systemColumns.containsKey(Role.SOURCE)
             || layout.systemColumns.containsKey(Role.TARGET);
     return new TableLayout(
-        table, hasEdges ? layout.mapEdges() : layout.mapVertices(), layout.properties);
+        table,
+        hasEdges ? layout.mapEdges() : layout.mapVertices(),
+        layout.keyColumns,
+        layout.properties);
   }
 
   private void addColumn(int index, String header) {
@@ -103,6 +107,9 @@ final class GraphCsvLayout {
     if (systemColumns.put(role, column) != null && role != Role.IGNORED) {
       throw file.createError(
           "column " + quoteText(header) + " repeats the role of an earlier column");
+    }
+    if (role != Role.LABEL && role != Role.IGNORED) {
+      keyColumns.add(column.column);
     }
     String name = system.group("name");
     if (role == Role.ID && name != null && !name.isEmpty()) {

@@ -16,11 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A UTF-8 text file that can be read repeatedly. A name that ends in {@code .gz} means gzip. */
 record InputFile(Path path) {
-  private static final int BUFFER_BYTES = 64 << 10;
   static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** One pass over the content of a file, after its byte order mark. */
@@ -51,20 +49,12 @@ record InputFile(Path path) {
     }
     try (InputStream bytes = Files.newInputStream(path);
         BufferedInputStream content =
-            new BufferedInputStream(isCompressed(path) ? openGzipStream(bytes) : bytes)) {
+            new BufferedInputStream(isCompressed(path) ? new GzipMemberStream(bytes) : bytes)) {
       skipPrefix(content, BYTE_ORDER_MARK);
       return pass.readContent(content);
     } catch (IOException | UncheckedIOException e) {
       throw createError(describeFailure(e));
     }
-  }
-
-  /** The JDK's decoder takes a damaged header of a later member for the end of the file. */
-  private static InputStream openGzipStream(InputStream bytes) throws IOException {
-    return GzipCompressorInputStream.builder()
-        .setInputStream(new BufferedInputStream(bytes, BUFFER_BYTES))
-        .setDecompressConcatenated(true)
-        .get();
   }
 
   String decodeText(byte[] bytes) {

@@ -5,7 +5,6 @@ import static io.raftgraph.cli.bulk.InvalidRowException.quoteText;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Finds valid keys that a spreadsheet or a data frame probably produced by accident. */
 final class KeyWarnings {
@@ -29,6 +28,17 @@ final class KeyWarnings {
                 warnings.accept(
                     "%s:%d: the key %s has a decimal point, and so differs from the same integer without one"
                         .formatted(layout.table().file().path(), row.line(), quoteText(key))));
+    // An edge's totals row is rejected for its empty endpoint. With both, it may be data.
+    if (layout.element() instanceof TableLayout.EdgeMapping && sample.getRowsByIndex().size() > 1) {
+      Row lastRow = sample.getRowsByIndex().lastEntry().getValue();
+      findKey(lastRow, TOTAL)
+          .ifPresent(
+              key ->
+                  warnings.accept(
+                      "%s:%d: the key %s looks like a totals row; remove the row unless it is an edge"
+                          .formatted(
+                              layout.table().file().path(), lastRow.line(), quoteText(key))));
+    }
   }
 
   /**
@@ -44,9 +54,10 @@ final class KeyWarnings {
   }
 
   private Optional<String> findKey(Row row, Pattern pattern) {
-    return IntStream.range(0, layout.table().headers().size())
-        .filter(index -> layout.properties().stream().noneMatch(column -> column.index() == index))
-        .mapToObj(row.values()::get)
+    return layout.keyColumns().stream()
+        .filter(
+            key -> layout.properties().stream().noneMatch(column -> column.index() == key.index()))
+        .map(key -> key.readText(row))
         .filter(pattern.asMatchPredicate())
         .findFirst();
   }

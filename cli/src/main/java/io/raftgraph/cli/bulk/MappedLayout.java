@@ -13,6 +13,7 @@ import java.util.function.Function;
 final class MappedLayout {
   private final Table table;
   private final List<Column> columns = new ArrayList<>();
+  private final List<Column> keyColumns = new ArrayList<>();
   private final List<Column> properties;
 
   private MappedLayout(Table table, List<String> mappedColumns) {
@@ -43,7 +44,7 @@ final class MappedLayout {
                 _ -> label,
                 layout.mapVertex(options.target.getLabel(), options.target.getKey()),
                 options.keyColumn == null ? null : layout.claimColumn(options.keyColumn));
-    return new TableLayout(layout.table, element, layout.properties);
+    return new TableLayout(layout.table, element, layout.keyColumns, layout.properties);
   }
 
   private static Table openTable(CsvHeaderSearch search, List<String> mappedColumns) {
@@ -65,6 +66,7 @@ final class MappedLayout {
   private Column claimColumn(String name) {
     Column column = TableAnalysis.requireColumn(table.file(), columns, name);
     properties.remove(column);
+    keyColumns.add(column);
     return column;
   }
 }

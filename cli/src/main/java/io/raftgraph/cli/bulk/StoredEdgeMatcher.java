@@ -120,15 +120,24 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void chooseCandidate(TableSource table, EdgeRow row, MappedLongMap candidatesByRowId) {
     Edge edge = toEdge(row.edge());
+    if (storedRowEdgeIds.getValue(hashId(edge)) > 0) {
+      return;
+    }
     long valueHash = hashValues(edge);
-    if (assignedCountsByValueHash.getValue(valueHash)
-            < candidateCountsByValueHash.getValue(valueHash)
-        && storedRowEdgeIds.getValue(hashId(edge)) == 0
-        && !table.dropsInformation(row.row())) {
+    if (!hasUnassignedCandidate(valueHash)) {
+      // The row may correct the type of a column from double to string.
+      valueHash = hashValues(toEdge(table.convertJsonDecimals(row)));
+    }
+    if (hasUnassignedCandidate(valueHash) && !table.dropsInformation(row.row())) {
       candidatesByRowId.getAndAdd(
           row.rowId(),
           HASHER.hashLongLongToLong(valueHash, assignedCountsByValueHash.getAndAdd(valueHash, 1)));
     }
+  }
+
+  private boolean hasUnassignedCandidate(long valueHash) {
+    return assignedCountsByValueHash.getValue(valueHash)
+        < candidateCountsByValueHash.getValue(valueHash);
   }
 
   private static Edge toEdge(PutEdge put) {

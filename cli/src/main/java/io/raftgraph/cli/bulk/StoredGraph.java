@@ -22,7 +22,6 @@ import io.raftgraph.protocol.v1.TraverseResponse;
 import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -64,26 +63,26 @@ final class StoredGraph {
 
   /** Runs {@code requests}, and reads their further pages, as the result is consumed. */
   Stream<Edge> streamEdges(Stream<TraverseRequest> requests) {
-    return runConcurrently(
-            requests, request -> readEdges(request).thenApply(page -> Map.entry(request, page)))
-        .flatMap(first -> streamPages(first.getKey(), first.getValue()))
-        .flatMap(page -> page.getEdgesList().stream());
+    return runConcurrently(requests, this::readEdges)
+        .flatMap(this::streamPages)
+        .flatMap(page -> page.response.getEdgesList().stream());
   }
 
-  private Stream<TraverseResponse> streamPages(TraverseRequest request, TraverseResponse first) {
+  /** {@code request} has the page size that succeeded, which the next page keeps. */
+  private record EdgePage(TraverseRequest request, TraverseResponse response) {
+    TraverseRequest createNextRequest() {
+      return request.toBuilder().setPageToken(response.getNextPageToken()).build();
+    }
+  }
+
+  private Stream<EdgePage> streamPages(EdgePage first) {
     return Stream.iterate(
             Optional.of(first),
             Optional::isPresent,
             previous ->
                 previous
-                    .filter(TraverseResponse::hasNextPageToken)
-                    .map(
-                        page ->
-                            awaitResult(
-                                readEdges(
-                                    request.toBuilder()
-                                        .setPageToken(page.getNextPageToken())
-                                        .build()))))
+                    .filter(page -> page.response.hasNextPageToken())
+                    .map(page -> awaitResult(readEdges(page.createNextRequest()))))
         .map(Optional::orElseThrow);
   }
 
@@ -144,21 +143,26 @@ final class StoredGraph {
     }
   }
 
-  /** Reads one edge instead if the request exceeds the response size or the work budget. */
-  private CompletableFuture<TraverseResponse> readEdges(TraverseRequest request) {
+  /** Reads fewer edges if {@code request} exceeds the response size or the work budget. */
+  private CompletableFuture<EdgePage> readEdges(TraverseRequest request) {
     return client
         .traverseAsync(request)
+        .thenApply(response -> new EdgePage(request, response))
         .exceptionallyCompose(
-            failure ->
-                Throwables.getRootCause(failure) instanceof RaftGraphException error
-                        && error.getCode() == ErrorCode.LIMIT_EXCEEDED
-                    ? client.traverseAsync(limitToOneEdge(request))
-                    : CompletableFuture.failedFuture(failure));
+            failure -> {
+              TraverseRequest reduced = reduceEdgeCount(request);
+              return Throwables.getRootCause(failure) instanceof RaftGraphException error
+                      && error.getCode() == ErrorCode.LIMIT_EXCEEDED
+                      && !reduced.equals(request)
+                  ? readEdges(reduced)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
-  private static TraverseRequest limitToOneEdge(TraverseRequest request) {
+  /** Halves the page size, or limits a request without pages to one edge. */
+  private static TraverseRequest reduceEdgeCount(TraverseRequest request) {
     return request.getPageSize() > 0
-        ? request.toBuilder().setPageSize(1).build()
+        ? request.toBuilder().setPageSize(Math.max(1, request.getPageSize() / 2)).build()
         : request.toBuilder()
             .setSteps(0, request.getSteps(0).toBuilder().setLimit(1).clearEdgeFilter())
             .build();

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The roles of a table's columns.
  *
+ * @param keyColumns the columns with the key of the element or of an endpoint
  * @param properties the columns that do not identify the element
  */
-record TableLayout(Table table, ElementMapping element, List<Column> properties) {
+record TableLayout(
+    Table table, ElementMapping element, List<Column> keyColumns, List<Column> properties) {
   /** Reads the identity of a row's element. */
   sealed interface ElementMapping {}
 

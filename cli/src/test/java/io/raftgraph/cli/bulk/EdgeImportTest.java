@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class EdgeImportTest {
+  private static final String KEYLESS_OPTIONS =
+      "--label calls --source function:from --target function:to --edges";
   private static final String MAPPING =
       "--label transfer --source account:from --target account:to --timestamp time";
   private static final String CLEAN =
@@ -232,6 +235,50 @@ class EdgeImportTest {
       Files.write(file, Bytes.concat(member, suffix));
       DryRun.runImport(MAPPING + " --edges", file).assertRefusal("cannot be read");
     }
+  }
+
+  @Test
+  void onlyZeroPaddingMayFollowTheLastGzipMember() throws IOException {
+    Path file = directory.resolve("edges.csv.gz");
+    for (String content : List.of("from,to\na,b\n", "", "c,d\n".repeat(50))) {
+      try (OutputStream output =
+          new GZIPOutputStream(
+              Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
+        output.write(content.getBytes(UTF_8));
+      }
+    }
+    byte[] members = Files.readAllBytes(file);
+    for (int paddingBytes : new int[] {0, 1, 100_000}) {
+      Files.write(file, Bytes.concat(members, new byte[paddingBytes]));
+      assertThat(DryRun.runImport(KEYLESS_OPTIONS, file).getEdges()).hasSize(51);
+    }
+    Files.write(file, Bytes.concat(members, new byte[512], members));
+    DryRun.runImport(KEYLESS_OPTIONS, file).assertRefusal("cannot be read");
+  }
+
+  @Test
+  void lastEdgeMayHaveAnEndpointCalledSum() throws IOException {
+    Path file = Files.writeString(directory.resolve("calls.csv"), "from,to\nmain,add\nmain,sum\n");
+    DryRun result = DryRun.runImport(KEYLESS_OPTIONS, file);
+    assertThat(result.getEdges()).hasSize(2);
+    assertThat(result.exitCode()).isZero();
+
+    Files.writeString(file, "from,to,count\nmain,add,2\nTotal,,2\n");
+    assertThat(DryRun.runImport(KEYLESS_OPTIONS, file).getEdges()).hasSize(1);
+  }
+
+  @Test
+  void labelOrIgnoredFieldDoesNotMakeATotalsRow() throws IOException {
+    Path vertices =
+        Files.writeString(
+            directory.resolve("v.csv"), ":ID,kind:IGNORE,:LABEL\na,avg,Invoice\nb,sum,Total\n");
+    Path edges =
+        Files.writeString(
+            directory.resolve("e.csv"), ":START_ID,:END_ID,:TYPE\na,b,TOTAL\nb,a,TOTAL\n");
+    DryRun result = DryRun.runImport("--label edge", vertices, edges);
+    assertThat(result.getVertices()).hasSize(2);
+    assertThat(result.getEdges()).hasSize(2);
+    assertThat(result.errorOutput()).doesNotContain("totals row");
   }
 
   private DryRun importText(String content, String extraOptions) throws IOException {

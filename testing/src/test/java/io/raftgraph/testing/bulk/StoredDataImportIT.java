@@ -24,6 +24,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Imports into a cluster that already has data. Each test uses its own labels. */
@@ -208,6 +209,70 @@ class StoredDataImportIT {
     }
     assertThat(readEdges("ignored")).hasSize(2);
     assertThat(readEdges("precise")).hasSize(2);
+  }
+
+  @Test
+  void rowsThatDifferOnlyInTruncatedDigitsStaySeparate() throws IOException {
+    for (String digits : List.of("456", "999", "000")) {
+      String content = "from,to,x\nann,bob,2024-01-01T10:00:00.123" + digits + "Z";
+      importEdges("property", content, "--type=x:timestamp").requireSuccess();
+      importEdges("timestamp", content, "--timestamp=x").requireSuccess();
+      importEdges("epoch", "from,to,x\nann,bob,5" + digits, "--timestamp=x", "--timestamp-unit=ns")
+          .requireSuccess();
+      importEdges(
+              "rounded", "from,to,x\nann,bob,1.12345678901234567891" + digits, "--type=x:double")
+          .requireSuccess();
+    }
+    assertThat(List.of("property", "timestamp", "epoch", "rounded"))
+        .allSatisfy(label -> assertThat(readEdges(label)).hasSize(3));
+  }
+
+  @Test
+  @ExpectedFailure("A stored edge does not record that its import ignored a column")
+  void rowDiffersFromAStoredRowThatHadAnIgnoredColumn() throws IOException {
+    importEdges("called", "from,to,id\nann,bob,1", "--ignore=id").requireSuccess();
+    importEdges("called", "from,to\nann,bob").requireSuccess();
+    assertThat(readEdges("called")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure("A stored edge does not record that its import truncated a timestamp")
+  void rowDiffersFromAStoredRowThatHadMicroseconds() throws IOException {
+    for (String fraction : List.of("123456", "123")) {
+      importEdges("pinged", "from,to,x\nann,bob,2024-01-01T10:00:00." + fraction, "--timestamp=x")
+          .requireSuccess();
+    }
+    assertThat(readEdges("pinged")).hasSize(2);
+  }
+
+  @Test
+  void jsonDecimalsOfAStringColumnHaveDistinctKeys() throws IOException {
+    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":%s}\n";
+    importEdges("retyped", row.formatted("1.10")).requireSuccess();
+    importEdges("retyped", row.formatted("1.10"), "--type=version:string").requireSuccess();
+    assertThat(readEdges("retyped")).hasSize(1);
+
+    for (String content :
+        List.of(
+            row.formatted("1.10"),
+            row.formatted("1.1"),
+            row.formatted("1.1") + row.formatted("1.10"))) {
+      importEdges("installed", content, "--type=version:string").requireSuccess();
+      assertThat(readEdges("installed"))
+          .extracting(edge -> edge.getProperties(0).getStringValue())
+          .contains("1.10");
+    }
+    assertThat(readEdges("installed"))
+        .extracting(edge -> edge.getProperties(0).getStringValue())
+        .containsExactlyInAnyOrder("1.1", "1.10");
+  }
+
+  @Test
+  @Timeout(60)
+  void importReadsLargeStoredEdgesInPages() throws IOException {
+    importEdges("mailed", "from,to,body\n" + ("ann,eve," + "z".repeat(20_000) + "\n").repeat(4000))
+        .requireSuccess();
+    importEdges("mailed", "from,to,body\nann,bob,hello").requireSuccess();
   }
 
   @Test
