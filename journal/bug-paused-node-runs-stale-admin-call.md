@@ -10,6 +10,6 @@ stored version, then checks that its client still waits, and then compares that 
 
 A request that the network delays, without its client's disconnect following it, is still taken as new. Only a precondition from the client could tell it apart.
 
-**Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`.
+**Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`; `delayedCallDoesNotReplaceALaterTtl` is an expected failure.
 
 **Cost.** Admin calls to a node need a retry for 3 s after a pause.

@@ -9,6 +9,7 @@ import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.Entry;
+import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.segment.LogEntry;
 import io.raftgraph.storage.segment.LogPosition;
 import io.raftgraph.storage.segment.SegmentLog;
@@ -231,7 +232,36 @@ final class FloorAdvancer {
     return new RetentionFloor(
         floorIndex,
         sequence,
-        sequence == lowest.sequence() ? lowest.expiredTimeMs() : lastExpired.timeMs());
+        sequence == lowest.sequence()
+            ? lowest.expiredTimeMs()
+            : findLastChangeTimeMs(
+                log, lowest, new RetentionFloor(floorIndex, sequence, lastExpired.timeMs())));
+  }
+
+  /**
+   * Returns the time of the last change between the floors {@code lowest} and {@code highest}, or
+   * an upper bound if the log lacks that entry.
+   */
+  private static long findLastChangeTimeMs(
+      SegmentLog log, RetentionFloor lowest, RetentionFloor highest) {
+    long lowIndex = Math.max(lowest.index(), log.getStart().index());
+    long highIndex = highest.index() - 1;
+    try {
+      // In a busy shard the last entry holds a change, so it is read first.
+      for (long index = highIndex; lowIndex < highIndex; index = (lowIndex + highIndex + 1) / 2) {
+        if (findSequence(log, index, highest) < highest.sequence()) {
+          lowIndex = index;
+        } else {
+          highIndex = index - 1;
+        }
+      }
+      long changeIndex = highIndex;
+      LogPosition change = log.findPosition(position -> position.index() <= changeIndex);
+      return change == null ? highest.expiredTimeMs() : change.timeMs();
+    } catch (CorruptFileException e) {
+      // A damaged segment must still expire.
+      return highest.expiredTimeMs();
+    }
   }
 
   /** Returns the sequence of the first change at or after {@code firstIndex}. */

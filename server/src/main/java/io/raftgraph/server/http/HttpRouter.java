@@ -28,12 +28,16 @@ import io.raftgraph.server.security.Principal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Selects and authorizes the handler of each HTTP request. Thread-safe. */
 final class HttpRouter {
   private static final String STREAM_PATH_PREFIX = "/v1/shards/";
   private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** Precedes the path in the absolute form of a request target (RFC 9112, section 3.2.2). */
+  private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("(?i)^https?://[^/?]*");
 
   private final ApiContext api;
   private final HttpServer.Sources sources;
@@ -59,7 +63,8 @@ final class HttpRouter {
     browserGuard.checkHeaders(request.headers());
     ClusterIdHeader.checkCluster(
         request.headers().get(ClusterIdHeader.KEY.name()), api.clusterId().getAsLong());
-    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    QueryStringDecoder uri =
+        new QueryStringDecoder(SCHEME_AND_AUTHORITY.matcher(request.uri()).replaceFirst(""));
     String path = uri.rawPath();
     boolean isGet = request.method().equals(HttpMethod.GET);
     ApiMethod method = methodsByPath.get(path);
@@ -85,6 +90,9 @@ final class HttpRouter {
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);
       onAuthorized.run();
+      if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        channel.pipeline().addLast(new ChunkedEncodingRemover());
+      }
       return _ -> openStream(channel, uri, principal);
     }
     // Load balancers probe with HEAD, for which the codec omits the body.

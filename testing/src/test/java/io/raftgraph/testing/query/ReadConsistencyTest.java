@@ -21,6 +21,7 @@ import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,6 +84,22 @@ final class ReadConsistencyTest {
           () -> readRisk(cluster, follower, FOLLOWER_READ.toBuilder().setMaxLagMs(1000).build()),
           ErrorCode.REPLICA_TOO_STALE,
           "max_lag_ms");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("lag_ms omits the time for which a machine's clocks were stopped")
+  void reportedLagIncludesASuspensionOfTheMachine() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      writeRisk(cluster, 1, 1);
+      cluster.runFor(Duration.ofSeconds(1));
+      int follower = cluster.findLeader(SHARD).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+      cluster.isolateNode(follower);
+      cluster.suspendMachine(follower, Duration.ofSeconds(5));
+
+      assertThat(
+              cluster.call(follower, FOLLOWER_READ, GetResponse.parser()).getShards(0).getLagMs())
+          .isGreaterThanOrEqualTo(5000L);
     }
   }
 

@@ -200,6 +200,16 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getMachine(nodeId).wallClockOffsetMs = error.toMillis();
   }
 
+  /** Runs for {@code duration} while {@code nodeId} and its clocks are stopped. */
+  public void suspendMachine(int nodeId, Duration duration) {
+    Machine machine = cluster.getMachine(nodeId);
+    SimulatedProcess process = requireNonNull(machine.process);
+    process.pause(duration.toNanos());
+    process.advanceClock(-duration.toNanos());
+    machine.wallClockOffsetMs -= duration.toMillis();
+    runFor(duration);
+  }
+
   public void crashNode(int nodeId, Duration downtime) {
     cluster.crashNode(cluster.getMachine(nodeId), downtime.toNanos());
   }

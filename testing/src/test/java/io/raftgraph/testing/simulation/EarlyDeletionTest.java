@@ -170,12 +170,23 @@ final class EarlyDeletionTest {
     cluster.call(otherNodeId, createTtl(Duration.ofDays(365)), EdgeTtl.parser());
     cluster.runFor(pause.plusSeconds(5));
 
-    assertThat(
-            cluster
-                .call(ListEdgeTtlsRequest.getDefaultInstance(), ListEdgeTtlsResponse.parser())
-                .getTtls(0)
-                .getTtlMs())
-        .isEqualTo(Duration.ofDays(365).toMillis());
+    assertThat(readTtl()).hasDays(365);
+  }
+
+  @Test
+  @ExpectedFailure("an admin call that the network delays without its cancellation runs as new")
+  void delayedCallDoesNotReplaceALaterTtl() {
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.cluster.scheduler.schedule(
+        Duration.ofSeconds(20).toNanos(),
+        () -> {
+          var _ = cluster.send(1, createTtl(Duration.ofSeconds(1)));
+        });
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.call(2, createTtl(Duration.ofDays(365)), EdgeTtl.parser());
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readTtl()).hasDays(365);
   }
 
   @Test
@@ -202,6 +213,14 @@ final class EarlyDeletionTest {
         .setTtlMs(ttl.toMillis())
         .setConfirmDeletes(true)
         .build();
+  }
+
+  private Duration readTtl() {
+    return Duration.ofMillis(
+        cluster
+            .call(ListEdgeTtlsRequest.getDefaultInstance(), ListEdgeTtlsResponse.parser())
+            .getTtls(0)
+            .getTtlMs());
   }
 
   private void setClockErrors(Duration error) {

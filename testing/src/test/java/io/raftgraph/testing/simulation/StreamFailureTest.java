@@ -23,7 +23,6 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.raft.RaftNode;
-import io.raftgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -228,7 +227,6 @@ class StreamFailureTest {
   }
 
   @Test
-  @ExpectedFailure("the floor stores the time of its last entry, which may hold no change")
   void startFromATimeIsAcceptedAfterTheFloorHasPassedALaterEntryWithoutChanges() {
     putVertex("a");
     long timeMs = scheduler.getTrueTimeMs() + 2000;

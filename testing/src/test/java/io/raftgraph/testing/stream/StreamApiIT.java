@@ -7,6 +7,7 @@ import static io.raftgraph.testing.stream.StreamFixtures.parseLines;
 import static io.raftgraph.testing.stream.StreamFixtures.readLines;
 import static io.raftgraph.testing.stream.StreamFixtures.selectLines;
 import static io.raftgraph.testing.stream.StreamFixtures.writeVertices;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +22,8 @@ import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.HttpResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,6 +78,24 @@ class StreamApiIT {
                 readLines(cluster, 1, "from=earliest&labels=link&operations=PUT_IN_EDGE"),
                 "/operation"))
         .containsExactly("PUT_IN_EDGE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void http10ClientGetsLinesWithoutChunkSizes(boolean sendsAbsoluteUri) throws IOException {
+    URI uri = cluster.getHttpUri(1, "/v1/shards/0/changes?from=earliest&follow=false");
+    String target = sendsAbsoluteUri ? uri.toString() : uri.getPath() + "?" + uri.getQuery();
+    try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write(("GET " + target + " HTTP/1.0\r\n\r\n").getBytes(UTF_8));
+
+      String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+      assertThat(response).startsWith("HTTP/1.1 200");
+      assertThat(response.lines().dropWhile(line -> !line.isEmpty()).skip(1))
+          .allMatch(line -> line.startsWith("{"))
+          .anyMatch(line -> line.contains("\"type\":\"end\""));
+    }
   }
 
   @ParameterizedTest
