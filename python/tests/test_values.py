@@ -69,6 +69,7 @@ def test_invalid_client_option_is_refused(address, options, expected_message):
         (["OUTCOME_UNKNOWN", "NO_QUORUM"], "OUTCOME_UNKNOWN"),
         (["OUTCOME_UNKNOWN", "STORAGE_FULL"], "OUTCOME_UNKNOWN"),
         (["OUTCOME_UNKNOWN", "CONDITION_FAILED"], "CONDITION_FAILED"),
+        (["OUTCOME_UNKNOWN", "FENCED"], "FENCED"),
         (["PARTIALLY_APPLIED", "NO_QUORUM"], "PARTIALLY_APPLIED"),
         (["PARTIALLY_APPLIED", "OUTCOME_UNKNOWN"], "OUTCOME_UNKNOWN"),
     ],

@@ -8,7 +8,13 @@ from raftgraph._errors import TRANSIENT_CODES, RaftGraphError
 # STORAGE_FULL is transient, but does not end within a request's timeout.
 _RETRYABLE_CODES = (TRANSIENT_CODES - {"STORAGE_FULL"}) | {"OUTCOME_UNKNOWN"}
 # These hold for every attempt: they follow from the request itself, or from a committed outcome.
-_FINAL_CODES = {"INVALID_ARGUMENT", "LIMIT_EXCEEDED", "CONDITION_FAILED", "REQUEST_ID_REUSED"}
+_FINAL_CODES = {
+    "INVALID_ARGUMENT",
+    "LIMIT_EXCEEDED",
+    "CONDITION_FAILED",
+    "REQUEST_ID_REUSED",
+    "FENCED",
+}
 _MAX_BACKOFF_MS = 500
 _UNPACED_RETRY_COUNT = 2
 

@@ -17,7 +17,7 @@ public final class Errors {
    */
   public static boolean isFinalRejection(ErrorCode code) {
     return switch (code) {
-      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONDITION_FAILED, REQUEST_ID_REUSED -> true;
+      case INVALID_ARGUMENT, LIMIT_EXCEEDED, CONDITION_FAILED, REQUEST_ID_REUSED, FENCED -> true;
       default -> false;
     };
   }

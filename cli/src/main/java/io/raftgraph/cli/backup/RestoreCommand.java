@@ -5,7 +5,9 @@ import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.cli.common.ParallelTasks;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRestoreStateRequest;
 import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.RestoreState;
@@ -59,11 +61,18 @@ public final class RestoreCommand implements Callable<Integer> {
         writeBackup(client, directory, manifest, started);
         client.call(
             MaintenanceServiceGrpc.getSetRestoreStateMethod(),
-            started.toBuilder()
-                .setComplete(true)
-                .setVersion(readState(client).getVersion())
-                .build());
+            readOwnState(client, started.getEpoch()).toBuilder().setComplete(true).build());
       }
+    } catch (RaftGraphException e) {
+      // A batch spans shards, and the later run may have fenced only some of them.
+      if (e.getCode() == ErrorCode.FENCED
+          || e.getDetail().getResultsList().stream()
+              .anyMatch(result -> result.getErrorCode() == ErrorCode.FENCED)) {
+        output
+            .getErrorWriter()
+            .println("This run stops, because a later run of restore has taken over.");
+      }
+      throw e;
     }
     manifest.printSummary("Restored", output);
     return 0;
@@ -73,6 +82,17 @@ public final class RestoreCommand implements Callable<Integer> {
     return client.call(
         MaintenanceServiceGrpc.getGetRestoreStateMethod(),
         GetRestoreStateRequest.getDefaultInstance());
+  }
+
+  /** Returns the stored state, or throws if a run after the one with {@code epoch} has started. */
+  private static RestoreState readOwnState(RaftGraphClient client, long epoch) {
+    RestoreState stored = readState(client);
+    if (stored.getEpoch() != epoch) {
+      throw new RaftGraphException(
+          ErrorCode.FENCED,
+          "the restore has epoch %d, but this run has %d".formatted(stored.getEpoch(), epoch));
+    }
+    return stored;
   }
 
   private void writeBackup(
@@ -95,14 +115,16 @@ public final class RestoreCommand implements Callable<Integer> {
     manifest
         .ttlMsByLabel()
         .forEach(
-            (label, ttlMs) ->
-                client.call(
-                    MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
-                    EdgeTtl.newBuilder()
-                        .setLabel(label)
-                        .setTtlMs(ttlMs)
-                        .setConfirmDeletes(true)
-                        .build()));
+            (label, ttlMs) -> {
+              readOwnState(client, state.getEpoch());
+              client.call(
+                  MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
+                  EdgeTtl.newBuilder()
+                      .setLabel(label)
+                      .setTtlMs(ttlMs)
+                      .setConfirmDeletes(true)
+                      .build());
+            });
   }
 
   private void checkTarget(RaftGraphClient client, Manifest manifest, boolean isSameBackup) {

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.raftgraph.cli.common.CommandException;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.storage.file.PrivateFiles;
@@ -112,9 +114,9 @@ final class ProgressFile {
     return Optional.of(saved);
   }
 
-  /** A failure is only a warning, because an import can always be repeated from the start. */
+  /** An I/O error is only a warning, because an import can be repeated from the start. */
   void saveProgress(ImportTotals totals, long rejectsBytes) {
-
+    requireLatestRun();
     try {
       PrivateFiles.replaceFile(
           path,
@@ -130,6 +132,15 @@ final class ProgressFile {
   }
 
   void deleteFile() throws IOException {
+    requireLatestRun();
     Files.deleteIfExists(path);
+  }
+
+  /** A later run may have rewritten earlier rows, so this run's row count no longer holds. */
+  private void requireLatestRun() {
+    if (readSavedEpoch() > writerEpoch) {
+      throw new RaftGraphException(
+          ErrorCode.FENCED, path + " has a writer_epoch above " + writerEpoch);
+    }
   }
 }

@@ -82,7 +82,10 @@ final class ShardPart extends ShardCall {
   @Override
   protected void onFailure(ErrorDetail failure) {
     ErrorCode code = failure.getCode();
-    boolean isFinal = code == ErrorCode.REQUEST_ID_REUSED || code == ErrorCode.OUTCOME_UNKNOWN;
+    boolean isFinal =
+        code == ErrorCode.REQUEST_ID_REUSED
+            || code == ErrorCode.FENCED
+            || code == ErrorCode.OUTCOME_UNKNOWN;
     error =
         hasAmbiguousAttempt() && !isFinal
             ? Errors.createDetail(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.cli.Main;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.RaftGraphClient;
@@ -19,6 +20,8 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,6 +167,47 @@ class BackupIT {
               .build();
       assertThatThrownBy(() -> client.write(lateBatch)).hasMessageContaining("writer_epoch");
       assertThat(Elements.toMap(client.get(HUB).getPropertiesList())).isEqualTo(PROPERTIES);
+    }
+  }
+
+  @Test
+  void supersededRestoreSetsNoTtl() {
+    String backupOption = "--dir=" + directory.resolve("backup");
+    try (TestCluster source =
+        TestCluster.start(
+            directory.resolve("source"), options -> options.setNodeCount(1).setShardCount(1))) {
+      source.runCommand("admin", "ttl", "set", "paid", "30d").requireSuccess();
+      source.runCommand("backup", backupOption).requireSuccess();
+    }
+    try (TestCluster target =
+        TestCluster.start(directory.resolve("target"), options -> options.setNodeCount(1))) {
+      // Blocks the first run after its last row, until a second run has ended.
+      StringWriter output =
+          new StringWriter() {
+            private boolean isSuperseded;
+
+            @Override
+            public void write(String text, int offset, int length) {
+              super.write(text, offset, length);
+              if (!isSuperseded && toString().contains("Restored 1 of 1")) {
+                isSuperseded = true;
+                target.runCommand("restore", backupOption, "--resume").requireSuccess();
+                target.runCommand("admin", "ttl", "remove", "paid").requireSuccess();
+              }
+            }
+          };
+      PrintWriter writer = new PrintWriter(output);
+
+      Main.execute(
+          writer,
+          writer,
+          "restore",
+          backupOption,
+          "--address=" + target.getLauncher().getNode(1).grpcAddress());
+
+      assertThat(target.runCommand("admin", "ttl", "list").requireSuccess().output())
+          .doesNotContain("paid");
+      assertThat(output.toString()).contains("a later run of restore");
     }
   }
 
