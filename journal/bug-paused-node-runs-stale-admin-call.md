@@ -8,8 +8,10 @@ deleted 100 live edges and skipped 301 changes.
 **Fix.** A loop that did not run for over 2 s refuses such calls for 3 s with `UNAVAILABLE` (`Endpoints`). A TTL or retention change also reads the
 stored version, then checks that its client still waits, and then compares that version.
 
-A request that the network delays, without its client's disconnect following it, is still taken as new. Only a precondition from the client could tell it apart.
+A request that the network delays, without its client's disconnect following it, has the same bytes as a new one, so no node can tell them apart.
+The Java client and the command line therefore send `raftgraph-deadline-time-ms`, from the cluster time that the node has just reported. Open for other clients that omit it.
 
 **Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`; `delayedCallDoesNotReplaceALaterTtl` is an expected failure.
+For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `ClientRetryTest.unaryCallNamesItsDeadlineInClusterTime`.
 
 **Cost.** Admin calls to a node need a retry for 3 s after a pause.

@@ -1,8 +1,12 @@
 package io.raftgraph.client;
 
 import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.stub.MetadataUtils;
+import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ShardRouting;
@@ -239,12 +243,26 @@ public final class RaftGraphClient implements AutoCloseable {
         .thenCompose(
             address ->
                 UnaryCalls.sendCall(
-                        channels.getChannel(address), method, request, timeout.toMillis())
+                        attachDeadline(channels.getChannel(address), timeout),
+                        method,
+                        request,
+                        timeout.toMillis())
                     .exceptionally(
                         failure -> {
                           throw new RaftGraphException(
                               UnaryCalls.convertFailure(failure, address, transportCode));
                         }));
+  }
+
+  /** Lets the node refuse a command that the network delivers after its {@code timeout}. */
+  private Channel attachDeadline(Channel channel, Duration timeout) {
+    Metadata headers = new Metadata();
+    long timeMs = clock.getClusterTimeMs();
+    if (timeMs > 0) {
+      headers.put(DeadlineHeader.KEY, DeadlineHeader.formatTime(timeMs, timeout.toMillis()));
+    }
+    return ClientInterceptors.intercept(
+        channel, MetadataUtils.newAttachHeadersInterceptor(headers));
   }
 
   /** Returns the last routing table that the client fetched. */

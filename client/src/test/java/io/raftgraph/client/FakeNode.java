@@ -8,6 +8,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.raftgraph.protocol.ClusterIdHeader;
+import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.GrpcErrors;
 import io.raftgraph.protocol.v1.BatchCall;
@@ -41,6 +42,7 @@ final class FakeNode implements ServerInterceptor {
 
   final int id;
   final List<Optional<String>> clusterIdHeaders = new CopyOnWriteArrayList<>();
+  final List<String> deadlineHeaders = new CopyOnWriteArrayList<>();
   final List<BatchRequest> batches = new CopyOnWriteArrayList<>();
 
   final List<StreamObserver<BatchResponse>> streams = new CopyOnWriteArrayList<>();
@@ -112,6 +114,7 @@ final class FakeNode implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     clusterIdHeaders.add(Optional.ofNullable(headers.get(ClusterIdHeader.KEY)));
+    Optional.ofNullable(headers.get(DeadlineHeader.KEY)).ifPresent(deadlineHeaders::add);
     if (Objects.equals(
         requiredAuthorization,
         headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)))) {

@@ -132,6 +132,7 @@ public final class ClusterClock {
             file.readTimes(),
             isNewCluster);
     new ClockSampler(loop, clock, file).start();
+    node.setClusterTimeSource(clock::getSynchronizedTimeMs);
     node.addProblemSource(() -> ClockProblems.findDeletionLag(loop.getNodeId(), clock));
     return clock;
   }

@@ -131,6 +131,10 @@ public final class Endpoints {
             context.fail(
                 ErrorCode.UNAVAILABLE,
                 "the client has closed its side of the connection, so the request was not applied; keep it open");
+          } else if (loop.getNode().getClusterTimeMs() > context.getDeadlineTimeMs()) {
+            context.fail(
+                ErrorCode.UNAVAILABLE,
+                "the request arrived after its raftgraph-deadline-time-ms and was not applied; retry");
           } else {
             command.run();
           }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +31,7 @@ public final class Node {
   private final List<Supplier<List<Problem>>> problemSources = new CopyOnWriteArrayList<>();
   private final PeerHealth peerHealth;
   private volatile long activeUntilNs;
+  private volatile LongSupplier clusterTimeMs = () -> 0;
 
   public Node(NodeConfig config, Platform platform, ClusterMap clusterMap) {
     this.config = config;
@@ -94,6 +96,15 @@ public final class Node {
 
   public Platform getPlatform() {
     return platform;
+  }
+
+  public void setClusterTimeSource(LongSupplier clusterTimeMs) {
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  /** Returns the cluster time that clients are told, which is 0 while it is unknown. */
+  long getClusterTimeMs() {
+    return clusterTimeMs.getAsLong();
   }
 
   public NodeFailures getFailures() {

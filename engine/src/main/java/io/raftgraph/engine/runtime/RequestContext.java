@@ -18,6 +18,11 @@ public interface RequestContext {
     return isCancelled();
   }
 
+  /** Returns the cluster time at which the client abandons the request, if it named one. */
+  default long getDeadlineTimeMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether reads prefer the replicas of this node's rack to the leaders. */
   default boolean isRackLocal() {
     return false;

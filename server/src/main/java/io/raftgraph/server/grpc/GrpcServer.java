@@ -18,6 +18,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.BytesMarshaller;
+import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.RackLocalHeader;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResponseSizeHeader;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 
@@ -95,14 +97,23 @@ public final class GrpcServer {
   public GrpcServer(ApiContext api, Map<String, ServerCallHandler<byte[], Slice>> streamHandlers) {
     this.api = api;
     Map<String, ServerCallHandler<byte[], Slice>> handlers = new HashMap<>(streamHandlers);
-    handlers.put(GraphServiceGrpc.getBatchMethod().getFullMethodName(), this::openBatchStream);
+    handlers.put(
+        GraphServiceGrpc.getBatchMethod().getFullMethodName(),
+        (call, headers) -> openCall(call, () -> openBatchStream(call, headers)));
     for (ApiMethod method : ApiMethods.ALL) {
       if (method.isUnary()) {
         handlers.put(
             method.grpcMethod().getFullMethodName(),
-            (call, _) ->
-                new UnaryListener(
-                    api.getCurrentDispatcher(), method, call, GrpcConnection.of(call)));
+            (call, headers) ->
+                openCall(
+                    call,
+                    () ->
+                        new UnaryListener(
+                            api.getCurrentDispatcher(),
+                            method,
+                            call,
+                            GrpcConnection.of(call),
+                            DeadlineHeader.parseTimeMs(headers.get(DeadlineHeader.KEY)))));
       }
     }
     NettyServerBuilder builder = createBuilder(api);
@@ -135,15 +146,21 @@ public final class GrpcServer {
 
   private ServerCall.Listener<byte[]> openBatchStream(
       ServerCall<byte[], Slice> call, Metadata headers) {
+    if (!acceptsBatches) {
+      throw new RaftGraphException(
+          ErrorCode.UNAVAILABLE,
+          "this node is starting or is not yet in a cluster; retry, or use another node");
+    }
+    return new BatchListener(
+            api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
+        .open();
+  }
+
+  /** Closes {@code call} with the error of {@code createListener}, if that throws one. */
+  private static ServerCall.Listener<byte[]> openCall(
+      ServerCall<byte[], Slice> call, Supplier<ServerCall.Listener<byte[]>> createListener) {
     try {
-      if (!acceptsBatches) {
-        throw new RaftGraphException(
-            ErrorCode.UNAVAILABLE,
-            "this node is starting or is not yet in a cluster; retry, or use another node");
-      }
-      return new BatchListener(
-              api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
-          .open();
+      return createListener.get();
     } catch (RaftGraphException e) {
       GuardedCall.closeWithError(call, e.getDetail());
       return new ServerCall.Listener<>() {};

@@ -20,6 +20,7 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   private final ServerCall<byte[], Slice> call;
   private final GrpcConnection connection;
   private final SendBudget budget;
+  private final long deadlineTimeMs;
   private int reservedBytes;
   private boolean hasRequest;
 
@@ -27,7 +28,9 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
       RequestDispatcher dispatcher,
       ApiMethod method,
       ServerCall<byte[], Slice> call,
-      GrpcConnection connection) {
+      GrpcConnection connection,
+      long deadlineTimeMs) {
+    this.deadlineTimeMs = deadlineTimeMs;
     this.dispatcher = dispatcher;
     this.method = method;
     this.call = call;
@@ -44,6 +47,11 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
           @Override
           public boolean isCancelled() {
             return call.isCancelled();
+          }
+
+          @Override
+          public long getDeadlineTimeMs() {
+            return deadlineTimeMs;
           }
 
           @Override

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.raftgraph.protocol.ClusterIdHeader;
+import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -85,7 +86,8 @@ final class HttpRouter {
           principal,
           channel,
           api.sendBudget(),
-          backgroundExecutor);
+          backgroundExecutor,
+          DeadlineHeader.parseTimeMs(request.headers().get(DeadlineHeader.KEY.name())));
     }
     if (isGet && path.startsWith(STREAM_PATH_PREFIX)) {
       Principal principal = authorize(request, AccessRole.ROLE_STREAM);

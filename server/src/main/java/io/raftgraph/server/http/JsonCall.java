@@ -34,6 +34,7 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   private final Channel channel;
   private final SendBudget budget;
   private final Executor backgroundExecutor;
+  private final long deadlineTimeMs;
   private final CompletableFuture<FullHttpResponse> response = new CompletableFuture<>();
 
   JsonCall(
@@ -42,8 +43,10 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
       Principal principal,
       Channel channel,
       SendBudget budget,
-      Executor backgroundExecutor) {
+      Executor backgroundExecutor,
+      long deadlineTimeMs) {
     super(dispatcher, method, principal);
+    this.deadlineTimeMs = deadlineTimeMs;
     this.dispatcher = dispatcher;
     this.method = method;
     this.channel = channel;
@@ -72,6 +75,11 @@ final class JsonCall extends ApiCall implements HttpConnection.BodyReader {
   @Override
   public boolean mayBeCancelled() {
     return isCancelled() || (channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
+  }
+
+  @Override
+  public long getDeadlineTimeMs() {
+    return deadlineTimeMs;
   }
 
   @Override

@@ -15,12 +15,15 @@ import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.StartPosition;
+import io.raftgraph.protocol.DeadlineHeader;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchResult;
+import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.MaintenanceServiceGrpc;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -45,6 +48,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends good, bad and excessive input to one node over HTTP, gRPC and the command line. */
@@ -113,6 +117,32 @@ class ApiIT {
       socket.shutdownOutput();
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-60000, UNAVAILABLE, 503", "600000, OK, 200"})
+  void adminCallRunsOnlyBeforeItsDeadline(long remainingMs, String grpcResult, int httpStatus)
+      throws IOException {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> cluster.getClient().refreshTopology().get().routing().getClusterTimeMs() > 0);
+    String deadline = Long.toString(System.currentTimeMillis() + remainingMs);
+    String json = "{\"label\":\"unused\"}";
+
+    try (RawGrpcClient lateClient =
+        new RawGrpcClient(cluster.getLauncher().getNode(1).grpcAddress())) {
+      lateClient.headers.put(DeadlineHeader.KEY, deadline);
+      assertThat(
+              lateClient.sendRequest(
+                  MaintenanceServiceGrpc.getSetEdgeTtlMethod(),
+                  EdgeTtl.newBuilder().setLabel("unused").build().toByteArray()))
+          .isEqualTo(grpcResult);
+    }
+    assertThat(
+            sendRawHttp(
+                "POST /v1/set_edge_ttl HTTP/1.1\nConnection: close\n%s: %s\nContent-Length: %d\n\n%s"
+                    .formatted(DeadlineHeader.KEY.name(), deadline, json.length(), json)))
+        .startsWith("HTTP/1.1 " + httpStatus);
   }
 
   @Test

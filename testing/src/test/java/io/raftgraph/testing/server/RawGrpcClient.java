@@ -33,6 +33,7 @@ final class RawGrpcClient implements AutoCloseable {
   private static final int WINDOW_BYTES = 64 << 10;
 
   final ManagedChannel channel;
+  final Metadata headers = new Metadata();
 
   /** Connects without TLS or a token. */
   RawGrpcClient(String address) {
@@ -40,7 +41,6 @@ final class RawGrpcClient implements AutoCloseable {
   }
 
   RawGrpcClient(String address, ChannelCredentials credentials, String token) {
-    Metadata headers = new Metadata();
     if (token != null) {
       headers.put(
           Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);

@@ -135,7 +135,7 @@ class RevocationIT {
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "security.credential_timeout");
 
       assertThat(callMethod(cluster, 3, "get_routing", "{}", ROOT_TOKEN))
-          .doesNotContain("cluster_map");
+          .containsAnyOf("UNAUTHENTICATED", "security.credential_timeout");
     }
   }
 

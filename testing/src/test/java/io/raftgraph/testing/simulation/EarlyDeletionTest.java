@@ -174,7 +174,7 @@ final class EarlyDeletionTest {
   }
 
   @Test
-  @ExpectedFailure("an admin call that the network delays without its cancellation runs as new")
+  @ExpectedFailure("an admin call without a deadline header runs although the network delayed it")
   void delayedCallDoesNotReplaceALaterTtl() {
     cluster.runFor(Duration.ofSeconds(10));
     cluster.cluster.scheduler.schedule(
