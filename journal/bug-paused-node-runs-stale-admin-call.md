@@ -12,6 +12,6 @@ A request that the network delays, without its client's disconnect following it,
 The Java client and the command line therefore send `raftgraph-deadline-time-ms`, from the cluster time that the node has just reported. Open for other clients that omit it.
 
 **Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`; `delayedCallDoesNotReplaceALaterTtl` is an expected failure.
-For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `ClientRetryTest.unaryCallNamesItsDeadlineInClusterTime`.
+For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `ClientRoutingTest.unaryCallNamesItsDeadlineInClusterTime`.
 
 **Cost.** Admin calls to a node need a retry for 3 s after a pause.

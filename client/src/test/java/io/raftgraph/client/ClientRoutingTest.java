@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,20 @@ class ClientRoutingTest {
   void connectClient() throws IOException {
     nodes = new FakeNodes();
     client = nodes.connectClient(builder -> builder);
+  }
+
+  @Test
+  void unaryCallNamesItsDeadlineInClusterTime() {
+    client.call(
+        ClusterServiceGrpc.getStatusMethod(),
+        StatusRequest.getDefaultInstance(),
+        Duration.ofHours(1));
+
+    List<String> headers = new ArrayList<>();
+    nodes.forEachNode(node -> headers.addAll(node.deadlineHeaders));
+    assertThat(headers).hasSize(1);
+    assertThat(Duration.ofMillis(Long.parseLong(headers.get(0)) - FakeNode.CLUSTER_TIME_MS))
+        .isBetween(Duration.ofMinutes(60), Duration.ofMinutes(65));
   }
 
   @Test

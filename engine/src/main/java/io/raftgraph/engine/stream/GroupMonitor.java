@@ -8,6 +8,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
 import io.raftgraph.protocol.v1.Problem;
 import java.time.Duration;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Samples the consumer groups on the leader of the metadata group. It reports their lag, and
  * enforces {@code stream.group.processing.timeout} from the acknowledged tokens, so that the
- * timeout holds for any kind of client.
+ * timeout holds for any kind of client. It also renews their snapshots, because no member does so
+ * while a shard moves.
  */
 final class GroupMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
@@ -71,7 +73,10 @@ final class GroupMonitor {
     loop.getNode().addProblemSource(() -> monitor.findProblems(replicas.get(metadataShard)));
     loop.scheduleRepeating(
         Math.clamp(
-            monitor.processingTimeout.toNanos() / SAMPLES_PER_TIMEOUT,
+            Math.min(
+                    monitor.processingTimeout.toNanos(),
+                    loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toNanos())
+                / SAMPLES_PER_TIMEOUT,
             MIN_SAMPLE_INTERVAL_NS,
             MAX_SAMPLE_INTERVAL_NS),
         () -> monitor.sampleGroups(replicas.get(metadataShard)));
@@ -147,6 +152,9 @@ final class GroupMonitor {
     GroupProgress progress =
         progressByGroup.computeIfAbsent(group, _ -> new GroupProgress(processingTimeout));
     progress.addSample(description, loop.getNowNs());
+    if (description.getMembersCount() > 0) {
+      renewSnapshots(description);
+    }
     for (String member : progress.findStalledMembers(loop.getNowNs())) {
       // Not a call, which a later leader would execute on this node's outdated samples.
       replica.awaitWritable(
@@ -161,6 +169,17 @@ final class GroupMonitor {
                 progress.recordRemoval(member, loop.getNowNs());
               },
               () -> {}));
+    }
+  }
+
+  private void renewSnapshots(DescribeGroupResponse description) {
+    for (DescribeGroupResponse.Shard shard : description.getShardsList()) {
+      if (!shard.getToken().isEmpty() && GroupProgress.hasPendingWork(shard)) {
+        PinLease lease = PinLease.fromToken(loop, ResumeToken.decode(shard.getToken()));
+        if (lease != null) {
+          lease.renewOnce(() -> {}, _ -> {});
+        }
+      }
     }
   }
 

@@ -148,7 +148,7 @@ final class GroupProgress {
   }
 
   /** An unavailable shard has none, because its owner cannot acknowledge. */
-  private static boolean hasPendingWork(DescribeGroupResponse.Shard shard) {
+  static boolean hasPendingWork(DescribeGroupResponse.Shard shard) {
     return !shard.hasError()
         && (shard.getLagChanges() > 0
             || shard.getToken().isEmpty()

@@ -117,6 +117,28 @@ class StreamPinTest {
         .isEqualTo(ErrorCode.TOKEN_EXPIRED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupKeepsAnUnreadSnapshotOnlyWhileItHasMembers(boolean hasMember) {
+    writeChanges(5);
+    var assignment = streams.joinGroup("risk", "member", From.SNAPSHOT);
+    RecordingSubscriber owner =
+        subscribeUntil(createClaim("risk", assignment), StreamBatch.Type.SNAPSHOT_BEGIN);
+    owner.disconnect();
+    String token = owner.batches.getFirst().getToken();
+    streams.acknowledgeToken(createClaim("risk", assignment), token);
+
+    for (long elapsedNs = 0; elapsedNs < 4 * LEASE_NS; elapsedNs += SECOND_NS) {
+      scheduler.runFor(SECOND_NS);
+      if (hasMember) {
+        streams.joinGroup("risk", "member", From.SNAPSHOT);
+      }
+    }
+
+    RecordingSubscriber nextOwner = streams.readToEnd(createResumeRequest(token));
+    assertThat(nextOwner.error.getCode() == ErrorCode.TOKEN_EXPIRED).isEqualTo(!hasMember);
+  }
+
   /** Returns a subscriber that has stalled after the first batch of {@code type}. */
   private RecordingSubscriber subscribeUntil(
       SubscribeRequest.Builder request, StreamBatch.Type type) {
