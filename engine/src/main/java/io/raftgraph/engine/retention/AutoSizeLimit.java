@@ -26,6 +26,9 @@ final class AutoSizeLimit {
   /** Whether the space has sufficed once, so that {@link #limitBytes} has a meaning. */
   private boolean hasLimit;
 
+  /** The size at which a log that was opened above its target is limited without the delay. */
+  private long maxUnlimitedBytes = Long.MAX_VALUE;
+
   /**
    * Returns the new limit.
    *
@@ -37,7 +40,14 @@ final class AutoSizeLimit {
       lastSufficientNs = nowNs;
     }
     hasSample = true;
-    hasLimit |= targetBytes >= logBytes || nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS;
+    if (spareBytes >= logBytes / 2) {
+      // A log at its limit exceeds the target by the expired segments that await deletion.
+      maxUnlimitedBytes = Math.min(maxUnlimitedBytes, logBytes + spareBytes / 4);
+    }
+    hasLimit |=
+        targetBytes >= logBytes
+            || logBytes > maxUnlimitedBytes
+            || nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS;
     if (!hasLimit) {
       // The replica was opened during a shortage of unknown duration.
       return Long.MAX_VALUE;

@@ -44,8 +44,7 @@ final class GroupPositions {
       Comparator.comparingLong(ResumeToken::sequence)
           .thenComparing(token -> !token.isInSnapshot())
           .thenComparingLong(ResumeToken::index)
-          .thenComparingLong(
-              token -> token.isInSnapshot() ? SnapshotCursor.decode(token).rowCount() : 0);
+          .thenComparing(GroupPositions::compareRows);
 
   private GroupPositions() {}
 
@@ -65,7 +64,7 @@ final class GroupPositions {
     return getAppliedEpoch(replica, group) > epoch;
   }
 
-  private static long getAppliedEpoch(Replica replica, String group) {
+  static long getAppliedEpoch(Replica replica, String group) {
     return decodeEpoch(replica.getState().getSystemValue(KEY_PREFIX + group));
   }
 
@@ -125,6 +124,18 @@ final class GroupPositions {
     ResumeToken storedToken = ResumeToken.decode(stored.getToken());
     return newToken.historyId() == storedToken.historyId()
         && TOKEN_ORDER.compare(newToken, storedToken) < 0;
+  }
+
+  /** A bootstrap that starts again has another pin, and replaces the former one at any row. */
+  private static int compareRows(ResumeToken first, ResumeToken second) {
+    if (!first.isInSnapshot()) {
+      return 0;
+    }
+    SnapshotCursor firstCursor = SnapshotCursor.decode(first);
+    SnapshotCursor secondCursor = SnapshotCursor.decode(second);
+    return firstCursor.pinId() == secondCursor.pinId()
+        ? Long.compare(firstCursor.rowCount(), secondCursor.rowCount())
+        : 0;
   }
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {

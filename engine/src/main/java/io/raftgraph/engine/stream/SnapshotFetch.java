@@ -55,46 +55,60 @@ final class SnapshotFetch implements HistoryReader.Read {
       FetchRequest request,
       HistoryReader history,
       SnapshotViews views) {
+    // The pin decides even if another pin keeps the view, so that all replicas give one answer.
+    String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
+    BooleanSupplier lacksPin =
+        () ->
+            replica.getAppliedIndex() >= request.position().index()
+                && replica.getState().getSystemValue(pinKey) == null;
+    FetchOptions options = request.options();
+    if (!lacksPin.getAsBoolean()
+        && GroupPositions.getAppliedEpoch(replica, options.group()) >= options.epoch()) {
+      readRows(replica, caller, request, history, views);
+      return;
+    }
+    // The pin may be unapplied, and so may an expiry that a group's former owner has seen.
+    replica.awaitReadIndex(
+        Waiter.of(
+            () -> {
+              if (lacksPin.getAsBoolean()) {
+                caller.fail(
+                    StreamErrors.createExpiredError(
+                        "the snapshot of token", PositionFinder.getEarliest(replica)));
+              } else {
+                readRows(replica, caller, request, history, views);
+              }
+            },
+            () -> redirectFetch(replica, caller)));
+  }
+
+  private static void readRows(
+      Replica replica,
+      Caller caller,
+      FetchRequest request,
+      HistoryReader history,
+      SnapshotViews views) {
     ResumeToken snapshotPosition = request.position().withSnapshotCursor(null);
     SnapshotView view = views.getViews(replica).get(snapshotPosition.index());
     if (view != null) {
       // A view that survived an override has the former history id, but the same entries.
       if (view.getPosition().term() != snapshotPosition.term()
           || view.getPosition().sequence() != snapshotPosition.sequence()) {
-        throw SnapshotCursor.createInvalidError();
+        caller.fail(SnapshotCursor.createInvalidError().getDetail());
+        return;
       }
       history.submitRead(new SnapshotFetch(replica.getLoop(), caller, request, view));
-      return;
-    }
-    String pinKey = SnapshotPin.createKey(SnapshotCursor.decode(request.position()).pinId());
-    long index = snapshotPosition.index();
-    Runnable redirect =
-        () ->
-            caller.redirect(
-                StreamErrors.createUnavailableError(
-                    replica.getShard(), "holds the snapshot of token"));
-    BooleanSupplier lacksPin =
-        () ->
-            replica.getAppliedIndex() >= index && replica.getState().getSystemValue(pinKey) == null;
-    if (lacksPin.getAsBoolean()) {
-      // A pin that shares an earlier snapshot is logged after `index`, so it may be unapplied.
-      replica.awaitReadIndex(
-          Waiter.of(
-              () -> {
-                if (lacksPin.getAsBoolean()) {
-                  caller.fail(
-                      StreamErrors.createExpiredError(
-                          "the snapshot of token", PositionFinder.getEarliest(replica)));
-                } else {
-                  redirect.run();
-                }
-              },
-              redirect));
     } else if (replica.isLeader()) {
-      LostSnapshotCheck.start(replica, caller, index, redirect);
+      LostSnapshotCheck.start(
+          replica, caller, snapshotPosition.index(), () -> redirectFetch(replica, caller));
     } else {
-      redirect.run();
+      redirectFetch(replica, caller);
     }
+  }
+
+  private static void redirectFetch(Replica replica, Caller caller) {
+    caller.redirect(
+        StreamErrors.createUnavailableError(replica.getShard(), "holds the snapshot of token"));
   }
 
   @Override

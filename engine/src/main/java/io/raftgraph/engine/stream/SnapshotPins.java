@@ -74,8 +74,13 @@ final class SnapshotPins {
             .filter(pin -> countLaterChanges(replica, pin) == 0)
             .findFirst()
             .orElse(null);
+    // The consumer of an inactive pin may still buffer its rows, so sharing precedes eviction.
+    boolean isFull = views.getViews(replica).size() >= MAX_VIEW_COUNT;
     SnapshotPin recent =
-        pins.values().stream().filter(pin -> isRecent(replica, pin)).findFirst().orElse(null);
+        pins.values().stream()
+            .filter(pin -> (pin.isActive() || isFull) && isRecent(replica, pin))
+            .findFirst()
+            .orElse(null);
     SnapshotPin pin;
     if (current != null) {
       pin = new SnapshotPin(current.index(), nowMs, nowMs + leaseMs, true);
@@ -102,8 +107,7 @@ final class SnapshotPins {
   private boolean isRecent(Replica replica, SnapshotPin pin) {
     long retainedChangeCount =
         replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
-    return pin.isActive()
-        && countLaterChanges(replica, pin) <= retainedChangeCount
+    return countLaterChanges(replica, pin) <= retainedChangeCount
         && clock.getTimeMs() - pin.createdMs() < maxTimeMs / MAX_VIEW_COUNT;
   }
 

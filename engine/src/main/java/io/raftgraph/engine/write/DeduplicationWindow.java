@@ -33,11 +33,11 @@ final class DeduplicationWindow {
   }
 
   /**
-   * Returns how long a write of unknown age may be delayed. Its client stops retrying a fifth of
-   * {@code window} before the outcome expires.
+   * Returns how long a write of unknown age may be delayed before its arrival, and again after it.
+   * Its client stops retrying a fifth of {@code window} before the outcome expires.
    */
   static long getRetryMarginMs(Duration window) {
-    return Math.max(window.toMillis() / 5, MIN_RETRY_MARGIN_MS);
+    return Math.max(window.toMillis() / 10, MIN_RETRY_MARGIN_MS);
   }
 
   /**
@@ -52,7 +52,7 @@ final class DeduplicationWindow {
         && firstAttemptTimeMs <= getRetryTimeMs() - retryMarginMs) {
       throw new RaftGraphException(
           ErrorCode.OUTCOME_UNKNOWN,
-          "this attempt has no first_attempt_time_ms and waited for a fifth of"
+          "this attempt has no first_attempt_time_ms and waited for a tenth of"
               + " write.deduplication.window, so it was refused; read the data to learn whether an"
               + " earlier attempt was applied");
     }

@@ -20,6 +20,18 @@ class AutoSizeLimitTest {
   }
 
   @Test
+  void logThatIsOpenedJustAboveItsLimitDoesNotFillTheDisk() {
+    long diskBytes = 30_000;
+    long logBytes = 11_000;
+    for (int sampleCount = 0; sampleCount < 1000; sampleCount++) {
+      logBytes += 100;
+      assertThat(logBytes).isLessThan(diskBytes * 3 / 4);
+      logBytes = Math.min(logBytes, limit.updateLimit(0, logBytes, diskBytes - logBytes, 100));
+    }
+    assertThat(logBytes).isEqualTo(diskBytes / 3);
+  }
+
+  @Test
   void diskFilledByAnotherProgramExpiresNothing() {
     limit.updateLimit(0, 5000, 100_000, 100);
 

@@ -200,12 +200,15 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getMachine(nodeId).wallClockOffsetMs = error.toMillis();
   }
 
+  public void pauseNode(int nodeId, Duration duration) {
+    requireNonNull(cluster.getMachine(nodeId).process).pause(duration.toNanos());
+  }
+
   /** Runs for {@code duration} while {@code nodeId} and its clocks are stopped. */
   public void suspendMachine(int nodeId, Duration duration) {
     Machine machine = cluster.getMachine(nodeId);
-    SimulatedProcess process = requireNonNull(machine.process);
-    process.pause(duration.toNanos());
-    process.advanceClock(-duration.toNanos());
+    pauseNode(nodeId, duration);
+    requireNonNull(machine.process).advanceClock(-duration.toNanos());
     machine.wallClockOffsetMs -= duration.toMillis();
     runFor(duration);
   }

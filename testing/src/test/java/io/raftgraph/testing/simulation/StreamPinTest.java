@@ -11,6 +11,8 @@ import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -137,6 +139,51 @@ class StreamPinTest {
 
     RecordingSubscriber nextOwner = streams.readToEnd(createResumeRequest(token));
     assertThat(nextOwner.error.getCode() == ErrorCode.TOKEN_EXPIRED).isEqualTo(!hasMember);
+  }
+
+  @Test
+  void snapshotTokenExpiresAlthoughAnotherConsumerKeepsItsRows() {
+    writeChanges(5);
+    subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_BEGIN);
+    RecordingSubscriber stopped =
+        subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
+    stopped.disconnect();
+    scheduler.runFor(2 * LEASE_NS);
+
+    assertThat(streams.readToEnd(createResumeRequest(stopped.getToken())).error.getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
+  void groupStoresTheTokensOfARestartedSnapshot() {
+    writeChanges(5);
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
+    RecordingSubscriber first = subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS);
+    streams.acknowledgeToken(claim, first.getToken());
+    first.disconnect();
+
+    String token =
+        subscribeUntil(claim.clone().setFrom(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_BEGIN)
+            .batches
+            .getFirst()
+            .getToken();
+    streams.acknowledgeToken(claim, token);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(token);
+  }
+
+  @Test
+  void laterConsumersDoNotEvictASnapshotThatWasSentCompletely() {
+    List<String> tokens = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      streams.putVertex("k" + index);
+      RecordingSubscriber subscriber =
+          streams.subscribe(streams.findFollower(), createRequest(From.SNAPSHOT));
+      tokens.add(subscriber.batches.getFirst().getToken());
+      scheduler.runFor(SECOND_NS / 2);
+    }
+
+    assertThat(getKeys(streams.readToEnd(createResumeRequest(tokens.getFirst())))).contains("k5");
   }
 
   /** Returns a subscriber that has stalled after the first batch of {@code type}. */

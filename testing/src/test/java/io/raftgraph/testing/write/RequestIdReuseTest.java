@@ -236,6 +236,25 @@ final class RequestIdReuseTest {
   }
 
   @Test
+  void retryThatIsDelayedBeforeAndAfterItsArrivalIsNotAppliedAgain() {
+    try (BlockingCluster cluster =
+        new BlockingCluster(1, 1, Map.of("write.deduplication.window", "60s"))) {
+      cluster.runFor(Duration.ofSeconds(2));
+      int coordinator = cluster.findLeader(0).orElseThrow() % BlockingCluster.NODE_COUNT + 1;
+      WriteRequest.Builder request = createRequest(0, 0).setTimeoutMs(30_000);
+      sendWrite(cluster, coordinator, request);
+      cluster.runFor(Duration.ofSeconds(47));
+      cluster.isolateNode(coordinator);
+      cluster.pauseNode(coordinator, Duration.ofSeconds(10));
+      var retry = cluster.send(coordinator, request.build());
+      cluster.runFor(Duration.ofSeconds(18));
+      cluster.healNetwork();
+      cluster.runUntil(retry::isDone);
+      assertThatThrownBy(retry::join).hasMessageContaining("first_attempt_time_ms");
+    }
+  }
+
+  @Test
   void shortTimeoutOfAnotherWriteSkipsNoClaim() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       cluster.runFor(Duration.ofSeconds(2));
