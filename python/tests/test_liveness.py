@@ -41,6 +41,13 @@ def test_member_closes_while_no_node_answers(cluster):
             assert time.monotonic() - start_time < 20
 
 
+def test_consumer_refreshes_the_routing_table_without_a_failure(client, monkeypatch):
+    with client.start_consumer(start="LATEST"):
+        reported_times = []
+        monkeypatch.setattr(_clock.ClusterClock, "observe_time", reported_times.append)
+        wait_until(lambda: reported_times)
+
+
 def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):
     now_ms = 0
     monkeypatch.setattr(_clock, "_read_clocks", lambda: (now_ms, now_ms))

@@ -58,6 +58,7 @@ class ConsumerSession:
         """With LATEST, returns once the position is fixed."""
         try:
             await self._dispatcher.connect()
+            self._context.tasks.start_task(self._context.router.refresh_periodically())
             if self._context.template.group:
                 self._member = GroupMember(self._context, self._start_fields)
                 positioned = [self._member.joined]

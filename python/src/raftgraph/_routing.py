@@ -20,6 +20,7 @@ RoutingRequest = _schema.get_message_class("RoutingRequest")
 
 _HEDGE_DELAY_S = 0.1
 _MIN_REFRESH_INTERVAL_S = 0.05
+_PERIODIC_REFRESH_INTERVAL_S = 3.0
 # A table of this age is replaced even by a lower version, because versions restart with a cluster.
 _VERSION_VALIDITY_S = 2.0
 
@@ -57,6 +58,12 @@ class Router:
     def request_refresh(self, first_address: str | None = None) -> None:
         if self._refresh is None or self._refresh.done():
             self._refresh = self._tasks.start_task(self._refresh_table(first_address))
+
+    async def refresh_periodically(self) -> None:
+        """Streams carry no routing version, and every known node may be replaced in time."""
+        while True:
+            await asyncio.sleep(_PERIODIC_REFRESH_INTERVAL_S)
+            self.request_refresh()
 
     async def find_responsive_address(self, first_address: str | None = None) -> str:
         """Asks one node after another for the table, without waiting long for a silent one."""

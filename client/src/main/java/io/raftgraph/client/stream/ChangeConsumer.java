@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeConsumer implements AutoCloseable {
   private static final long START_TIMEOUT_SECONDS = 30;
+  private static final long ROUTING_REFRESH_INTERVAL_MS = 3000;
 
   private final CompletableFuture<@Nullable Void> joined = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
@@ -210,10 +211,22 @@ public final class ChangeConsumer implements AutoCloseable {
               ? new GroupMember(context, () -> joined.complete(null))
               : new FixedShardSet(context, context.client().getTopology().getShardCount());
       shards.start(() -> started.complete(null), this::stop);
-
+      scheduleRoutingRefresh();
     } catch (RuntimeException e) {
       fail(e);
     }
+  }
+
+  /** Streams carry no routing version, and every known node may be replaced in time. */
+  private void scheduleRoutingRefresh() {
+    context.schedule(
+        ROUTING_REFRESH_INTERVAL_MS,
+        () -> {
+          if (!isStopping) {
+            context.client().refreshTopology();
+            scheduleRoutingRefresh();
+          }
+        });
   }
 
   private void fail(Throwable cause) {

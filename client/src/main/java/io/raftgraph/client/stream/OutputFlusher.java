@@ -9,15 +9,24 @@ import java.util.concurrent.CompletableFuture;
 final class OutputFlusher {
   private final ConsumerContext context;
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
+  private boolean isFlushQueued;
 
   OutputFlusher(ConsumerContext context) {
     this.context = context;
   }
 
+  /** Returns a flush that starts after this call. All callers until its start share it. */
   CompletableFuture<?> flushOutput() {
-    lastFlush =
-        lastFlush.thenComposeAsync(
-            result -> context.options().handler().flushOutput(), context.getIoExecutor());
+    if (!isFlushQueued) {
+      isFlushQueued = true;
+      lastFlush =
+          lastFlush.thenComposeAsync(
+              result -> {
+                isFlushQueued = false;
+                return context.options().handler().flushOutput();
+              },
+              context.getIoExecutor());
+    }
     return lastFlush;
   }
 }

@@ -26,10 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +132,39 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void shardsThatWaitForAFlushShareIt() {
+    AtomicInteger flushCount = new AtomicInteger();
+    CompletableFuture<Void> firstFlush = new CompletableFuture<>();
+    Set<Integer> revokedShards = ConcurrentHashMap.newKeySet();
+    ChangeConsumer member =
+        createMember("shared-flush")
+            .start(
+                new ChangeHandler() {
+                  @Override
+                  public void onChange(ChangeEvent event) {}
+
+                  @Override
+                  public void onRevoked(int shard) {
+                    revokedShards.add(shard);
+                  }
+
+                  @Override
+                  public CompletionStage<?> flushOutput() {
+                    flushCount.incrementAndGet();
+                    return firstFlush;
+                  }
+                });
+    member.getStarted().join();
+
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(member::close);
+    waitUntilAsserted(() -> assertThat(revokedShards).hasSize(SHARD_COUNT));
+    cluster.getClient().getExecutor().execute(() -> firstFlush.complete(null));
+    closed.join();
+
+    assertThat(flushCount).hasValueBetween(1, 3);
+  }
+
+  @Test
   void heartbeatTokensAreAcknowledged() {
     RecordingHandler handler = new RecordingHandler();
     try (ChangeConsumer member = createMember("heartbeats").start(handler)) {
@@ -149,6 +185,22 @@ class ConsumerGroupIT {
                 .allMatch(lag -> lag.asLong() == 0);
           });
       assertThat(handler.changes).isEmpty();
+    }
+  }
+
+  @Test
+  void consumerRefreshesTheRoutingTableWithoutAFailure() {
+    try (RaftGraphClient client =
+            RaftGraphClient.connect(cluster.getLauncher().getNode(1).grpcAddress());
+        ChangeConsumer consumer =
+            ChangeConsumer.newBuilder(client).setStart(StartPosition.latest()).start(_ -> {})) {
+      consumer.getStarted().join();
+      long startTimeMs = client.getTopology().routing().getClusterTimeMs();
+
+      waitUntilAsserted(
+          () ->
+              assertThat(client.getTopology().routing().getClusterTimeMs())
+                  .isGreaterThan(startTimeMs));
     }
   }
 
