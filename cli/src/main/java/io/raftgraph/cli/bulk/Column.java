@@ -23,10 +23,6 @@ record Column(int index, String name, @Nullable ColumnType type, boolean isSet) 
         .min(Comparator.comparing(column -> !column.name.equals(name)));
   }
 
-  boolean isString() {
-    return type != null && type.element() == FieldType.STRING;
-  }
-
   String readText(Row row) {
     return row.values().get(index);
   }

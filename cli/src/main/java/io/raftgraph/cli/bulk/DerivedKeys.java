@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.raftgraph.protocol.v1.Edge;
 import java.nio.ByteBuffer;
 import java.util.Base64;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
@@ -46,14 +45,9 @@ final class DerivedKeys implements AutoCloseable {
 
   /**
    * Returns the hash function for the rows of {@code table}. It depends on neither the column order
-   * nor the types, so an import with corrected options updates the same edges. The exception is a
-   * JSON decimal, which is normalized unless it is in a string column of {@code properties}.
+   * nor the types, so an import with corrected options updates the same edges.
    */
-  static ToLongFunction<Row> createRowHasher(Table table, List<Column> properties) {
-    BitSet stringIndexes = new BitSet();
-    properties.stream()
-        .filter(Column::isString)
-        .forEach(column -> stringIndexes.set(column.index()));
+  static ToLongFunction<Row> createRowHasher(Table table) {
     long[] headerHashes =
         table.headers().stream()
             .mapToLong(header -> HASHER.hashCharsToLong(header.toLowerCase(Locale.ROOT)))
@@ -62,7 +56,7 @@ final class DerivedKeys implements AutoCloseable {
       long hash = 0;
       for (int index = 0; index < headerHashes.length; index++) {
         String text = row.values().get(index);
-        if (row.hasJsonDecimal(index) && !stringIndexes.get(index)) {
+        if (!row.types().isEmpty() && row.types().get(index) == FieldType.DOUBLE) {
           text = Double.toString(Double.parseDouble(text));
         }
         if (!text.isEmpty()) {

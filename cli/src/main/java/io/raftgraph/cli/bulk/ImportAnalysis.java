@@ -54,7 +54,8 @@ final class ImportAnalysis implements Closeable {
         graph.readSnapshot(
             Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
       }
-      try (StoredEdgeMatcher matcher = new StoredEdgeMatcher(graph, indexes.keys())) {
+      try (StoredEdgeMatcher matcher =
+          new StoredEdgeMatcher(graph, indexes.keys(), options.equalValues)) {
         matcher.assignStoredKeys(tables.stream().filter(TableSource::hasDerivedKeys).toList());
       }
       for (TableSource table : tables) {
@@ -108,7 +109,7 @@ final class ImportAnalysis implements Closeable {
       tables.put(layout.table().file(), table);
     }
     indexes.labels().buildTable();
-    KnownTypes knownTypes = new KnownTypes(graph);
+    KnownTypes knownTypes = new KnownTypes(graph, warnings);
     List<ImportSource> sources = new ArrayList<>();
     for (InputFile file : files) {
       TableAnalysis table = tables.get(file);

@@ -127,6 +127,13 @@ final class MappingOptions {
       description = "The order of dates such as 01/02/2024.")
   DateParser.@Nullable DateOrder dateOrder;
 
+  @Option(
+      names = "--equal-values",
+      paramLabel = "merge|separate",
+      description =
+          "Whether a keyless row is the stored edge that has its values but came from other text. Default: refuse the import.")
+  StoredEdgeMatcher.@Nullable EqualValues equalValues;
+
   /** Returns the files of {@code --edges} or {@code --vertices}. */
   List<Path> getMappedFiles() {
     return edgeFiles.isEmpty() ? vertexFiles : edgeFiles;

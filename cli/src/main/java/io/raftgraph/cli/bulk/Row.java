@@ -17,10 +17,6 @@ record Row(
     this(line, values, List.of(), null);
   }
 
-  boolean hasJsonDecimal(int index) {
-    return !types.isEmpty() && types.get(index) == FieldType.DOUBLE;
-  }
-
   /** Only a format with types distinguishes an empty string from an absent value. */
   boolean hasValue(int index) {
     return types.isEmpty() ? !values.get(index).isEmpty() : types.get(index) != null;

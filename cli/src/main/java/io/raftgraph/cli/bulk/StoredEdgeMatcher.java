@@ -12,6 +12,9 @@ import io.raftgraph.protocol.v1.VertexId;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that an earlier import stored under another derived key, because it read another
@@ -23,46 +26,48 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private final StoredGraph graph;
   private final DerivedKeys keys;
+  private final @Nullable EqualValues equalValues;
   private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
 
   /** The edge ids that the rows have before any is assigned. */
   private final MappedLongMap rowEdgeIds = new MappedLongMap();
 
+  /** The ids of the stored edges that belong to a row, including the assigned ones. */
   private final MappedLongMap storedRowEdgeIds = new MappedLongMap();
+
   private final MappedLongMap visitedSources = new MappedLongMap();
 
-  /** A candidate is a stored edge with a derived key that no row has. */
-  private final MappedLongMap candidateCountsByValueHash = new MappedLongMap();
+  /**
+   * A candidate is the id of a stored edge with a derived key that no row has. It is listed under
+   * two hashes: that of its values, and that of its values and its row's text.
+   */
+  private final MappedLongMap candidatesByHashAndIndex = new MappedLongMap();
 
-  private final MappedLongMap assignedCountsByValueHash = new MappedLongMap();
+  private final MappedLongMap candidateCountsByHash = new MappedLongMap();
+  private final MappedLongMap nextIndexesByHash = new MappedLongMap();
   private final MappedLongMap rowHashesByCandidate = new MappedLongMap();
   private final MappedLongMap numbersByCandidate = new MappedLongMap();
-  private boolean hasCandidates;
+  private long unassignedCount;
 
-  StoredEdgeMatcher(StoredGraph graph, DerivedKeys keys) {
+  /** What a row is if it has the values of a stored edge, but not the text of that edge's row. */
+  enum EqualValues {
+    MERGE,
+    SEPARATE
+  }
+
+  StoredEdgeMatcher(StoredGraph graph, DerivedKeys keys, @Nullable EqualValues equalValues) {
     this.graph = graph;
     this.keys = keys;
+    this.equalValues = equalValues;
   }
 
   /** {@code tables} are all tables of the import that have derived keys, in import order. */
   void assignStoredKeys(List<TableSource> tables) {
     tables.forEach(table -> table.readEdges(rows -> rows.forEach(this::addRow)));
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
-    if (!hasCandidates) {
-      return;
-    }
-    for (TableSource table : tables) {
-      // The pass reads the keys on other threads, so the assignments take effect after it.
-      try (MappedLongMap candidatesByRowId = new MappedLongMap()) {
-        table.readEdges(
-            rows -> rows.forEach(row -> chooseCandidate(table, row, candidatesByRowId)));
-        candidatesByRowId.forEachEntry(
-            (rowId, candidate) ->
-                keys.assignKey(
-                    rowId,
-                    rowHashesByCandidate.getValue(candidate),
-                    numbersByCandidate.getValue(candidate)));
-      }
+    tables.forEach(table -> assignCandidates(table, this::takeByText));
+    if (equalValues != EqualValues.SEPARATE) {
+      tables.forEach(table -> assignCandidates(table, row -> takeByValues(table, row)));
     }
   }
 
@@ -72,8 +77,9 @@ final class StoredEdgeMatcher implements AutoCloseable {
             rowEdgeIds,
             storedRowEdgeIds,
             visitedSources,
-            candidateCountsByValueHash,
-            assignedCountsByValueHash,
+            candidatesByHashAndIndex,
+            candidateCountsByHash,
+            nextIndexesByHash,
             rowHashesByCandidate,
             numbersByCandidate)
         .forEach(MappedLongMap::close);
@@ -108,36 +114,82 @@ final class StoredEdgeMatcher implements AutoCloseable {
     long id = hashId(edge);
     if (rowEdgeIds.getValue(id) > 0) {
       storedRowEdgeIds.getAndAdd(id, 1);
-    } else if (DerivedKeys.isDerivedKey(edge.getKey())) {
-      long valueHash = hashValues(edge);
-      long candidate =
-          HASHER.hashLongLongToLong(valueHash, candidateCountsByValueHash.getAndAdd(valueHash, 1));
-      rowHashesByCandidate.getAndAdd(candidate, DerivedKeys.readRowHash(edge.getKey()));
-      numbersByCandidate.getAndAdd(candidate, DerivedKeys.readNumber(edge.getKey()));
-      hasCandidates = true;
+    } else if (DerivedKeys.isDerivedKey(edge.getKey()) && rowHashesByCandidate.getValue(id) == 0) {
+      addCandidate(hashValues(edge), id);
+      addCandidate(hashValuesAndText(edge), id);
+      rowHashesByCandidate.getAndAdd(id, DerivedKeys.readRowHash(edge.getKey()));
+      numbersByCandidate.getAndAdd(id, DerivedKeys.readNumber(edge.getKey()));
+      unassignedCount++;
     }
   }
 
-  private void chooseCandidate(TableSource table, EdgeRow row, MappedLongMap candidatesByRowId) {
-    Edge edge = toEdge(row.edge());
-    if (storedRowEdgeIds.getValue(hashId(edge)) > 0) {
+  private void addCandidate(long hash, long candidate) {
+    candidatesByHashAndIndex.getAndAdd(
+        HASHER.hashLongLongToLong(hash, candidateCountsByHash.getAndAdd(hash, 1)), candidate);
+  }
+
+  private void assignCandidates(
+      TableSource table, Function<EdgeRow, OptionalLong> candidateSource) {
+    if (unassignedCount == 0) {
       return;
     }
-    long valueHash = hashValues(edge);
-    if (!hasUnassignedCandidate(valueHash)) {
-      // The row may correct the type of a column from double to string.
-      valueHash = hashValues(toEdge(table.convertJsonDecimals(row)));
-    }
-    if (hasUnassignedCandidate(valueHash) && !table.dropsInformation(row.row())) {
-      candidatesByRowId.getAndAdd(
-          row.rowId(),
-          HASHER.hashLongLongToLong(valueHash, assignedCountsByValueHash.getAndAdd(valueHash, 1)));
+    // The pass reads the keys on other threads, so the assignments take effect after it.
+    try (MappedLongMap candidatesByRowId = new MappedLongMap()) {
+      table.readEdges(
+          rows -> {
+            for (EdgeRow row : rows) {
+              if (storedRowEdgeIds.getValue(hashId(toEdge(row.edge()))) == 0) {
+                candidateSource
+                    .apply(row)
+                    .ifPresent(candidate -> candidatesByRowId.getAndAdd(row.rowId(), candidate));
+              }
+            }
+          });
+      candidatesByRowId.forEachEntry(
+          (rowId, candidate) ->
+              keys.assignKey(
+                  rowId,
+                  rowHashesByCandidate.getValue(candidate),
+                  numbersByCandidate.getValue(candidate)));
     }
   }
 
-  private boolean hasUnassignedCandidate(long valueHash) {
-    return assignedCountsByValueHash.getValue(valueHash)
-        < candidateCountsByValueHash.getValue(valueHash);
+  private OptionalLong takeByText(EdgeRow row) {
+    return takeCandidate(hashValuesAndText(toEdge(row.edge())));
+  }
+
+  /** An edge does not record whether its import dropped what distinguished it from {@code row}. */
+  private OptionalLong takeByValues(TableSource table, EdgeRow row) {
+    if (table.dropsInformation(row.row())) {
+      return OptionalLong.empty();
+    }
+    OptionalLong candidate = takeCandidate(hashValues(toEdge(row.edge())));
+    if (candidate.isPresent() && equalValues == null) {
+      throw table
+          .getFormat()
+          .file()
+          .createError(
+              "line "
+                  + row.row().line()
+                  + " has the values of a stored edge that was imported from a row with other text; add --equal-values merge if such rows are the same edges in another spelling, or --equal-values separate if they are new edges");
+    }
+    return candidate;
+  }
+
+  /**
+   * Returns the next unassigned candidate that is listed under {@code hash}, and marks it assigned.
+   */
+  private OptionalLong takeCandidate(long hash) {
+    while (nextIndexesByHash.getValue(hash) < candidateCountsByHash.getValue(hash)) {
+      long candidate =
+          candidatesByHashAndIndex.getValue(
+              HASHER.hashLongLongToLong(hash, nextIndexesByHash.getAndAdd(hash, 1)));
+      if (storedRowEdgeIds.getAndAdd(candidate, 1) == 0) {
+        unassignedCount--;
+        return OptionalLong.of(candidate);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private static Edge toEdge(PutEdge put) {
@@ -167,6 +219,10 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private static long hashId(Edge edge) {
     return hashEndpoints(edge).putString(edge.getKey()).getAsLong();
+  }
+
+  private static long hashValuesAndText(Edge edge) {
+    return HASHER.hashLongLongToLong(hashValues(edge), DerivedKeys.readRowHash(edge.getKey()));
   }
 
   /** Covers everything but the key. An integer and a double with the same value are equal. */

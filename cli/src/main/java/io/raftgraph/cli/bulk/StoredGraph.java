@@ -118,8 +118,11 @@ final class StoredGraph {
         .flatMap(page -> page.orElseThrow().getVerticesList().stream());
   }
 
-  /** Passes every stored element of one kind to {@code consumer}, one at a time. */
-  void readSnapshot(Change.Operation operation, Consumer<SnapshotRow> consumer)
+  /**
+   * Passes every stored element of one kind to {@code consumer}, one at a time. Empty {@code
+   * labels} select all labels.
+   */
+  void readSnapshot(Change.Operation operation, Consumer<SnapshotRow> consumer, String... labels)
       throws InterruptedException {
     ChangeHandler handler =
         new ChangeHandler() {
@@ -138,6 +141,7 @@ final class StoredGraph {
             .setFollow(false)
             .setRetryTimeout(timeout)
             .setOperations(operation)
+            .setLabels(labels)
             .start(handler)) {
       snapshot.awaitCompletion();
     }

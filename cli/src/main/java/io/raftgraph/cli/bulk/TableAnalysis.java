@@ -21,6 +21,7 @@ final class TableAnalysis {
   private final ImportIndexes indexes;
   private final long firstRowId;
   private final ValueParser parser;
+  private final ToLongFunction<Row> rowHasher;
   private final List<Column> properties;
 
   /** The columns whose type an option sets. */
@@ -44,6 +45,7 @@ final class TableAnalysis {
     this.firstRowId = firstRowId;
     file = layout.table().file();
     parser = new ValueParser(options, layout.table());
+    rowHasher = DerivedKeys.createRowHasher(layout.table());
     List<Column> columns = new ArrayList<>(layout.properties());
     if (options.timestampColumn != null && layout.element() instanceof TableLayout.EdgeMapping) {
       timestamp = requireColumn(file, columns, options.timestampColumn);
@@ -145,15 +147,6 @@ final class TableAnalysis {
       }
       typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
     }
-    if (layout.table() instanceof JsonLinesTable
-        && layout.element() instanceof TableLayout.EdgeMapping edges
-        && edges.key() == null) {
-      // The hash of a JSON row depends on the column types.
-      ParallelPass.mapFile(
-          layout.table(),
-          (rows, firstRowIndex) -> hashRows(edges, typedColumns, rows, firstRowIndex),
-          Runnable::run);
-    }
     return new TableSource(
         new TableLayout(layout.table(), layout.element(), layout.keyColumns(), typedColumns),
         timestamp,
@@ -201,17 +194,13 @@ final class TableAnalysis {
           case TableLayout.VertexMapping vertices ->
               () -> wellFormedRows.forEach(vertices.observer());
           case TableLayout.EdgeMapping edges ->
-              edges.key() == null && layout.table() instanceof CsvTable
-                  ? hashRows(edges, properties, rows, firstRowIndex)
-                  : () -> {};
+              edges.key() == null ? hashRows(edges, rows, firstRowIndex) : () -> {};
         };
     return new AnalyzedChunk(chunkStatistics, new RowSample(rows, firstRowIndex), indexRows);
   }
 
   /** Returns a task that counts {@code rows} without retaining them. */
-  private Runnable hashRows(
-      TableLayout.EdgeMapping edges, List<Column> columns, List<Row> rows, long firstRowIndex) {
-    ToLongFunction<Row> rowHasher = DerivedKeys.createRowHasher(layout.table(), columns);
+  private Runnable hashRows(TableLayout.EdgeMapping edges, List<Row> rows, long firstRowIndex) {
     long[] groups =
         rows.stream()
             .mapToLong(

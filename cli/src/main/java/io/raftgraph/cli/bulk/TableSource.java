@@ -57,7 +57,7 @@ final class TableSource implements ImportSource {
         layout.properties().stream()
             .sorted(Comparator.comparing(column -> Slice.of(column.name())))
             .toList();
-    rowHasher = DerivedKeys.createRowHasher(layout.table(), layout.properties());
+    rowHasher = DerivedKeys.createRowHasher(layout.table());
   }
 
   static long readTimestamp(Column column, Row row, ValueParser parser) {
@@ -178,20 +178,6 @@ final class TableSource implements ImportSource {
             .anyMatch(
                 column ->
                     parser.mayLosePrecision(column.readText(row), requireNonNull(column.type())));
-  }
-
-  /** Returns the edge of {@code row} with a double for each JSON decimal of a string column. */
-  PutEdge convertJsonDecimals(EdgeRow row) {
-    PutEdge.Builder edge = row.edge.toBuilder();
-    for (Column column : sortedProperties) {
-      if (column.isString() && row.row.hasJsonDecimal(column.index())) {
-        double value = Double.parseDouble(column.readText(row.row));
-        edge.getPropertiesBuilderList().stream()
-            .filter(property -> property.getName().equals(column.name()) && Double.isFinite(value))
-            .forEach(property -> property.setDoubleValue(value));
-      }
-    }
-    return edge.build();
   }
 
   /** Returns the valid edges of the sample, each with the positional key of its row. */
