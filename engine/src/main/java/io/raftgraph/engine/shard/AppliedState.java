@@ -219,6 +219,11 @@ public final class AppliedState implements AutoCloseable {
     return pendingCheckpoint != null;
   }
 
+  /** Returns what {@link #takePendingCheckpoint} would, without taking it. */
+  public @Nullable Checkpoint getPendingCheckpoint() {
+    return pendingCheckpoint;
+  }
+
   /** Returns the latest checkpoint that was not yet taken. The caller closes its frozen state. */
   @Nullable Checkpoint takePendingCheckpoint() {
     Checkpoint checkpoint = pendingCheckpoint;
@@ -251,7 +256,9 @@ public final class AppliedState implements AutoCloseable {
   /** Makes the present state the pending checkpoint. */
   void freeze() {
     discardPendingCheckpoint();
-    pendingCheckpoint = new Checkpoint(new SnapshotId(index, term), configuration, state.freeze());
+    pendingCheckpoint =
+        new Checkpoint(
+            new SnapshotId(index, term), state.getNextSequence(), configuration, state.freeze());
   }
 
   private void discardPendingCheckpoint() {

@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** A shard's state, frozen at an index that the log names, and not yet written as a snapshot. */
-record Checkpoint(SnapshotId id, Configuration configuration, FrozenState frozenState) {
+public record Checkpoint(
+    SnapshotId id, long nextSequence, Configuration configuration, FrozenState frozenState) {
   /**
    * Applying a change of this system value starts a checkpoint. It holds the log's offset when the
    * leader requested it.

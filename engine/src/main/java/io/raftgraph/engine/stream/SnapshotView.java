@@ -1,6 +1,7 @@
 package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.Platform;
+import io.raftgraph.engine.shard.Checkpoint;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.FrozenGraph;
@@ -32,6 +33,13 @@ final class SnapshotView {
     FrozenGraph graph = replica.getState().getGraph().freeze();
     SnapshotId id = new SnapshotId(replica.getAppliedIndex(), replica.getAppliedState().getTerm());
     return new SnapshotView(replica, graph, graph::close, id, replica.getState().getNextSequence());
+  }
+
+  /** Returns the graph of a {@code checkpoint} of {@code replica} that is not yet written. */
+  static SnapshotView retainCheckpoint(Replica replica, Checkpoint checkpoint) {
+    FrozenGraph graph = checkpoint.frozenState().graph().createCopy();
+    return new SnapshotView(
+        replica, graph, graph::close, checkpoint.id(), checkpoint.nextSequence());
   }
 
   /** Returns the mapped snapshot of {@code replica}. */

@@ -2,6 +2,7 @@ package io.raftgraph.engine.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.engine.shard.Checkpoint;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.ReplicaListener;
 import io.raftgraph.raft.Entry;
@@ -87,11 +88,15 @@ final class SnapshotViews implements ReplicaListener {
         requireNonNull(views.remove(index)).release();
       }
     }
+    Checkpoint pending = replica.getAppliedState().getPendingCheckpoint();
     for (long index : pinnedIndexes) {
       if (index == replica.getAppliedState().getSnapshotId().index()) {
         views.computeIfAbsent(index, _ -> SnapshotView.retainSnapshot(replica));
       } else if (index == replica.getAppliedIndex()) {
         views.computeIfAbsent(index, _ -> SnapshotView.freezeGraph(replica));
+      } else if (pending != null && index == pending.id().index()) {
+        // The replay of a restart has passed the pin before this listener saw the replica.
+        views.computeIfAbsent(index, _ -> SnapshotView.retainCheckpoint(replica, pending));
       }
     }
   }

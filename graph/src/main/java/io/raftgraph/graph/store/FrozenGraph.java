@@ -10,13 +10,18 @@ public final class FrozenGraph extends GraphView implements AutoCloseable {
 
   private final Snapshot snapshot;
 
-  FrozenGraph(GraphStore store, Delta[] frozenDeltas, long generation) {
-    super(frozenDeltas, store.labels.copy(), store.propertyPrefixes.copy());
+  FrozenGraph(GraphView source, Delta[] frozenDeltas, long generation) {
+    super(frozenDeltas, source.labels.copy(), source.propertyPrefixes.copy());
     this.generation = generation;
-    snapshot = store.getSnapshot().retain();
+    snapshot = source.getSnapshot().retain();
     for (Delta delta : frozenDeltas) {
       delta.references.retain();
     }
+  }
+
+  /** Returns a view of the same state that stays readable until it is closed itself. */
+  public FrozenGraph createCopy() {
+    return new FrozenGraph(this, deltas, generation);
   }
 
   @Override

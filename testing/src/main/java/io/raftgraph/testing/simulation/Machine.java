@@ -34,6 +34,7 @@ final class Machine {
 
   boolean stallsWalSyncs;
   boolean stallsBackgroundTasks;
+  boolean stallsBulkTasks;
 
   /** The time before which the node is not restarted. */
   long downUntilNs;

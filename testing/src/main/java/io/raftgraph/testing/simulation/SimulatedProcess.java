@@ -288,7 +288,12 @@ final class SimulatedProcess implements Platform {
     long meanDelayNs =
         machine.diskDelayNs + (pool == Pool.IO ? 0 : 4 * cluster.profile.diskDelayNs());
     scheduler.scheduleRandomly(
-        meanDelayNs, () -> runAfterStall(() -> machine.stallsBackgroundTasks, task));
+        meanDelayNs,
+        () ->
+            runAfterStall(
+                () ->
+                    machine.stallsBackgroundTasks || (machine.stallsBulkTasks && pool == Pool.BULK),
+                task));
   }
 
   @Override
