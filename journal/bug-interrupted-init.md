@@ -6,4 +6,5 @@
 - Fix: The map holds the nonces of `PrepareInit`. A process that finds its own in a seed's first map is older than the cluster,
   and founds its replicas. If all nodes of a group also restart before that, nothing distinguishes them from wiped ones; the
   cluster is still empty then, and must be wiped.
-- Test: `ClusterLifecycleIT`.
+  A nonce on disk would not do: a node that returns to a copy of that disk would found its replicas a second time.
+- Test: `ClusterLifecycleIT`; its `nodeThatRestartsDuringInitStillFoundsItsGroups` is expected to fail.

@@ -6,5 +6,5 @@
 - Fix: The survivor first fetches the newest reachable cache. A node that returns later keeps its cache until the leader has
   merged its credentials and policies (`MetadataRecovery`); keys that were set since the override win. A change that only lost
   nodes know cannot be recovered.
-- Test: `MetadataOverrideTest`.
+- Test: `MetadataOverrideTest`; its `revocationThatOnlyLostNodesKnewStaysInEffect` is expected to fail.
 - Cost: One new system value, `override`.

@@ -45,7 +45,7 @@ Without any of the membership fixes, seed 199 of 200 lost retained changes in th
 | [A partly expired segment stays corrupt](bug-partly-expired-segment-stays-corrupt.md) | 1 of 400 with disk damage |
 
 With one replica, one seed wiped a node that a move had made the only holder of a shard after `safe-to-stop` had passed. The runs now
-replace disks only with several replicas, as the fault model says. `safe-to-stop` does not consider a move's destination.
+replace disks only with several replicas, as the fault model says. `safe-to-stop` has since learned to [consider a move's destination](bug-safe-to-stop-ignores-move.md).
 
 Seeds 1 to 200 took 409 s of CPU time before and 418 s after, in one run each on a shared machine.
 

@@ -22,6 +22,8 @@ import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.peer.PeerSockets;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -46,6 +48,8 @@ final class EngineStarter {
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
+  private Set<Integer> preparedNodeIds = Set.of();
+  private long reservationEndNs = System.nanoTime();
   private volatile @Nullable ClusterMap foundingMap;
   private volatile long clusterId;
   private boolean isMemberOfSeedCluster;
@@ -74,7 +78,7 @@ final class EngineStarter {
     endpoints.register(
         DescribeNodeRequest.class,
         (_, context) -> context.respond(description.toBuilder().setClusterId(clusterId).build()));
-    endpoints.register(PrepareInitRequest.class, (_, context) -> prepareInit(context));
+    endpoints.register(PrepareInitRequest.class, this::prepareInit);
     endpoints.register(InitRequest.class, this::initialize);
     return endpoints;
   }
@@ -139,13 +143,32 @@ final class EngineStarter {
     }
   }
 
-  private synchronized void prepareInit(RequestContext context) {
+  private synchronized void prepareInit(PrepareInitRequest request, RequestContext context) {
     requireUndecided();
+    reserveForNodes(new TreeSet<>(request.getNodesList()));
     // Otherwise repeated calls would keep an emptied node out of its cluster.
     if (!isMemberOfSeedCluster) {
       joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
     }
     context.respond(PrepareInitResponse.newBuilder().setNonce(initNonce).build());
+  }
+
+  /**
+   * The lowest node orders commands with equal {@code nodeIds}; others could each get some nodes.
+   */
+  private void reserveForNodes(Set<Integer> nodeIds) {
+    long remainingNs = reservationEndNs - System.nanoTime();
+    if (remainingNs > 0 && !nodeIds.equals(preparedNodeIds)) {
+      throw new RaftGraphException(
+          ErrorCode.CONDITION_FAILED,
+          "another 'admin init' has prepared node %d for a cluster of the nodes %s; if that command has ended, retry in %d s"
+              .formatted(
+                  config.getNodeId(),
+                  preparedNodeIds,
+                  TimeUnit.NANOSECONDS.toSeconds(remainingNs) + 1));
+    }
+    preparedNodeIds = nodeIds;
+    reservationEndNs = System.nanoTime() + INIT_WINDOW_NS;
   }
 
   private synchronized void initialize(InitRequest request, RequestContext context) {

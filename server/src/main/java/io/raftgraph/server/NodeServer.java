@@ -119,7 +119,7 @@ public final class NodeServer {
    * @throws ConfigurationException if an address cannot be bound
    */
   public void start() {
-    PeerSockets sockets = new PeerSockets(config, api.tls());
+    PeerSockets sockets = new PeerSockets(config, api.tls(), api.authenticator());
     if (api.authenticator().isEnabled()
         && starter.findExistingCluster(sockets, api.loops().get(0).getIoLoop())) {
       api.authenticator().disableBootstrap();
@@ -194,6 +194,10 @@ public final class NodeServer {
       boolean isIdle = requestMetrics.getPendingCount() == 0 && api.sendBudget().isUnused();
       idlePollCount = isIdle ? idlePollCount + 1 : 0;
     } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
+    grpcServer
+        .closeBatchStreams()
+        .completeOnTimeout(null, deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+        .join();
     LOG.info("stopped");
   }
 

@@ -3,8 +3,11 @@ package io.raftgraph.cli.admin;
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
+import io.raftgraph.protocol.v1.StatusResponse;
 import io.raftgraph.protocol.v1.StorageServiceGrpc;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,21 +52,43 @@ public final class ForceLeaderCommand implements Runnable {
   public void run() {
     output.getErrorWriter().println("warning: " + WARNING);
     try (RaftGraphClient client = connection.connect()) {
+      int skippedCount = 0;
       for (int shard : shards) {
-        ForceLeaderResponse response =
-            client.call(
-                StorageServiceGrpc.getForceLeaderMethod(),
-                ForceLeaderRequest.newBuilder()
-                    .setShard(shard)
-                    .setNode(nodeId)
-                    .setAcceptDataLoss(acceptDataLoss)
-                    .build());
-        output.printMessage(
-            response,
-            () ->
-                "Node %d continues shard %d after index %d, in a new history."
-                    .formatted(nodeId, shard, response.getLastIndex()));
+        try {
+          overrideShard(client, shard);
+        } catch (RaftGraphException e) {
+          // An earlier run may have failed after this shard. Any other leader ends the command,
+          // because its node may also hold the remaining shards.
+          if (e.getCode() != ErrorCode.CONDITION_FAILED
+              || findLeader(client, shard) != nodeId
+              || ++skippedCount == shards.size()) {
+            throw e;
+          }
+          output.getErrorWriter().println("Skipped: " + e.getDetail().getMessage());
+        }
       }
     }
+  }
+
+  private void overrideShard(RaftGraphClient client, int shard) {
+    ForceLeaderResponse response =
+        client.call(
+            StorageServiceGrpc.getForceLeaderMethod(),
+            ForceLeaderRequest.newBuilder()
+                .setShard(shard)
+                .setNode(nodeId)
+                .setAcceptDataLoss(acceptDataLoss)
+                .build());
+    output.printMessage(
+        response,
+        () ->
+            "Node %d continues shard %d after index %d, in a new history."
+                .formatted(nodeId, shard, response.getLastIndex()));
+  }
+
+  private static int findLeader(RaftGraphClient client, int shard) {
+    StatusResponse status = client.getStatus();
+    return (shard < status.getShardsCount() ? status.getShards(shard) : status.getMetadataGroup())
+        .getLeader();
   }
 }

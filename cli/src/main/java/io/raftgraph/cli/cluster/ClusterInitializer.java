@@ -58,7 +58,9 @@ public final class ClusterInitializer {
                 client.callNode(
                     address,
                     NodeServiceGrpc.getPrepareInitMethod(),
-                    PrepareInitRequest.getDefaultInstance()));
+                    PrepareInitRequest.newBuilder()
+                        .addAllNodes(nodes.stream().map(node -> node.getNode().getId()).toList())
+                        .build()));
     ClusterMap map =
         placement.toBuilder()
             .addAllInitNonces(preparations.stream().map(PrepareInitResponse::getNonce).toList())

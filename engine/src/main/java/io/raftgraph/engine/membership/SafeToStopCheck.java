@@ -7,6 +7,7 @@ import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
+import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.List;
 import java.util.Set;
@@ -47,9 +48,24 @@ final class SafeToStopCheck {
     pendingShardCount = loop.getTopology().getMetadataShard() + 1;
     for (int shard = 0; shard <= loop.getTopology().getMetadataShard(); shard++) {
       int probedShard = shard;
-      new QuorumProbe(loop, shard, stoppedNodes, hasQuorum -> recordResult(probedShard, hasQuorum))
+      new QuorumProbe(
+              loop,
+              shard,
+              listExcludedNodes(loop.getTopology().getPlacement(shard)),
+              hasQuorum -> recordResult(probedShard, hasQuorum))
           .start();
     }
+  }
+
+  /**
+   * A move to a stopped node can complete before the stop, and remove the replica that it replaces.
+   */
+  private Set<Integer> listExcludedNodes(ShardPlacement placement) {
+    Set<Integer> excludedNodes = new TreeSet<>(stoppedNodes);
+    if (stoppedNodes.contains(placement.getJoiningNode())) {
+      excludedNodes.add(placement.getLeavingNode());
+    }
+    return excludedNodes;
   }
 
   private void recordResult(int shard, boolean hasQuorum) {

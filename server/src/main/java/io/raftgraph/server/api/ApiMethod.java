@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.DescribeNodeRequest;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.server.security.Authenticator;
@@ -32,7 +33,10 @@ public record ApiMethod(
 
   /** Returns the caller, or throws {@link RaftGraphException} if it may not call this method. */
   public Principal authorize(Authenticator authenticator, @Nullable String authorization) {
-    Principal principal = authenticator.authenticate(authorization, isNodeMethod);
+    Principal principal =
+        requestPrototype instanceof DescribeNodeRequest
+            ? authenticator.authenticateWithSeed(authorization)
+            : authenticator.authenticate(authorization, isNodeMethod);
     ErrorDetail refusal = findRefusal(principal);
     if (refusal != null) {
       throw new RaftGraphException(refusal);
@@ -43,7 +47,9 @@ public record ApiMethod(
   /** Returns the error for a call by {@code principal}, or null if the call is allowed. */
   public @Nullable ErrorDetail findRefusal(Principal principal) {
     // An override is the remedy for a lost majority, so it cannot wait for one.
+    // Peers refuse a node on a new host until replace-node has described it.
     return requestPrototype instanceof ForceLeaderRequest
+            || requestPrototype instanceof DescribeNodeRequest
         ? principal.findCachedRefusal(role)
         : principal.findRefusal(role);
   }

@@ -13,6 +13,7 @@ import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.SendBudget;
 import io.raftgraph.server.loop.ServerLoop;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.IntArrayList;
@@ -49,6 +50,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private final PacedFlusher flusher = new PacedFlusher(this::flushResponse);
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private WireWriter response = new WireWriter();
 
   /** The part of the budget held by responses sent since the stream was last ready. */
@@ -57,7 +59,6 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
   private int unansweredCount;
   private boolean isMessageRequested;
   private boolean isHalfClosed;
-  private boolean isEnded;
 
   BatchListener(
       ApiContext api, ServerCall<byte[], Slice> stream, int maxMessageBytes, boolean isRackLocal) {
@@ -88,6 +89,23 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     sendResponse();
     requestMessage();
     return this;
+  }
+
+  /** Completes when the stream is cancelled, or its trailers have followed the last response. */
+  CompletableFuture<Boolean> getCompletion() {
+    return completion;
+  }
+
+  /** Ends the stream after the results that it has. Thread-safe. */
+  void closeStream() {
+    loop.getIoLoop()
+        .execute(
+            () -> {
+              flushResponse();
+              // An error code would claim that the unanswered writes were not applied.
+              stream.close(
+                  Status.UNAVAILABLE.withDescription("this node is stopping"), new Metadata());
+            });
   }
 
   @Override
@@ -121,7 +139,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
 
   @Override
   public void onComplete() {
-    isEnded = true;
+    completion.complete(true);
     releaseBudget();
   }
 
@@ -254,7 +272,7 @@ final class BatchListener extends ServerCall.Listener<byte[]> {
     Slice encoded = new Slice().wrap(response);
     response = encoded.length() > 2 * BatchWorker.FLUSH_BYTES ? new WireWriter() : response.clear();
     if (!stream.isCancelled()) {
-      if (!isEnded && !stream.isReady()) {
+      if (!completion.isDone() && !stream.isReady()) {
         reservedBytes += budget.reserve(encoded.length());
       }
       stream.sendMessage(encoded);

@@ -36,6 +36,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
@@ -87,6 +90,7 @@ public final class GrpcServer {
   private final ApiContext api;
   private final HealthStatusManager health = new HealthStatusManager();
   private final Server server;
+  private final Set<BatchListener> batchStreams = ConcurrentHashMap.newKeySet();
   private volatile boolean acceptsBatches;
 
   /**
@@ -151,9 +155,13 @@ public final class GrpcServer {
           ErrorCode.UNAVAILABLE,
           "this node is starting or is not yet in a cluster; retry, or use another node");
     }
-    return new BatchListener(
-            api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
-        .open();
+    BatchListener listener =
+        new BatchListener(
+                api, call, ResponseSizeHeader.parseLimit(headers), RackLocalHeader.isSet(headers))
+            .open();
+    batchStreams.add(listener);
+    listener.getCompletion().thenRun(() -> batchStreams.remove(listener));
+    return listener;
   }
 
   /** Closes {@code call} with the error of {@code createListener}, if that throws one. */
@@ -177,6 +185,17 @@ public final class GrpcServer {
   /** Refuses new connections and calls. Open calls continue until the loops stop. */
   public void stopAccepting() {
     server.shutdown();
+  }
+
+  /**
+   * Ends all batch streams. The result completes once their responses are written to the sockets.
+   */
+  public CompletableFuture<?> closeBatchStreams() {
+    batchStreams.forEach(BatchListener::closeStream);
+    return CompletableFuture.allOf(
+        batchStreams.stream()
+            .map(BatchListener::getCompletion)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Python's reflection client and older tools know only v1alpha. */

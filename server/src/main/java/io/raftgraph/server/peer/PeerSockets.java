@@ -11,13 +11,20 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.wire.WireReader;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
 import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.loop.Sockets;
+import io.raftgraph.server.security.Authenticator;
+import io.raftgraph.server.security.CredentialLease;
 import io.raftgraph.server.security.TlsContexts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -36,13 +43,20 @@ public final class PeerSockets {
   private static final int MAX_READ_BYTES = 512 << 10;
 
   private final ServerConfig config;
+  private final Authenticator authenticator;
 
   private final LongAdder sentFrames = new LongAdder();
   private final LongAdder droppedFrames = new LongAdder();
   private final @Nullable TlsContexts tls;
   private final WriteBufferWaterMark sendBufferLimit;
 
+  /** Creates sockets that exchange no admin tokens with seeds or empty nodes. */
   public PeerSockets(ServerConfig config, @Nullable TlsContexts tls) {
+    this(config, tls, new Authenticator(Optional.empty(), new CredentialLease(Duration.ZERO)));
+  }
+
+  public PeerSockets(ServerConfig config, @Nullable TlsContexts tls, Authenticator authenticator) {
+    this.authenticator = authenticator;
     this.config = config;
     this.tls = tls;
     int limitBytes =
@@ -66,10 +80,23 @@ public final class PeerSockets {
         createHello(PeerHello.Purpose.DISCOVERY, 0, Topology.NO_NODE, 0),
         (channel, reply) -> {
           channel.close();
-          onMap.accept(reply.readMessage(ClusterMap.parser()));
+          ClusterMap map = reply.readMessage(ClusterMap.parser());
+          List<String> adminDigests = new ArrayList<>();
+          while (reply.hasRemaining()) {
+            adminDigests.add(reply.readString());
+          }
+          authenticator.updateSeedAdminDigests(adminDigests);
+          onMap.accept(map);
         },
         () -> ended.complete(true));
     return ended;
+  }
+
+  /** Returns a seed's reply to {@link #fetchClusterMap}. */
+  byte[] encodeDiscoveryReply(ClusterMap map) {
+    WireWriter reply = new WireWriter().writeMessage(map);
+    authenticator.listAdminDigests().forEach(reply::writeString);
+    return reply.toByteArray();
   }
 
   /** Returns the number of frames with messages that this node has written. */

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.security.CertificateHosts;
@@ -133,7 +132,7 @@ public final class PeerTransport {
     if (!hello.clusterName().equals(sockets.getConfig().getClusterName())) {
       refuseConnection(channel, "it has a different cluster.name");
     } else if (hello.purpose() == PeerHello.Purpose.DISCOVERY) {
-      FrameCodec.writeFrame(channel, new WireWriter().writeMessage(clusterMap).toByteArray());
+      FrameCodec.writeFrame(channel, sockets.encodeDiscoveryReply(clusterMap));
     } else if (hello.clusterId() != clusterMap.getClusterId()) {
       refuseConnection(channel, "its data directory belongs to another cluster of the same name");
     } else if (hello.receiverNode() != nodeId || hello.senderNode() == nodeId) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Authenticator {
   private final Optional<Credential> root;
   private volatile Map<String, Principal> principalsByHash = Map.of();
   private volatile List<Credential> credentials = List.of();
+  private volatile Set<String> seedAdminDigests = Set.of();
   private final CredentialLease lease;
   private volatile boolean isLoaded;
   private volatile boolean isBootstrapAllowed = true;
@@ -82,14 +84,50 @@ public final class Authenticator {
     if (root.isEmpty()) {
       return Principal.ANONYMOUS;
     }
-    Principal principal =
-        authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-            ? principalsByHash.get(AccessTokens.hashToken(authorization.substring(SCHEME.length())))
-            : null;
+    Principal principal = findTokenHash(authorization).map(principalsByHash::get).orElse(null);
     if (principal == null) {
       throw new RaftGraphException(Principal.UNAUTHENTICATED);
     }
     return principal;
+  }
+
+  /**
+   * Like {@link #authenticate} for a node call, but a node without credentials also accepts the
+   * admin tokens that a seed has reported.
+   */
+  public Principal authenticateWithSeed(@Nullable String authorization) {
+    return !isLoaded
+            && findTokenHash(authorization)
+                .map(AccessTokens::hashToken)
+                .filter(seedAdminDigests::contains)
+                .isPresent()
+        ? new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false)
+        : authenticate(authorization, true);
+  }
+
+  /**
+   * Returns the hash of each valid admin token's hash, or none if the credentials are unconfirmed.
+   */
+  public List<String> listAdminDigests() {
+    return !isLoaded
+        ? List.of()
+        : principalsByHash.entrySet().stream()
+            .filter(entry -> entry.getValue().findRefusal(AccessRole.ROLE_ADMIN) == null)
+            .map(entry -> AccessTokens.hashToken(entry.getKey()))
+            .toList();
+  }
+
+  /** Stores a seed's {@link #listAdminDigests}, unless that is empty. */
+  public void updateSeedAdminDigests(List<String> digests) {
+    if (!digests.isEmpty()) {
+      seedAdminDigests = Set.copyOf(digests);
+    }
+  }
+
+  private static Optional<String> findTokenHash(@Nullable String authorization) {
+    return Optional.ofNullable(authorization)
+        .filter(header -> header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()))
+        .map(header -> AccessTokens.hashToken(header.substring(SCHEME.length())));
   }
 
   CredentialLease getLease() {

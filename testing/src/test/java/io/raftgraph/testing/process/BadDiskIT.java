@@ -286,6 +286,13 @@ class BadDiskIT {
       cluster.killNodes(1, 2);
       cluster.startNodes(3);
 
+      // The first command fails after shard 0, and the corrected one is repeated.
+      assertThat(
+              cluster
+                  .runCommand(
+                      "admin", "force-leader", "--shard=0,99", "--node=3", "--accept-data-loss")
+                  .errorOutput())
+          .contains("no replica of shard 99");
       cluster.runCommand(override).requireSuccess();
       fixture.writeVertices(1);
       cluster.startNodes(1, 2);

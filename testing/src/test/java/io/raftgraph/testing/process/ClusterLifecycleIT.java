@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.Directories;
 import io.raftgraph.cli.cluster.LocalCluster;
+import io.raftgraph.cli.cluster.Polling;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.engine.metadata.Placement;
@@ -14,7 +15,9 @@ import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -28,45 +31,13 @@ class ClusterLifecycleIT {
   void nodesThatMissInitStillFoundTheirGroups() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(4))) {
       LocalCluster launcher = cluster.getLauncher();
-      launcher.destroy();
-      launcher.startNodes(launcher.getNodeIds());
-      ClientBuilder client = launcher.createClientBuilder();
-      List<String> addresses = launcher.getGrpcAddresses();
-      List<Long> nonces =
-          addresses.stream()
-              .map(
-                  address ->
-                      client
-                          .callNode(
-                              address,
-                              NodeServiceGrpc.getPrepareInitMethod(),
-                              PrepareInitRequest.getDefaultInstance())
-                          .getNonce())
-              .toList();
-      ClusterMap map =
-          Placement.createMap(
-                  addresses.stream()
-                      .map(address -> ClusterInitializer.describeNode(client, address).getNode())
-                      .toList(),
-                  4,
-                  3,
-                  new SplittableRandom(1))
-              .toBuilder()
-              .addAllInitNonces(nonces)
-              .build();
-      InitRequest.Builder request = InitRequest.newBuilder().setClusterMap(map);
+      List<InitRequest> requests = prepareInit(launcher, 3);
 
-      client.callNode(
-          addresses.getFirst(),
-          NodeServiceGrpc.getInitMethod(),
-          request.setNonce(nonces.getFirst()).build());
+      sendInit(launcher, 1, requests);
 
       launcher.awaitComplete();
       // An Init that is merely late succeeds too.
-      client.callNode(
-          addresses.getLast(),
-          NodeServiceGrpc.getInitMethod(),
-          request.setNonce(nonces.getLast()).build());
+      sendInit(launcher, 4, requests);
     }
   }
 
@@ -129,5 +100,94 @@ class ClusterLifecycleIT {
         otherCommand.killNodes(List.of(2));
       }
     }
+  }
+
+  @Test
+  @ExpectedFailure("a group whose nodes all restart during admin init elects no leader")
+  void nodeThatRestartsDuringInitStillFoundsItsGroups() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+      cluster.killNodes(2);
+
+      sendInit(launcher, 1, requests);
+      cluster.startNodes(2);
+
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofSeconds(5),
+                  () ->
+                      cluster.getClient().getStatus().getShardsList().stream()
+                          .allMatch(shard -> shard.getLeader() != 0)))
+          .as("every shard has a leader")
+          .isTrue();
+    }
+  }
+
+  @Test
+  void initIsRefusedWhileACommandWithOtherNodesHasPreparedOneOfItsNodes() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+
+      assertThat(
+              CommandResult.run(
+                      "admin",
+                      "init",
+                      "--shards=1",
+                      "--replicas=1",
+                      "--address=" + launcher.getNode(2).grpcAddress())
+                  .errorOutput())
+          .contains("the nodes [1, 2]");
+
+      sendInit(launcher, 1, requests);
+      sendInit(launcher, 2, requests);
+      launcher.awaitComplete();
+    }
+  }
+
+  /** Empties and prepares all nodes, and returns their requests in the order of their ids. */
+  private static List<InitRequest> prepareInit(LocalCluster launcher, int replicaCount) {
+    launcher.destroy();
+    launcher.startNodes(launcher.getNodeIds());
+    ClientBuilder client = launcher.createClientBuilder();
+    List<String> addresses = launcher.getGrpcAddresses();
+    List<Long> nonces =
+        addresses.stream()
+            .map(
+                address ->
+                    client
+                        .callNode(
+                            address,
+                            NodeServiceGrpc.getPrepareInitMethod(),
+                            PrepareInitRequest.newBuilder()
+                                .addAllNodes(launcher.getNodeIds())
+                                .build())
+                        .getNonce())
+            .toList();
+    ClusterMap map =
+        Placement.createMap(
+                addresses.stream()
+                    .map(address -> ClusterInitializer.describeNode(client, address).getNode())
+                    .toList(),
+                4,
+                replicaCount,
+                new SplittableRandom(1))
+            .toBuilder()
+            .addAllInitNonces(nonces)
+            .build();
+
+    return nonces.stream()
+        .map(nonce -> InitRequest.newBuilder().setClusterMap(map).setNonce(nonce).build())
+        .toList();
+  }
+
+  private static void sendInit(LocalCluster launcher, int nodeId, List<InitRequest> requests) {
+    launcher
+        .createClientBuilder()
+        .callNode(
+            launcher.getNode(nodeId).grpcAddress(),
+            NodeServiceGrpc.getInitMethod(),
+            requests.get(nodeId - 1));
   }
 }

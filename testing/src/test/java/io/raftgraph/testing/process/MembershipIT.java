@@ -1,10 +1,24 @@
 package io.raftgraph.testing.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.raftgraph.cli.cluster.ClusterInitializer;
+import io.raftgraph.cli.common.ClientCredentials;
+import io.raftgraph.client.ClientBuilder;
+import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.v1.AccessRole;
+import io.raftgraph.protocol.v1.CreateCredentialRequest;
+import io.raftgraph.protocol.v1.CredentialServiceGrpc;
+import io.raftgraph.protocol.v1.NodeServiceGrpc;
+import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.protocol.v1.ReplicaStatus;
+import io.raftgraph.server.security.AccessTokens;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -146,6 +160,62 @@ class MembershipIT {
         assertThat(result.output()).contains("would lack a majority");
       }
     }
+  }
+
+  @Test
+  void adminTokenAddsANodeAfterTheRootTokenIsRevoked() throws IOException {
+    String rootToken = AccessTokens.generateToken();
+    try (TestCluster cluster =
+        TestCluster.start(
+            directory,
+            options ->
+                options
+                    .setNodeCount(1)
+                    .setCredentials(new ClientCredentials(null, rootToken))
+                    .putSetting("security.root_token_hash", AccessTokens.hashToken(rootToken)))) {
+      String readToken = createToken(cluster, "reader", AccessRole.ROLE_READ);
+      String adminToken = createToken(cluster, "operator", AccessRole.ROLE_ADMIN);
+      String tokenOption =
+          "--token-file=" + Files.writeString(directory.resolve("token"), adminToken);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster.runCommand("admin", "token", "revoke", "root", tokenOption).exitCode()
+                      == 0);
+      String address = cluster.launchSpareNode("rack-1").grpcAddress();
+      ClientBuilder client =
+          RaftGraphClient.newBuilder(List.of(address)).setTimeout(TestCluster.TIMEOUT);
+      assertThatThrownBy(() -> ClusterInitializer.describeNode(client.setToken(readToken), address))
+          .hasMessageStartingWith("UNAUTHENTICATED");
+      assertThatThrownBy(
+              () ->
+                  client
+                      .setToken(adminToken)
+                      .callNode(
+                          address,
+                          NodeServiceGrpc.getPrepareInitMethod(),
+                          PrepareInitRequest.getDefaultInstance()))
+          .hasMessageStartingWith("UNAUTHENTICATED");
+
+      // On a loaded machine, the node can listen before its seed has answered.
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  cluster
+                      .runCommand("admin", "add-node", address, "--no-rebalance", tokenOption)
+                      .requireSuccess());
+    }
+  }
+
+  private static String createToken(TestCluster cluster, String name, AccessRole role) {
+    return cluster
+        .getClient()
+        .call(
+            CredentialServiceGrpc.getCreateCredentialMethod(),
+            CreateCredentialRequest.newBuilder().setName(name).addRoles(role).build())
+        .getToken();
   }
 
   private static Map<Integer, Long> countReplicas(TestCluster cluster) {

@@ -7,14 +7,18 @@ import static org.awaitility.Awaitility.await;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.raftgraph.cli.cluster.ClusterOptions;
+import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.ServerConfig;
+import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.Pacer;
 import io.raftgraph.server.loop.ServerLoops;
 import io.raftgraph.server.peer.PeerSockets;
 import io.raftgraph.server.peer.PeerTransport;
+import io.raftgraph.server.security.AccessTokens;
 import io.raftgraph.server.security.TlsContexts;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
@@ -32,6 +36,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts nodes with the files and the settings that {@code admin certificates} produces. */
 class CertificatesIT {
@@ -157,6 +163,62 @@ class CertificatesIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replaceNodeMovesANodeIdToAnotherHost(boolean hasEmptyDisk) throws IOException {
+    Path secrets = installCertificates("730d").getParent();
+    Path tokenFile = secrets.resolve("root.token");
+    String token = Files.readString(tokenFile).strip();
+    CommandResult.run("admin", "certificates", "--dir=" + secrets, "--host=localhost")
+        .requireSuccess();
+    try (TestCluster cluster =
+        TestCluster.start(
+            directory.resolve("cluster"),
+            options ->
+                configureTls(options, secrets)
+                    .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), token))
+                    .putSetting("security.root_token_hash", AccessTokens.hashToken(token)))) {
+      LocalNode node = cluster.getLauncher().getNode(3);
+      String newAddress = node.grpcAddress().replace("127.0.0.1", "localhost");
+      cluster.killNodes(3);
+      if (hasEmptyDisk) {
+        cluster.getDisk(3).wipe();
+      }
+      cluster
+          .getLauncher()
+          .updateSettings(
+              3,
+              Map.of(
+                  ServerSettings.GRPC.advertisedAddress().key(),
+                  newAddress,
+                  ServerSettings.PEER.advertisedAddress().key(),
+                  node.peerAddress().replace("127.0.0.1", "localhost"),
+                  "security.certificate",
+                  secrets + "/localhost.pem",
+                  "security.private_key",
+                  secrets + "/localhost.key"));
+      cluster.getLauncher().launchNodes(List.of(3));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  Files.readString(cluster.getLauncher().getLogFile(3))
+                      .contains("serves gRPC at " + newAddress));
+
+      CommandResult.run(
+              "admin",
+              "replace-node",
+              "--node=3",
+              "--with=" + newAddress,
+              "--wait=60s",
+              "--timeout=60s",
+              "--address=" + cluster.getLauncher().getNode(1).grpcAddress(),
+              "--ca-certificate=" + secrets.resolve("ca.pem"),
+              "--token-file=" + tokenFile)
+          .requireSuccess();
+    }
+  }
+
   private static final class IdleListener implements PeerTransport.Listener {
     @Override
     public void onBatch(int loopIndex, int senderNode, byte[] batch, int length) {}
@@ -170,15 +232,16 @@ class CertificatesIT {
 
   private TestCluster startCluster(Path secrets) {
     return TestCluster.start(
-        directory.resolve("cluster"),
-        options ->
-            options
-                .setNodeCount(2)
-                .setShardCount(1)
-                .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
-                .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
-                .putSetting("security.private_key", secrets + "/127.0.0.1.key")
-                .putSetting("security.ca_certificate", secrets + "/ca.pem"));
+        directory.resolve("cluster"), options -> configureTls(options, secrets).setNodeCount(2));
+  }
+
+  private static ClusterOptions configureTls(ClusterOptions options, Path secrets) {
+    return options
+        .setShardCount(1)
+        .setCredentials(new ClientCredentials(secrets.resolve("ca.pem"), null))
+        .putSetting("security.certificate", secrets + "/127.0.0.1.pem")
+        .putSetting("security.private_key", secrets + "/127.0.0.1.key")
+        .putSetting("security.ca_certificate", secrets + "/ca.pem");
   }
 
   /** Returns the configuration file, which is in another directory than the issued files were. */

@@ -20,6 +20,7 @@ import io.raftgraph.protocol.v1.ListGroupsRequest;
 import io.raftgraph.protocol.v1.ListGroupsResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -141,6 +142,20 @@ class MetadataOverrideTest {
     startNodes(1, 2);
 
     assertThat(listGroups()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "an override of the metadata group undoes a revocation that only lost nodes knew")
+  void revocationThatOnlyLostNodesKnewStaysInEffect() {
+    storeValue(1, KEY, "valid");
+    stopSurvivor();
+    storeValue(1, KEY, "revoked");
+
+    overrideSurvivor();
+    shard.scheduler.runFor(10 * SECOND_NS);
+
+    assertThat(readCache(3, KEY)).isNotEqualTo("valid");
   }
 
   /** Creates the group "missed", and returns its member's next heartbeat. */

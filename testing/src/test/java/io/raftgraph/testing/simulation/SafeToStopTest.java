@@ -3,8 +3,12 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.SafeToStopRequest;
 import io.raftgraph.protocol.v1.SafeToStopResponse;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,10 +69,36 @@ class SafeToStopTest {
     }
   }
 
+  @Test
+  void destinationOfAMoveCountsAsTheVoterThatItReplaces() {
+    ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      shard.call(
+          1,
+          MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build(),
+          ClusterMap.parser());
+      shard.call(1, MembershipChange.newBuilder().setDrainNode(1).build(), ClusterMap.parser());
+      Machine destination = cluster.getMachine(4);
+      shard.runUntil(
+          () ->
+              destination.process != null
+                  && destination.process.hasReplicaMatching(0, Replica::isCurrent));
+
+      assertThat(checkSafeToStop(shard, 4).getShardsAtRiskList()).doesNotContain(0);
+      assertThat(checkSafeToStop(shard, 2, 4).getShardsAtRiskList()).contains(0);
+      assertThat(shard.getReplica(destination).getRaft().configuration().isVoter(4)).isFalse();
+    }
+  }
+
   private static boolean isSafeToStop(ScriptedShard shard, int nodeId) {
-    return shard
-        .call(
-            1, SafeToStopRequest.newBuilder().addNodes(nodeId).build(), SafeToStopResponse.parser())
-        .getSafe();
+    return checkSafeToStop(shard, nodeId).getSafe();
+  }
+
+  private static SafeToStopResponse checkSafeToStop(ScriptedShard shard, Integer... nodeIds) {
+    return shard.call(
+        1,
+        SafeToStopRequest.newBuilder().addAllNodes(List.of(nodeIds)).build(),
+        SafeToStopResponse.parser());
   }
 }

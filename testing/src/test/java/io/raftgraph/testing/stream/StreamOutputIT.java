@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cli.Main;
 import io.raftgraph.cli.common.DurableOutput;
+import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -101,6 +102,22 @@ class StreamOutputIT {
 
     assertThat(file).content().contains("k39");
     assertThat(readKeys(options)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("lines that the reader of a pipe took but lost in a crash are not repeated")
+  void linesThatACrashedReaderHadBufferedArePrintedAgain()
+      throws IOException, InterruptedException {
+    List<String> keys = writeVertices(cluster, "buffered", 0, 40);
+    List<String> options = createOptions("file", "buffered", "--from=earliest");
+    Process process = startProcess(options, ProcessBuilder.Redirect.PIPE);
+
+    // The reader fills its buffer, and ends before it has handled a line.
+    process.getInputStream().readAllBytes();
+    process.getInputStream().close();
+    process.waitFor();
+
+    assertThat(readKeys(options)).containsExactlyInAnyOrderElementsOf(keys);
   }
 
   private List<String> createOptions(String tokenStore, String label, String start) {
