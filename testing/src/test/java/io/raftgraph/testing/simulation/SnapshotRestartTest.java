@@ -11,7 +11,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class SnapshotRestartTest {
-  @AutoClose private final ScriptedStreams streams = new ScriptedStreams(3, Map.of());
+  /** Small segments are written early, so that a restart replays them before the replica opens. */
+  @AutoClose
+  private final ScriptedStreams streams =
+      new ScriptedStreams(3, Map.of("log.segment.size", "1KiB"));
 
   @Test
   void snapshotSurvivesARestartOfAllReplicasBeforeItsCheckpoint() {
@@ -24,7 +27,7 @@ class SnapshotRestartTest {
     streams.runUntil(() -> !first.batches.isEmpty());
     List<String> laterKeys = List.of("first", "second", "third");
     for (String key : laterKeys) {
-      streams.putVertex(key);
+      streams.putVertex(key, "x".repeat(2000));
       streams.scheduler.runFor(SECOND_NS / 5);
     }
 
