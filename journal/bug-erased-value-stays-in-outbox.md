@@ -5,8 +5,8 @@ than the retention. The source shard's snapshot kept the value after that shard 
 
 **Cause.** Retention's checkpoint stored the undelivered mirrors, and nothing required another one.
 
-**Fix.** A replica that has seen expired changes in an outbox requests a checkpoint once they are trimmed. If all replicas restart between the
-trim and that checkpoint, the value stays until the next one.
+**Fix.** A replica requests a checkpoint while its snapshot holds a mirror that is both expired and trimmed. The first fix watched for the trim
+in memory, and so missed it if all replicas restarted before the checkpoint. The condition now comes from the snapshot itself.
 
 **Tests.** `ErasureDeadlineTest.valueLeavesTheOutboxOfASnapshotOnceItsTargetShardReturns`.
 

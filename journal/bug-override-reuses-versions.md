@@ -1,9 +1,13 @@
-# After a `force-leader` that loses writes, a stale `expected_version` can match
+# After a `force-leader` that lost writes, a stale `expected_version` could match
 
 - Found by: core tester (model).
 - Showed as: A write with the version of a lost change succeeded on another value.
-- Cause: The new history repeats sequences, and a version is a sequence.
-- Fix: Open. The survivor cannot know how many sequences were lost, so a version from the lost history and one from the new are
-  the same request. They can differ only if sequences jump at an override, or if versions stop being sequences. The first breaks
-  "rises by exactly one", on which consumers detect gaps; the second changes every read path and the stored in halves.
-- Test: `MirrorOverrideTest`, as an expected failure.
+- Cause: The new history repeats sequences, and a version was a sequence.
+- Fix: A version is the sequence plus 2^38 per epoch (`OverrideState`). Rows and edge changes already stored their versions, so only
+  the vertex change needed a field. An earlier entry here guessed wrongly that every read path would change. A jump of the sequences
+  would have broken "rises by exactly one", on which consumers detect gaps.
+- Open: If the survivor holds an uncommitted entry of a deposed leader, the override commits it with its old versions, which the
+  lost majority may have given to other writes. The survivor cannot tell that entry from a saved one, so it can neither drop it nor change
+  its versions. An offset per term would separate them, but then no version would equal its sequence in any cluster.
+- Test: `MirrorOverrideTest`, with the open case as an expected failure.
+- Cost: In an overridden shard, versions take 6 to 8 bytes and differ from sequences.

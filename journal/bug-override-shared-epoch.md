@@ -4,6 +4,9 @@
 - Showed as: A node stopped with "second leader of term", and the replicas differed afterwards.
 - Cause: The epoch was the node id modulo 128.
 - Fix: Members with one residue get distinct unused ones, in the order of their ids. Refusing such placements would not have
-  helped existing clusters. Open: two replicas that disagree about the members can still choose one epoch, if an id is 128 or more
-  and no reachable node knows of the first override.
-- Test: `OverrideTest`.
+  helped existing clusters. Two replicas that disagree about the members can still choose one epoch, if an id is 128 or more and no
+  reachable node knows of the first override. So the 9 bits of the term below the epoch hold the id divided by 128, and Raft, repair,
+  reads, mirrors and tokens compare both. Nothing changes for ids below 128. An overridden shard has 2^23 terms per history.
+- Open: Two such histories still share the epoch in bookmarks, versions and metadata versions, and half edges are repaired only
+  after the first. Those formats have 15 bits, which cannot separate 65,535 node ids without a message between them.
+- Test: `OverridePreconditionTest` has the open case as an expected failure; the fixes are in `OverrideTest`.

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 
 /**
  * Separates the histories before and after an operator's override. The high bits of a term are its
- * epoch. Within an epoch, committed entries never conflict; across epochs they may.
+ * epoch. Within a history, committed entries never conflict; across histories they may.
  */
 public final class HistoryEpochs {
   /** Bookmarks and metadata versions have 15 bits for the epoch. */
@@ -21,11 +21,29 @@ public final class HistoryEpochs {
    */
   private static final int NODE_ID_MODULUS = 128;
 
+  /**
+   * The 9 bits below the epoch hold the overriding node's id divided by {@link #NODE_ID_MODULUS}.
+   * They separate the terms of replicas that chose one residue because they knew different members.
+   */
+  private static final int QUOTIENT_SHIFT = 23;
+
+  private static final int QUOTIENT_MASK = (1 << (EPOCH_SHIFT - QUOTIENT_SHIFT)) - 1;
+
   private HistoryEpochs() {}
 
   /** Returns 0 for the first history, and a higher number after each override. */
   public static int getEpoch(long term) {
     return (int) (term >>> EPOCH_SHIFT);
+  }
+
+  /** Orders histories like {@link #getEpoch}, and also two that share an epoch. */
+  public static int getHistoryNumber(long term) {
+    return getEpoch(term) == 0 ? 0 : (int) (term >>> QUOTIENT_SHIFT);
+  }
+
+  /** Differs for each history, and equals the epoch for node ids below 128, as in stored tokens. */
+  public static long getHistoryIdOffset(long term) {
+    return getEpoch(term) + (MAX_EPOCH + 1L) * (getHistoryNumber(term) & QUOTIENT_MASK);
   }
 
   public static long getFirstTerm(int epoch) {
@@ -34,7 +52,23 @@ public final class HistoryEpochs {
 
   /** Returns whether every node can start an epoch after that of {@code term}. */
   public static boolean hasNextEpoch(long term) {
-    return getEpoch(term) <= MAX_EPOCH - NODE_ID_MODULUS;
+    return (getGeneration(term) + 1) * NODE_ID_MODULUS <= MAX_EPOCH;
+  }
+
+  /**
+   * Returns whether the terms belong to two overrides of which neither knew the other. The order of
+   * their epochs then says nothing about which was later.
+   */
+  public static boolean areConcurrent(long term, long otherTerm) {
+    return getHistoryNumber(term) != getHistoryNumber(otherTerm)
+        && getGeneration(term) == getGeneration(otherTerm);
+  }
+
+  /**
+   * A generation has one epoch per residue. An override takes the one after the last that it knows.
+   */
+  private static int getGeneration(long term) {
+    return Math.ceilDiv(getEpoch(term), NODE_ID_MODULUS);
   }
 
   /**
@@ -42,15 +76,21 @@ public final class HistoryEpochs {
    * precedes the term in the WAL, so a crash never leaves the new epoch with the old voters.
    */
   static void startNextEpoch(ReplicaState state, long highestTerm) {
-    int minEpoch = getEpoch(highestTerm) + 1;
     List<Integer> learners = Membership.copyWithout(state.configuration().members(), state.nodeId);
-    int residue = selectResidue(state.nodeId, learners);
-    long term = getFirstTerm(minEpoch + Math.floorMod(residue - minEpoch, NODE_ID_MODULUS));
+    long term = selectOverrideTerm(state.nodeId, learners, highestTerm);
     Membership.appendConfiguration(state.log, term, List.of(state.nodeId), learners);
     state.persistVote(term, state.nodeId);
     state.persistRecovering(false);
     // A peer that sees the new epoch discards its data, so a crash must not undo the epoch.
     state.withholdMessages();
+  }
+
+  /** Returns the first term of an override on {@code nodeId}. */
+  public static long selectOverrideTerm(int nodeId, List<Integer> otherMembers, long highestTerm) {
+    int minEpoch = getGeneration(highestTerm) * NODE_ID_MODULUS + 1;
+    int residue = selectResidue(nodeId, otherMembers);
+    int epoch = minEpoch + Math.floorMod(residue - minEpoch, NODE_ID_MODULUS);
+    return getFirstTerm(epoch) + ((long) (nodeId / NODE_ID_MODULUS) << QUOTIENT_SHIFT);
   }
 
   /**

@@ -52,7 +52,8 @@ public final class RaftNode {
     }
     if (envelope.receiverIncarnation() != state.incarnation()) {
       state.sendMessage(envelope.senderId(), new Message.Hello());
-    } else if (HistoryEpochs.getEpoch(envelope.term()) > HistoryEpochs.getEpoch(term())) {
+    } else if (HistoryEpochs.getHistoryNumber(envelope.term())
+        > HistoryEpochs.getHistoryNumber(term())) {
       onLaterEpoch(envelope);
     } else if (!state.isSuperseded()) {
       roles.receive(envelope);
@@ -95,7 +96,9 @@ public final class RaftNode {
    */
   public void observeLeaderTerm(long leaderTerm) {
     if (!notifier.isStopped()
-        && HistoryEpochs.getEpoch(leaderTerm) > HistoryEpochs.getEpoch(getHighestSeenTerm())) {
+        && !HistoryEpochs.areConcurrent(leaderTerm, term())
+        && HistoryEpochs.getHistoryNumber(leaderTerm)
+            > HistoryEpochs.getHistoryNumber(getHighestSeenTerm())) {
       roles.markSuperseded(leaderTerm);
       notifier.notifyHost();
     }
@@ -176,7 +179,7 @@ public final class RaftNode {
     if (notifier.isStopped() || index <= log.appliedIndex()) {
       return false;
     }
-    if (HistoryEpochs.getEpoch(term) > HistoryEpochs.getEpoch(term())) {
+    if (HistoryEpochs.getHistoryNumber(term) > HistoryEpochs.getHistoryNumber(term())) {
       throw new IllegalArgumentException(
           "term " + term + " is of a later epoch than term " + term());
     }

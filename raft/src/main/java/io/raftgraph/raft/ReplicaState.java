@@ -79,7 +79,7 @@ final class ReplicaState {
    * Returns false if the log ends before the last override, which has replaced its configuration.
    */
   boolean hasEntryOfEpoch() {
-    return HistoryEpochs.getEpoch(log.lastTerm()) == HistoryEpochs.getEpoch(term());
+    return HistoryEpochs.getHistoryNumber(log.lastTerm()) == HistoryEpochs.getHistoryNumber(term());
   }
 
   /** Returns the nodes from which a message has arrived. */

@@ -99,14 +99,34 @@ class OverrideTest {
     List<Integer> voters = List.of(1, 128, 129, 256, 257);
     Set<Integer> epochs = new HashSet<>();
     for (int nodeId : voters) {
-      TestCluster isolated = new TestCluster(0, RaftOptions.DEFAULTS, 1);
-      isolated.startReplica(
-          nodeId, new TestDisk(HardState.NEW_GROUP, Configuration.ofVoters(voters)));
-      isolated.getNode(nodeId).forceLeadership(0);
-      epochs.add(HistoryEpochs.getEpoch(isolated.getNode(nodeId).term()));
+      epochs.add(
+          HistoryEpochs.getEpoch(overrideIsolatedReplica(nodeId, voters).getNode(nodeId).term()));
     }
 
     assertThat(epochs).hasSameSizeAs(voters);
+  }
+
+  @Test
+  void replicasWithOneResidueAndDifferentMembersStartDifferentHistories() {
+    TestCluster first = overrideIsolatedReplica(1, List.of(1, 2, 3));
+    long otherTerm = overrideIsolatedReplica(129, List.of(2, 3, 129)).getNode(129).term();
+    first.runUntilIdle();
+    first.getNode(1).receive(new Envelope(129, 1, 0, otherTerm, new Message.TermQuery()));
+    first.replicas.get(1).flushIfRequested();
+    long incarnation = first.packets.getLast().envelope().senderIncarnation();
+
+    first.getNode(1).receive(new Envelope(129, 1, incarnation, otherTerm, new Message.TermQuery()));
+
+    assertThat(first.getNode(1).isCurrent()).isFalse();
+    assertThat(HistoryEpochs.getHistoryIdOffset(otherTerm)).isNotEqualTo(1);
+  }
+
+  private static TestCluster overrideIsolatedReplica(int nodeId, List<Integer> voters) {
+    TestCluster isolated = new TestCluster(0, RaftOptions.DEFAULTS, 1);
+    isolated.startReplica(
+        nodeId, new TestDisk(HardState.NEW_GROUP, Configuration.ofVoters(voters)));
+    isolated.getNode(nodeId).forceLeadership(0);
+    return isolated;
   }
 
   @Test

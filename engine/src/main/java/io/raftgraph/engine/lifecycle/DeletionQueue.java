@@ -154,7 +154,7 @@ final class DeletionQueue implements SystemValueListener {
             Deletions.DELETE_BATCH,
             loop.getNowNs() + Deletions.STEP_TIMEOUT_NS,
             ShardCall.of(
-                _ -> {},
+                Deletions.createHeaderWriter(leader, shard),
                 _ -> unblockShard(shard),
                 _ -> loop.schedule(RETRY_DELAY_NS, () -> probeShard(shard))));
   }

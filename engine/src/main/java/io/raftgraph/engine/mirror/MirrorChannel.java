@@ -162,7 +162,7 @@ final class MirrorChannel {
     protected void writeRequest(WireWriter output) {
       new MirrorBatchHeader(
               replica.getShard(),
-              HistoryEpochs.getEpoch(replica.getTerm()),
+              HistoryEpochs.getHistoryNumber(replica.getTerm()),
               term,
               BookmarkPositions.getAppliedPosition(replica),
               start.version(),

@@ -74,7 +74,7 @@ final class MirrorReceiver {
   private static void acceptBatch(Replica leader, Caller caller, WireReader request) {
     MirrorBatchHeader header = MirrorBatchHeader.decode(request);
     long sourceTerm = leader.getLoop().getTopology().getLeaderTerm(header.sourceShard());
-    if (header.sourceEpoch() < HistoryEpochs.getEpoch(sourceTerm)) {
+    if (header.sourceEpoch() < HistoryEpochs.getHistoryNumber(sourceTerm)) {
       // The repair of half edges may already have passed these edges.
       caller.fail(
           ErrorCode.UNAVAILABLE,

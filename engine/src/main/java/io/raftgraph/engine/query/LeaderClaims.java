@@ -76,7 +76,8 @@ final class LeaderClaims {
     private boolean isSupportedBy(LogReport report) {
       return report.isPresent()
           && report.getTerm() <= term
-          && HistoryEpochs.getEpoch(report.getTerm()) == HistoryEpochs.getEpoch(term);
+          && HistoryEpochs.getHistoryNumber(report.getTerm())
+              == HistoryEpochs.getHistoryNumber(term);
     }
 
     private boolean isOutdated() {

@@ -100,7 +100,7 @@ public final class RepairSource implements ReplicaListener {
    * epoch.
    */
   private static int getEpoch(Replica replica) {
-    return HistoryEpochs.getEpoch(replica.getTerm());
+    return HistoryEpochs.getHistoryNumber(replica.getTerm());
   }
 
   /** Committed entries from before and after an operator's override may conflict. */

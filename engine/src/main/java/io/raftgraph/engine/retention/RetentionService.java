@@ -72,6 +72,7 @@ public final class RetentionService implements ReplicaListener {
       RetentionService service =
           new RetentionService(loop, diskSpace, transferPins, clock, capacity, policies);
       servicesByLoop.add(service);
+      PropertyNameCleaner.install(loop, replicas.get(loop));
       replicas.get(loop).addListener(service);
       service.registerLeaderRequest(
           SegmentCleaner.FLOOR_REQUEST,

@@ -44,9 +44,6 @@ final class SegmentCleaner {
   private @Nullable LogPosition searchedEnd;
   private boolean hasExpiredMirrors;
 
-  /** Earlier snapshots may hold expired changes in an outbox; 0 if none does. */
-  private long outboxTrimIndex;
-
   SegmentCleaner(Replica replica) {
     this.replica = replica;
     this.log = replica.getLog();
@@ -95,6 +92,11 @@ final class SegmentCleaner {
     }
   }
 
+  static long getCheckpointDelayNs(Replica replica) {
+    return TimeUnit.SECONDS.toNanos(
+        replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);
+  }
+
   /** A checkpoint that was requested in an earlier term may not have committed. */
   void onRoleChanged() {
     requestedCheckpointIndex = 0;
@@ -111,14 +113,10 @@ final class SegmentCleaner {
   /** A change whose target shard was unavailable outlasts its segment in the snapshot's outbox. */
   private void replaceSnapshotWithExpiredMirrors(RetentionFloor floor) {
     boolean hadExpiredMirrors = hasExpiredMirrors;
-    hasExpiredMirrors = replica.getState().getFirstOutboxSequence() < floor.sequence();
-    if (hadExpiredMirrors && !hasExpiredMirrors) {
-      outboxTrimIndex = replica.getAppliedIndex();
-    }
-    if (outboxTrimIndex > replica.getAppliedState().getSnapshotId().index()) {
-      requestCheckpointIfDue(outboxTrimIndex, false);
-    } else if (outboxTrimIndex != 0) {
-      outboxTrimIndex = 0;
+    hasExpiredMirrors = replica.getState().hasTrimmedSnapshotMirrorBefore(floor.sequence());
+    if (hasExpiredMirrors) {
+      requestCheckpointIfDue(replica.getAppliedState().getSnapshotId().index() + 1, false);
+    } else if (hadExpiredMirrors) {
       blockedSinceNs = Long.MAX_VALUE;
     }
   }
@@ -146,10 +144,7 @@ final class SegmentCleaner {
   private void requestCheckpointIfDue(long neededIndex, boolean isUrgent) {
     long nowNs = replica.getLoop().getNowNs();
     blockedSinceNs = Math.min(blockedSinceNs, nowNs);
-    long delayNs =
-        TimeUnit.SECONDS.toNanos(
-            replica.getState().getGraph().getSnapshotBytes() / CHECKPOINT_BYTES_PER_SECOND);
-    if (isUrgent || nowNs - blockedSinceNs >= delayNs) {
+    if (isUrgent || nowNs - blockedSinceNs >= getCheckpointDelayNs(replica)) {
       sendToLeader(CHECKPOINT_REQUEST, body -> body.writeVarint(neededIndex));
     }
   }

@@ -7,6 +7,7 @@ import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -175,12 +176,27 @@ public final class Topology {
   }
 
   public void updateLeader(int shard, int leader, long term) {
-    if (leader != NO_NODE && term > leaderTerms[shard]) {
-      termSum += term - leaderTerms[shard];
-      leaderTerms[shard] = term;
-      leaders[shard] = leader;
-      listeners.forEach(listener -> listener.onLeaderChanged(shard));
+    if (leader != NO_NODE && isLaterTerm(shard, term)) {
+      setLeader(shard, leader, term);
     }
+  }
+
+  public boolean isLaterTerm(int shard, long term) {
+    return term > leaderTerms[shard] && !HistoryEpochs.areConcurrent(term, leaderTerms[shard]);
+  }
+
+  /** Switches to a concurrent history, whose {@code leader} has itself reported that it leads. */
+  public void switchHistory(int shard, int leader, long term) {
+    if (HistoryEpochs.areConcurrent(term, leaderTerms[shard])) {
+      setLeader(shard, leader, term);
+    }
+  }
+
+  private void setLeader(int shard, int leader, long term) {
+    termSum += term - leaderTerms[shard];
+    leaderTerms[shard] = term;
+    leaders[shard] = leader;
+    listeners.forEach(listener -> listener.onLeaderChanged(shard));
   }
 
   /** Writes the last known leader of {@code shard}, for {@link #readLeader} on another node. */

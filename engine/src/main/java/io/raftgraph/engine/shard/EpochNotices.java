@@ -3,6 +3,7 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -12,7 +13,11 @@ import java.util.stream.IntStream;
  * Without this, they would resume the replaced history while the overriding replica is down.
  */
 final class EpochNotices implements Topology.Listener {
+  /**
+   * Holds a leader, its term, and whether that leader corrects a notice of a concurrent history.
+   */
   private static final MessageType EPOCH_NOTICE = MessageType.createUnprobed(15);
+
   private static final long RESEND_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final EngineLoop loop;
@@ -31,7 +36,9 @@ final class EpochNotices implements Topology.Listener {
     loop.getMessenger()
         .register(
             EPOCH_NOTICE,
-            (_, _, shard, body) -> notices.onNotice(shard, body.readVarint32(), body.readVarint()));
+            (senderId, _, shard, body) ->
+                notices.onNotice(
+                    senderId, shard, body.readVarint32(), body.readVarint(), body.readBoolean()));
     loop.scheduleRepeating(RESEND_INTERVAL_NS, notices::resendNotices);
   }
 
@@ -49,8 +56,19 @@ final class EpochNotices implements Topology.Listener {
     listOverriddenShards().forEach(shard -> sendNotice(nodeId, shard));
   }
 
-  private void onNotice(int shard, int leader, long term) {
-    if (term > topology.getLeaderTerm(shard)) {
+  private void onNotice(int senderId, int shard, int leader, long term, boolean isCorrection) {
+    Replica replica = replicas.get(shard);
+    if (isCorrection) {
+      loop.getNode().broadcast(target -> target.getTopology().switchHistory(shard, leader, term));
+    } else if (replica != null && HistoryEpochs.areConcurrent(term, replica.getTerm())) {
+      if (replica.isLeader()) {
+        loop.getMessenger()
+            .sendToShard(senderId, shard, EPOCH_NOTICE)
+            .writeVarint(loop.getNodeId())
+            .writeVarint(replica.getTerm())
+            .writeBoolean(true);
+      }
+    } else if (topology.isLaterTerm(shard, term)) {
       topology.updateLeader(shard, leader, term);
       loop.getNode().broadcast(target -> target.getTopology().updateLeader(shard, leader, term));
     }
@@ -70,6 +88,8 @@ final class EpochNotices implements Topology.Listener {
   }
 
   private void sendNotice(int nodeId, int shard) {
-    topology.writeLeader(shard, loop.getMessenger().sendToShard(nodeId, shard, EPOCH_NOTICE));
+    WireWriter body = loop.getMessenger().sendToShard(nodeId, shard, EPOCH_NOTICE);
+    topology.writeLeader(shard, body);
+    body.writeBoolean(false);
   }
 }

@@ -3,6 +3,7 @@ package io.raftgraph.engine.shard;
 import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.graph.state.Evaluator;
+import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftHost;
 import io.raftgraph.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -52,7 +53,13 @@ final class Proposer {
     }
     if (evaluator == null && raft.isLeaderReady()) {
       evaluatorTerm = raft.term();
-      evaluator = replica.getState().beginLeading(clock::getTimeForLogMs, replica::requestFlush);
+      evaluator =
+          replica
+              .getState()
+              .beginLeading(
+                  HistoryEpochs.getEpoch(evaluatorTerm),
+                  clock::getTimeForLogMs,
+                  replica::requestFlush);
     }
     while (!raft.isLeader() && !writableWaiters.isEmpty()) {
       writableWaiters.remove().onAborted();

@@ -54,13 +54,13 @@ final class RemovalCheck {
       AppliedState applied = replica.getAppliedState();
       loop.getMessenger()
           .sendToShard(nodeId, shard, MEMBERS_REPORT)
-          .writeVarint(HistoryEpochs.getEpoch(applied.getTerm()))
+          .writeVarint(HistoryEpochs.getHistoryNumber(applied.getTerm()))
           .writeBytes(applied.getConfiguration().encode());
     }
   }
 
   private boolean isRemoved(Replica replica, int peerEpoch, Configuration peerConfiguration) {
-    int epoch = HistoryEpochs.getEpoch(replica.getTerm());
+    int epoch = HistoryEpochs.getHistoryNumber(replica.getTerm());
     return !peerConfiguration.isMember(loop.getNodeId())
         && (peerEpoch > epoch
             || (peerEpoch == epoch

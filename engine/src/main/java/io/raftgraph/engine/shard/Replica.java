@@ -121,7 +121,8 @@ public final class Replica {
    * Returns the id that this shard's tokens name. A restore or an operator's override changes it.
    */
   public long getHistoryId() {
-    return loop.getTopology().getClusterMap().getHistoryId() + HistoryEpochs.getEpoch(raft.term());
+    return loop.getTopology().getClusterMap().getHistoryId()
+        + HistoryEpochs.getHistoryIdOffset(raft.term());
   }
 
   /**

@@ -16,9 +16,16 @@ import java.util.List;
  * The identity of an edge, and a hash of one half's version, timestamp and properties.
  *
  * @param direction which half was read
+ * @param isDeleteLost whether this is an out half whose in half a lost write has deleted
  */
 record EdgeHalf(
-    EdgeDirection direction, Slice source, Slice label, Slice target, Slice key, long contentHash) {
+    EdgeDirection direction,
+    Slice source,
+    Slice label,
+    Slice target,
+    Slice key,
+    long contentHash,
+    boolean isDeleteLost) {
   static EdgeHalf copyOf(RowCursor row) {
     return new EdgeHalf(
         row.direction(),
@@ -26,7 +33,8 @@ record EdgeHalf(
         row.label().copy(),
         row.target().copy(),
         row.key().copy(),
-        hashContent(row.version(), row.timestampMs(), row.properties()));
+        hashContent(row.version(), row.timestampMs(), row.properties()),
+        false);
   }
 
   static EdgeHalf decode(WireReader input) {
@@ -36,13 +44,22 @@ record EdgeHalf(
         Slice.of(input.readBytes()),
         Slice.of(input.readBytes()),
         Slice.of(input.readBytes()),
-        input.readLong());
+        input.readLong(),
+        input.readBoolean());
   }
 
   void encode(WireWriter output) {
     output.writeBoolean(direction == EdgeDirection.OUT);
     List.of(source, label, target, key).forEach(part -> part.writeDelimited(output));
-    output.writeLong(contentHash);
+    output.writeLong(contentHash).writeBoolean(isDeleteLost);
+  }
+
+  /** Returns this half, marked if it is an out half and {@code targetGraph} has no in half. */
+  EdgeHalf markIfInHalfIsAbsent(GraphView targetGraph, EdgeCursor cursor) {
+    boolean isAbsent =
+        direction == EdgeDirection.OUT
+            && !cursor.find(targetGraph, target, EdgeDirection.IN, label, source, key);
+    return new EdgeHalf(direction, source, label, target, key, contentHash, isAbsent);
   }
 
   /** Returns whether {@code graph} has an equal half of this edge in {@code halfDirection}. */

@@ -11,8 +11,10 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.RowCursor;
+import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
@@ -29,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Checks one page of a shard's edge halves against their other halves while writes go on.
@@ -44,7 +47,10 @@ final class EdgePageCheck {
   /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
-  /** Request: the asking shard, then halves. Reply: those without an equal other half. */
+  /**
+   * Request: the asking shard, the last epoch of the receiver that it has repaired, whether it
+   * repairs, then halves. Reply: those without an equal other half.
+   */
   private static final MessageType FIND_UNMATCHED = new MessageType(73);
 
   /** Request: halves whose edges the source shard logs again. */
@@ -60,6 +66,7 @@ final class EdgePageCheck {
   private final Mirrors mirrors;
   private final VerifyEdgesResponse.Builder response = VerifyEdgesResponse.newBuilder();
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
+  private final Map<Integer, Integer> repairedEpochs = new TreeMap<>();
   private final List<EdgeHalf> unmatchedHalves = new ArrayList<>();
 
   /** Empty selects all shards. */
@@ -92,7 +99,11 @@ final class EdgePageCheck {
         REWRITE_EDGES,
         (leader, caller, input) -> {
           for (EdgeHalf half : decodeHalves(input)) {
-            leader.getEvaluator().rewriteEdge(half.toMutation());
+            if (half.isDeleteLost()) {
+              leader.getEvaluator().repeatLostDelete(half.toMutation());
+            } else {
+              leader.getEvaluator().rewriteEdge(half.toMutation());
+            }
             LeaderCalls.proposeLargeEntry(leader);
           }
           LeaderCalls.awaitCommit(leader, caller, caller::reply);
@@ -105,6 +116,9 @@ final class EdgePageCheck {
     } catch (MalformedDataException _) {
       caller.fail(ErrorCode.INVALID_ARGUMENT, "position must be the next_position of a response");
       return;
+    }
+    for (int shard : halvesByPeer.keySet()) {
+      repairedEpochs.put(shard, leader.getEvaluator().getOverrideState().getRepairedEpoch(shard));
     }
     awaitMirrors(
         mirrors,
@@ -144,6 +158,8 @@ final class EdgePageCheck {
   private static void findUnmatched(
       Mirrors mirrors, Replica replica, Caller caller, WireReader input) {
     int askingShard = input.readVarint32();
+    int repairedEpoch = input.readVarint32();
+    boolean isRepair = input.readBoolean();
     List<EdgeHalf> halves = decodeHalves(input);
     awaitLeaderRead(
         replica,
@@ -153,6 +169,15 @@ final class EdgePageCheck {
           halves.removeIf(
               half ->
                   half.existsIn(replica.getState().getGraph(), half.direction().reverse(), cursor));
+          if (isRepair && failIfBeingDeleted(replica, caller, halves)) {
+            return;
+          }
+          // Unless this shard has lost writes since the last repair, only a delete removes an in
+          // half.
+          if (replica.getEvaluator().getOverrideState().getEpoch() <= repairedEpoch) {
+            halves.replaceAll(
+                half -> half.markIfInHalfIsAbsent(replica.getState().getGraph(), cursor));
+          }
           awaitMirrors(
               mirrors,
               replica,
@@ -162,16 +187,39 @@ final class EdgePageCheck {
         });
   }
 
+  /** A rewritten edge has a new version, which a running deletion would take for a later write. */
+  private static boolean failIfBeingDeleted(Replica leader, Caller caller, List<EdgeHalf> halves) {
+    if (halves.isEmpty()) {
+      return false;
+    }
+    Set<Slice> vertices =
+        leader.getEvaluator().listSystemValues(Deletion.KEY_PREFIX).values().stream()
+            .map(value -> Deletion.decode(value.bytes()).getVertex())
+            .collect(Collectors.toSet());
+    boolean isBeingDeleted =
+        halves.stream()
+            .anyMatch(half -> vertices.contains(half.source()) || vertices.contains(half.target()));
+    if (isBeingDeleted) {
+      caller.fail(
+          ErrorCode.UNAVAILABLE,
+          "the edges of a vertex in this page are being deleted; repeat the repair");
+    }
+    return isBeingDeleted;
+  }
+
   private void confirmMismatches() {
     SortedMap<Integer, List<EdgeHalf>> mismatchesBySourceShard = new TreeMap<>();
     EdgeCursor cursor = new EdgeCursor();
+    unmatchedHalves.removeIf(
+        half -> !half.existsIn(leader.getState().getGraph(), half.direction(), cursor));
+    if (request.getRepair() && failIfBeingDeleted(leader, caller, unmatchedHalves)) {
+      return;
+    }
     for (EdgeHalf half : unmatchedHalves) {
-      if (half.existsIn(leader.getState().getGraph(), half.direction(), cursor)) {
-        response.addMismatches(half.toEdge());
-        mismatchesBySourceShard
-            .computeIfAbsent(leader.getState().getShardOf(half.source()), _ -> new ArrayList<>())
-            .add(half);
-      }
+      response.addMismatches(half.toEdge());
+      mismatchesBySourceShard
+          .computeIfAbsent(leader.getState().getShardOf(half.source()), _ -> new ArrayList<>())
+          .add(half);
     }
     callShards(
         REWRITE_EDGES,
@@ -196,11 +244,17 @@ final class EdgePageCheck {
     EngineLoop loop = leader.getLoop();
     halvesByShard.forEach(
         (shard, halves) -> {
+          int repairedEpoch = repairedEpochs.getOrDefault(shard, 0);
           Consumer<WireWriter> writeRequest =
               output ->
                   encodeHalves(
                       halves,
-                      type.equals(FIND_UNMATCHED) ? output.writeVarint(leader.getShard()) : output);
+                      type.equals(FIND_UNMATCHED)
+                          ? output
+                              .writeVarint(leader.getShard())
+                              .writeVarint(repairedEpoch)
+                              .writeBoolean(request.getRepair())
+                          : output);
           loop.getCalls()
               .callLeader(
                   shard,

@@ -8,11 +8,8 @@ import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
-import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
-import io.raftgraph.protocol.wire.WireReader;
-import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,11 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HalfEdgeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(HalfEdgeRepair.class);
-
-  /**
-   * Followed by a shard number. Holds that shard's epoch at the start of the last complete pass.
-   */
-  private static final String KEY_PREFIX = "repaired-epoch/";
 
   private static final long POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long PAGE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -80,8 +72,7 @@ final class HalfEdgeRepair {
     }
     epochs.forEach(
         (shard, epoch) -> {
-          SystemValue repaired = leader.getEvaluator().getSystemValue(KEY_PREFIX + shard);
-          if (repaired == null || new WireReader(repaired.bytes()).readVarint() < epoch) {
+          if (leader.getEvaluator().getOverrideState().getRepairedEpoch(shard) < epoch) {
             passEpochs.put(shard, epoch);
           }
         });
@@ -129,12 +120,7 @@ final class HalfEdgeRepair {
         leader.getShard(),
         mismatchCount,
         passEpochs.keySet());
-    passEpochs.forEach(
-        (shard, epoch) ->
-            leader
-                .getEvaluator()
-                .setSystemValue(
-                    KEY_PREFIX + shard, new WireWriter().writeVarint(epoch).toByteArray()));
+    passEpochs.forEach(leader.getEvaluator().getOverrideState()::setRepairedEpoch);
     passEpochs.clear();
   }
 }

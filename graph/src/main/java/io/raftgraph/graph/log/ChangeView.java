@@ -42,13 +42,20 @@ public final class ChangeView {
   public boolean hasBefore;
   public long timestampMs;
 
-  /** The sequence of the change of the edge's out half. */
+  /** The version of the change of the edge's out half. */
   public long edgeVersion;
+
+  /** The version of a vertex change minus its sequence; 0 for an edge. */
+  public long vertexVersionOffset;
 
   private final WireReader fields = new WireReader();
 
   public boolean isVertex() {
     return operation == Operation.PUT_VERTEX || operation == Operation.DELETE_VERTEX;
+  }
+
+  public long getVertexVersion() {
+    return sequence + vertexVersionOffset;
   }
 
   public boolean isInEdge() {
@@ -82,7 +89,7 @@ public final class ChangeView {
   /** Passes the effect of this change on its shard's graph to {@code graph}. */
   public void applyTo(GraphMutations graph) {
     if (operation == Operation.PUT_VERTEX) {
-      graph.putVertex(source, sequence, after);
+      graph.putVertex(source, getVertexVersion(), after);
     } else if (operation == Operation.DELETE_VERTEX) {
       graph.deleteVertex(source);
     } else if (!isPut()) {
@@ -111,10 +118,15 @@ public final class ChangeView {
     if (isPut()) {
       offset = readField(array, offset, after);
     }
-    cause =
-        isField(array[offset], Change.CAUSE_FIELD_NUMBER)
-            ? Cause.forNumber(array[offset + 1])
-            : Cause.WRITE;
+    cause = Cause.WRITE;
+    if (isField(array[offset], Change.CAUSE_FIELD_NUMBER)) {
+      cause = Cause.forNumber(array[offset + 1]);
+      offset += 2;
+    }
+    vertexVersionOffset =
+        isField(array[offset], Change.VERSION_FIELD_NUMBER)
+            ? skipTag(offset).readVarint() - sequence
+            : 0;
     return this;
   }
 
@@ -168,6 +180,9 @@ public final class ChangeView {
     }
     if (cause != Cause.WRITE) {
       output.writeVarintField(Change.CAUSE_FIELD_NUMBER, cause.getNumber());
+    }
+    if (vertexVersionOffset != 0) {
+      writeLongField(output, Change.VERSION_FIELD_NUMBER, getVertexVersion());
     }
     writeLongField(output, Change.COMMIT_TIME_MS_FIELD_NUMBER, commitTimeMs);
     return labelOffset;

@@ -12,7 +12,8 @@ package io.raftgraph.graph.log;
  *     plainLength:i32 contentLength:i32 content padding
  * content, by version = 2: zstd(record*) | 3: packed body | 4: zstd(packed body)
  * packed body = dictionary (packed change | kind + 128:u8, delimited body)*
- * packed change = operation + 8 * hasBefore + 16 * cause:u8, {@link PackedElement}
+ * packed change = operation + 8 * hasBefore + 16 * cause + 64 * hasVersionOffset:u8,
+ *     vertexVersionOffset:varint?, {@link PackedElement}
  * </pre>
  *
  * The kind of a change is its {@code Change.Operation} number; the others are {@link HiddenRecord}

@@ -16,6 +16,8 @@ final class PackedRecords {
   private static final int OPERATION_MASK = 7;
   private static final int HAS_BEFORE = 8;
   private static final int CAUSE_SHIFT = 4;
+  private static final int CAUSE_MASK = 3;
+  private static final int HAS_VERSION_OFFSET = 0x40;
   private static final int HIDDEN = 0x80;
 
   /** By number, which equals the ordinal. */
@@ -86,6 +88,7 @@ final class PackedRecords {
     change.sequence++;
     change.operation = OPERATIONS[flags & OPERATION_MASK];
     change.hasBefore = (flags & HAS_BEFORE) != 0;
+    change.vertexVersionOffset = (flags & HAS_VERSION_OFFSET) == 0 ? 0 : input.readVarint();
     int offset = input.position();
     input.skip(
         element.readElement(offset, !change.isVertex(), change.hasBefore, change.isPut()) - offset);
@@ -118,7 +121,7 @@ final class PackedRecords {
     if (!change.isPut()) {
       readIdentity().applyTo(graph);
     } else if (change.isVertex()) {
-      graph.putPackedVertex(element, change.sequence);
+      graph.putPackedVertex(element, change.getVertexVersion());
     } else {
       graph.putPackedEdge(element, change.getDirection(), change.hasBefore);
     }
@@ -126,7 +129,7 @@ final class PackedRecords {
 
   /** Sets the remaining fields of the current change. */
   ChangeView completeChange() {
-    change.cause = Change.Cause.forNumber(flags >>> CAUSE_SHIFT);
+    change.cause = Change.Cause.forNumber((flags >>> CAUSE_SHIFT) & CAUSE_MASK);
     change.timestampMs = element.timestampMs;
     if (change.hasBefore) {
       change.before.wrap(element.expandBefore(before.clear()));
@@ -149,7 +152,11 @@ final class PackedRecords {
     output.writeByte(
         change.operation.getNumber()
             | (change.hasBefore ? HAS_BEFORE : 0)
-            | (change.cause.getNumber() << CAUSE_SHIFT));
+            | (change.cause.getNumber() << CAUSE_SHIFT)
+            | (change.vertexVersionOffset == 0 ? 0 : HAS_VERSION_OFFSET));
+    if (change.vertexVersionOffset != 0) {
+      output.writeVarint(change.vertexVersionOffset);
+    }
     packer.writeVertex(change.getOwner());
     if (!change.isVertex()) {
       packer.writeEdge(

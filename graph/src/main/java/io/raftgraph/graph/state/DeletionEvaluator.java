@@ -93,7 +93,7 @@ final class DeletionEvaluator {
     if (selector.getErase() && selector.getDirection() != DeleteEdges.Direction.OUT) {
       unflushedShards.stream().forEach(shard -> lastVersions[shard] = Deletion.UNKNOWN_VERSION);
     }
-    lastVersions[state.getShard()] = evaluator.getNextSequence() - 1;
+    lastVersions[state.getShard()] = evaluator.getNextVersion() - 1;
     stagedDeletions.add(Deletion.encode(selector, includesVertex, lastVersions));
     stagedBytes += stagedDeletions.getLast().length;
     if (includesVertex) {
@@ -170,7 +170,7 @@ final class DeletionEvaluator {
         });
     evaluator.setSystemValue(key, null);
     long version =
-        deletion.includesVertex() ? deleteVertex(deletion) : evaluator.getNextSequence() - 1;
+        deletion.includesVertex() ? deleteVertex(deletion) : evaluator.getNextVersion() - 1;
     RequestKey versionKey = deletion.getVersionKey();
     if (versionKey != null) {
       evaluator.logOutcome(DeletionVersions.createOutcome(versionKey, version));
@@ -198,15 +198,15 @@ final class DeletionEvaluator {
                         erasure.getSelector(), direction, label, edge.timestampMs));
   }
 
-  /** Returns the sequence of the delete. */
+  /** Returns the version of the delete. */
   private long deleteVertex(Deletion deletion) {
     Slice vertex = deletion.getVertex();
     verticesBeingDeleted.remove(vertex);
     Cause cause = deletion.getSelector().getErase() ? Cause.ERASURE : Cause.WRITE;
-    long sequence = graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
+    long version = graph.appendVertexChange(vertex, graph.findVertex(vertex), null, cause);
     if (graph.hasEdges(deletion.getSelector())) {
       graph.ensureVertex(vertex);
     }
-    return sequence;
+    return version;
   }
 }

@@ -45,6 +45,7 @@ public final class Evaluator {
   private final MutationView mutation = new MutationView();
   private final LinkedHashMap<RequestKey, RequestOutcome> pendingOutcomes = new LinkedHashMap<>();
   private final Map<String, SystemValueUpdate> pendingSystemValues = new HashMap<>();
+  private final OverrideState overrides;
   private final PendingChanges changes;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
@@ -57,17 +58,22 @@ public final class Evaluator {
   /** The requests and batches that the open entry holds. */
   private int callCount;
 
-  Evaluator(ShardState state, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
+  Evaluator(ShardState state, int epoch, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
     this.state = state;
     this.clusterTimeMs = clusterTimeMs;
     this.onEntryOpened = onEntryOpened;
     loggedTimeMs = state.getLoggedTimeMs();
     lastSystemValueVersion = state.getLastSystemValueVersion();
     changes = new PendingChanges(entry, state.getNextSequence());
-    graph = new PendingGraph(state.getGraph(), entry, changes);
+    overrides = new OverrideState(this, state.getShard(), epoch);
+    graph = new PendingGraph(state.getGraph(), entry, changes, overrides.getVersionOffset());
     mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
-    mutations = new MutationEvaluator(state, entry, graph, deletions, results);
+    mutations = new MutationEvaluator(state, entry, graph, deletions, overrides, results);
+  }
+
+  public OverrideState getOverrideState() {
+    return overrides;
   }
 
   /** Starts an entry unless one is open. An entry without records serves as a barrier. */
@@ -196,6 +202,14 @@ public final class Evaluator {
    * condition fails. Idempotent, so it needs no outcome. An exception leaves no effect.
    */
   public void deleteEdgesAtVersions(WireReader input) {
+    deleteEdgesAtVersions(input, false);
+  }
+
+  /**
+   * With {@code mayHalvesDiffer}, the versions are those of in halves that an override may have
+   * separated from their out halves, so an absent or older out half is logged as deleted too.
+   */
+  public void deleteEdgesAtVersions(WireReader input, boolean mayHalvesDiffer) {
     openEntry();
     callCount++;
     int startSize = entry.size();
@@ -205,7 +219,7 @@ public final class Evaluator {
         if (input.position() >= prefetchedEnd) {
           prefetchedEnd = LookupPrefetcher.prefetchMutations(state.getGraph(), input);
         }
-        mutations.deleteEdgeAtVersion(mutation.decode(input));
+        mutations.deleteEdgeAtVersion(mutation.decode(input), mayHalvesDiffer);
       }
     } catch (RuntimeException e) {
       rollBack(startSize, startSequence);
@@ -256,6 +270,15 @@ public final class Evaluator {
   public void rewriteEdge(MutationView edge) {
     openEntry();
     mutations.rewriteEdge(edge);
+  }
+
+  /**
+   * Deletes the out half of {@code edge}, whose in half a lost write has deleted, unless it was put
+   * after the override. That write may have been an erasure, so this is one too.
+   */
+  public void repeatLostDelete(MutationView edge) {
+    openEntry();
+    mutations.repeatLostDelete(edge);
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
@@ -311,8 +334,8 @@ public final class Evaluator {
     pendingOutcomes.put(outcome.identity().key(), outcome);
   }
 
-  long getNextSequence() {
-    return changes.getNextSequence();
+  long getNextVersion() {
+    return changes.getNextSequence() + overrides.getVersionOffset();
   }
 
   /** Returns the encoded change with {@code sequence}, which is valid until the next call. */

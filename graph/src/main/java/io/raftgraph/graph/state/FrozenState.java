@@ -3,6 +3,7 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.outcome.OutcomeTable;
 import io.raftgraph.graph.store.FrozenGraph;
 import io.raftgraph.graph.store.SnapshotSection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,14 +12,21 @@ public final class FrozenState implements AutoCloseable {
   static final String STATE_SECTION = "state";
   static final String OUTCOMES_SECTION = "outcomes";
 
+  final List<MirrorLinks.OutboxHead> outboxHeads;
+
   private final FrozenGraph graph;
   private final byte[] encodedState;
   private final OutcomeTable.Frozen outcomes;
 
-  FrozenState(FrozenGraph graph, byte[] encodedState, OutcomeTable.Frozen outcomes) {
+  FrozenState(
+      FrozenGraph graph,
+      byte[] encodedState,
+      OutcomeTable.Frozen outcomes,
+      List<MirrorLinks.OutboxHead> outboxHeads) {
     this.graph = graph;
     this.encodedState = encodedState;
     this.outcomes = outcomes;
+    this.outboxHeads = outboxHeads;
   }
 
   public FrozenGraph graph() {

@@ -1,14 +1,16 @@
 package io.raftgraph.graph.state;
 
+import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of the mirroring between this shard and one peer shard, in both directions.
  *
- * <p>A mirror is the encoded change of an out half. Its number is the edge's version, which is the
- * sequence of that change, so neither side logs a separate counter.
+ * <p>A mirror is the encoded change of an out half. Its number is the edge's version, which rises
+ * with the sequence of that change, so neither side logs a separate counter.
  */
 public final class MirrorLink {
   private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 10;
@@ -109,6 +111,15 @@ public final class MirrorLink {
     return tailVersion == trimmedVersion
         ? Long.MAX_VALUE
         : Math.max(firstVersionAfterIdle, trimmedVersion + 1);
+  }
+
+  @Nullable ChangeView decodeFirstMirror() {
+    if (outbox.size() == 0) {
+      return null;
+    }
+    WireReader input = new WireReader(outbox.array(), 0, outbox.size());
+    input.readVarint();
+    return new ChangeView().decode(new Slice().readDelimited(input));
   }
 
   /** Returns the number of bytes added to the outbox. */

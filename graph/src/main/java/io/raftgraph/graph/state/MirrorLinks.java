@@ -5,6 +5,7 @@ import io.raftgraph.graph.log.EntryDecoder;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class MirrorLinks {
 
   /** A restart or a repair retains whole ranges of the log. */
   private static final int MAX_DEFERRED_RANGE_BYTES = 8 << 20;
+
+  /** The first mirror of an outbox. */
+  record OutboxHead(int peerShard, long version, long sequence) {}
 
   private record DeferredEntry(List<Slice> payloads, long lastVersion, int sizeBytes) {}
 
@@ -127,6 +131,19 @@ final class MirrorLinks {
   /** Makes each outbox hold all its untrimmed mirrors. */
   void fillOutboxes() {
     copyMirrors(0);
+  }
+
+  List<OutboxHead> listOutboxHeads() {
+    fillOutboxes();
+    List<OutboxHead> heads = new ArrayList<>();
+    for (int peerShard = 0; peerShard < links.length; peerShard++) {
+      MirrorLink link = links[peerShard];
+      ChangeView mirror = link == null ? null : link.decodeFirstMirror();
+      if (mirror != null) {
+        heads.add(new OutboxHead(peerShard, mirror.edgeVersion, mirror.sequence));
+      }
+    }
+    return heads;
   }
 
   void encode(WireWriter output) {

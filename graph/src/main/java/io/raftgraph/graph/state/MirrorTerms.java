@@ -11,11 +11,11 @@ import java.util.TreeMap;
 /**
  * The terms in which a shard logged its untrimmed mirrors, for one term of leadership.
  *
- * <p>After an operator's override, a sequence can name different changes in different histories. A
+ * <p>After an operator's override, a version can name different changes in different histories. A
  * term has one leader, so together with its term it names one change.
  */
 public final class MirrorTerms {
-  /** Pairs of varints: a term's first sequence, and its number. */
+  /** Pairs of varints: a term's first version, and its number. */
   private static final String KEY = "mirror/terms";
 
   /**
@@ -31,7 +31,7 @@ public final class MirrorTerms {
 
   /** Logs the start of {@code term}, in which {@code evaluator} must have made no change yet. */
   public MirrorTerms(ShardState state, Evaluator evaluator, long term) {
-    ownFirstVersion = state.getNextSequence();
+    ownFirstVersion = evaluator.getNextVersion();
     ownTerm = new Term(term, Long.MAX_VALUE);
     SystemValue stored = state.getSystemValue(KEY);
     if (stored != null) {

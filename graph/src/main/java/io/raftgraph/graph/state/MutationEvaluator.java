@@ -25,6 +25,7 @@ final class MutationEvaluator {
   private final EntryWriter entry;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
+  private final OverrideState overrides;
   private final ResultWriter results;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
@@ -35,11 +36,13 @@ final class MutationEvaluator {
       EntryWriter entry,
       PendingGraph graph,
       DeletionEvaluator deletions,
+      OverrideState overrides,
       ResultWriter results) {
     this.state = state;
     this.entry = entry;
     this.graph = graph;
     this.deletions = deletions;
+    this.overrides = overrides;
     this.results = results;
   }
 
@@ -60,11 +63,24 @@ final class MutationEvaluator {
     }
   }
 
-  /** Deletes the edge that {@code delete} names if it has the expected version. */
-  void deleteEdgeAtVersion(MutationView delete) {
+  /** See {@link Evaluator#deleteEdgesAtVersions}. */
+  void deleteEdgeAtVersion(MutationView delete, boolean mayHalvesDiffer) {
     Element edge = findEdge(delete);
-    if (edge != null && edge.version == delete.expectedVersion) {
-      appendEdgeChange(delete, edge, null, edge.timestampMs);
+    long version = edge == null ? 0 : edge.version;
+    if (mayHalvesDiffer
+        ? version <= delete.expectedVersion
+        : edge != null && version == delete.expectedVersion) {
+      appendEdgeChange(delete, edge, null, edge == null ? 0 : edge.timestampMs);
+    }
+  }
+
+  void repeatLostDelete(MutationView identity) {
+    Element edge = findEdge(identity);
+    if (edge != null && overrides.isUnverified(edge.version)) {
+      identity.cause = Cause.ERASURE;
+      appendEdgeChange(identity, edge, null, edge.timestampMs);
+    } else {
+      rewriteEdge(identity);
     }
   }
 
@@ -116,7 +132,10 @@ final class MutationEvaluator {
             || put.keepsTimestamp
             || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
-    if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
+    // Without a new version, repeatLostDelete could delete the edge after this put.
+    boolean needsMirror =
+        overrides.isUnverified(edge.version) && state.getShardOf(put.target) != state.getShard();
+    if (timestampMs == edge.timestampMs && after.equals(edge.properties) && !needsMirror) {
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
@@ -141,7 +160,7 @@ final class MutationEvaluator {
     edgeChange.target.wrap(mutation.target);
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
-    edgeChange.edgeVersion = entry.nextSequence();
+    edgeChange.edgeVersion = entry.nextSequence() + overrides.getVersionOffset();
     boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);

@@ -79,7 +79,8 @@ final class PendingGraph {
   /** At least the sequence of each delete of a vertex in this term. */
   private long lastVertexDeleteSequence;
 
-  PendingGraph(GraphStore applied, EntryWriter entry, PendingChanges changes) {
+  PendingGraph(GraphStore applied, EntryWriter entry, PendingChanges changes, long versionOffset) {
+    vertexChange.vertexVersionOffset = versionOffset;
     this.applied = applied;
     this.entry = entry;
     this.changes = changes;
@@ -87,7 +88,7 @@ final class PendingGraph {
 
   @Nullable Element findVertex(Slice vertex) {
     if (findPendingVertex(vertex)) {
-      return pending.isPut() ? foundVertex.set(pending.sequence, 0, pending.after) : null;
+      return pending.isPut() ? foundVertex.set(pending.getVertexVersion(), 0, pending.after) : null;
     }
     return vertices.find(applied, vertex)
         ? foundVertex.set(vertices.version(), 0, vertices.properties())
@@ -156,7 +157,7 @@ final class PendingGraph {
     }
   }
 
-  /** Appends a put, or a delete if {@code after} is null, and returns its sequence. */
+  /** Appends a put, or a delete if {@code after} is null, and returns its version. */
   long appendVertexChange(
       Slice vertex, @Nullable Element before, @Nullable Slice after, Cause cause) {
     vertexChange.operation = after == null ? Operation.DELETE_VERTEX : Operation.PUT_VERTEX;
@@ -166,7 +167,7 @@ final class PendingGraph {
     if (after == null) {
       lastVertexDeleteSequence = vertexChange.sequence;
     }
-    return vertexChange.sequence;
+    return vertexChange.getVertexVersion();
   }
 
   void appendEdgeChange(ChangeView change) {

@@ -16,6 +16,7 @@ import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * or setting, so replicas cannot diverge. One thread at a time may use it.
  */
 public final class ShardState implements AutoCloseable {
+  /**
+   * Setting this system value, once per entry, passes its bits to {@link
+   * GraphStore#retirePropertyIds}.
+   */
+  public static final String RETIRED_PROPERTY_IDS_KEY = "dictionary/retired";
+
   /** Covers both sections of {@link FrozenState}. */
   private static final int FORMAT_VERSION = 1;
 
@@ -46,8 +53,10 @@ public final class ShardState implements AutoCloseable {
   private final EntryReader entry = new EntryReader();
   private final EntryDecoder records = new EntryDecoder();
   private final WireReader body = new WireReader();
+  private @Nullable BitSet pendingRetiredIds;
   private @Nullable Evaluator evaluator;
   private @Nullable OutboxListener outboxListener;
+  private List<MirrorLinks.OutboxHead> snapshotOutboxHeads = List.of();
   private long nextSequence = 1;
   private long loggedTimeMs;
   private long compressionSavingBytes;
@@ -77,6 +86,7 @@ public final class ShardState implements AutoCloseable {
     while (input.hasRemaining()) {
       getLink(input.readVarint32()).load(input);
     }
+    snapshotOutboxHeads = links.listOutboxHeads();
   }
 
   private ShardState(int shard, int shardCount, OutcomeTable outcomes, GraphStore graph) {
@@ -144,11 +154,12 @@ public final class ShardState implements AutoCloseable {
    * Starts evaluating writes. Every earlier entry must be applied, and until {@link #stopLeading}
    * only the evaluator's entries may be applied.
    *
+   * @param epoch the history epoch of the leader's term
    * @param onEntryOpened called when the evaluator starts an entry; it must not take the entry yet
    */
-  public Evaluator beginLeading(LongSupplier clusterTimeMs, Runnable onEntryOpened) {
+  public Evaluator beginLeading(int epoch, LongSupplier clusterTimeMs, Runnable onEntryOpened) {
     links.fillOutboxes();
-    evaluator = new Evaluator(this, clusterTimeMs, onEntryOpened);
+    evaluator = new Evaluator(this, epoch, clusterTimeMs, onEntryOpened);
     return evaluator;
   }
 
@@ -209,9 +220,13 @@ public final class ShardState implements AutoCloseable {
     return deleteCount;
   }
 
-  /** Returns a lower bound of the sequences of the changes that the outboxes hold. */
-  public long getFirstOutboxSequence() {
-    return getLinks().getFirstUntrimmedBound();
+  /** Returns whether the snapshot holds a mirror before {@code sequence} that is now trimmed. */
+  public boolean hasTrimmedSnapshotMirrorBefore(long sequence) {
+    return snapshotOutboxHeads.stream()
+        .anyMatch(
+            head ->
+                head.sequence() < sequence
+                    && head.version() <= getLink(head.peerShard()).getTrimmedVersion());
   }
 
   public long getLoggedTimeMs() {
@@ -276,12 +291,14 @@ public final class ShardState implements AutoCloseable {
     output.writeLong(nextSequence).writeLong(loggedTimeMs).writeLong(outcomesExpiredThroughMs);
     systemValues.encode(output);
     links.encode(output);
-    return new FrozenState(frozenGraph, output.toByteArray(), outcomes.freeze());
+    return new FrozenState(
+        frozenGraph, output.toByteArray(), outcomes.freeze(), links.listOutboxHeads());
   }
 
   /** Replaces the graph data of {@code frozen} with the {@code snapshot} written from it. */
   public void install(FrozenState frozen, Snapshot snapshot) {
     graph.install(frozen.graph(), snapshot);
+    snapshotOutboxHeads = frozen.outboxHeads;
   }
 
   @Override
@@ -317,7 +334,7 @@ public final class ShardState implements AutoCloseable {
     records.applyTo(graph.getMutations());
     if (!change.isVertex()) {
       deleteCount += change.isPut() ? 0 : 1;
-      updateLink(getShardOf(records.neighbor()), change.isInEdge(), change.edgeVersion);
+      updateLink(getShardOf(records.neighbor()), change);
     }
   }
 
@@ -330,6 +347,11 @@ public final class ShardState implements AutoCloseable {
   }
 
   private void reportSystemValues(long index) {
+    // At the end of the entry, as in a prepared range, and before a listener freezes the state.
+    if (pendingRetiredIds != null) {
+      graph.retirePropertyIds(pendingRetiredIds);
+      pendingRetiredIds = null;
+    }
     while (!unreportedUpdates.isEmpty()) {
       SystemValueUpdate update = unreportedUpdates.remove();
       for (SystemValueListener listener : List.copyOf(listeners)) {
@@ -338,17 +360,16 @@ public final class ShardState implements AutoCloseable {
     }
   }
 
-  private void updateLink(int peerShard, boolean isInEdge, long edgeVersion) {
+  private void updateLink(int peerShard, ChangeView change) {
     if (peerShard == shard) {
       return;
     }
-    if (isInEdge) {
-      getLink(peerShard).setReceivedVersion(edgeVersion);
+    if (change.isInEdge()) {
+      getLink(peerShard).setReceivedVersion(change.edgeVersion);
     } else if (evaluator == null) {
-      links.deferMirror(peerShard, edgeVersion);
+      links.deferMirror(peerShard, change.edgeVersion);
     } else {
-      // The version of an out half is the sequence of its change.
-      appendMirror(peerShard, edgeVersion, evaluator.getPendingChange(edgeVersion));
+      appendMirror(peerShard, change.edgeVersion, evaluator.getPendingChange(change.sequence));
     }
   }
 
@@ -383,6 +404,10 @@ public final class ShardState implements AutoCloseable {
         SystemValueUpdate update = SystemValueUpdate.decode(body);
         systemValues.apply(update);
         unreportedUpdates.add(update);
+        SystemValue value = update.value();
+        if (value != null && update.key().equals(RETIRED_PROPERTY_IDS_KEY)) {
+          pendingRetiredIds = BitSet.valueOf(value.bytes());
+        }
         if (evaluator != null) {
           evaluator.onSystemValueApplied(update);
         }

@@ -38,7 +38,7 @@ public final class WriteWarmUp {
     Shard(int shard) {
       leader = new ShardState(shard, SHARD_COUNT);
       follower = new ShardState(shard, SHARD_COUNT);
-      evaluator = leader.beginLeading(() -> Integer.MAX_VALUE, () -> {});
+      evaluator = leader.beginLeading(0, () -> Integer.MAX_VALUE, () -> {});
     }
 
     void applyOpenEntry() {

@@ -1,6 +1,7 @@
 package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +169,11 @@ public final class EdgeCursor {
 
   public int getStoredPropertyBytes() {
     return record.end - record.propertiesOffset();
+  }
+
+  void clearUsedPropertyIds(BitSet ids) {
+    PropertyCodec.clearUsedIds(
+        record.array, record.propertiesOffset(), record.end, view.propertyPrefixes, ids);
   }
 
   /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */

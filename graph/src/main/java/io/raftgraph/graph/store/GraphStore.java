@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import io.raftgraph.storage.file.CorruptFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -96,6 +97,14 @@ public final class GraphStore extends GraphView implements AutoCloseable {
     } finally {
       lock.unlockWrite();
     }
+  }
+
+  /**
+   * Stops new properties from using these ids of the name dictionary. A snapshot omits the name of
+   * each retired id that no row uses. All replicas must call this between the same two mutations.
+   */
+  public void retirePropertyIds(BitSet ids) {
+    runUpdate(() -> propertyPrefixes.retireIds(ids));
   }
 
   /** Admits {@link #tryBeginSharedRead}. Mutations are then batched only within one update. */

@@ -44,6 +44,7 @@ public final class MutationBatch extends MutationEncoder {
       validatedBytes = output.size();
     }
     return validatedBytes == output.size()
+        && store.propertyPrefixes.hasEqualRetiredIds(propertyPrefixes)
         && (!hasEdgeDeletion || store.labels.getEntryCount() == initialLabelCount);
   }
 

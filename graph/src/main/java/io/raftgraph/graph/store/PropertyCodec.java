@@ -5,6 +5,7 @@ import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PropertyMap;
 import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,22 @@ final class PropertyCodec {
       offset = skipValue(tag, array, offset + 1);
     }
     return end;
+  }
+
+  /** Clears in {@code ids} the ids of the stored properties from {@code offset} to {@code end}. */
+  static void clearUsedIds(byte[] array, int offset, int end, SymbolTable prefixes, BitSet ids) {
+    while (offset < end) {
+      int valueOffset = SymbolTable.skipSymbol(array, offset);
+      if (SymbolTable.isInline(array, offset)) {
+        offset = valueOffset;
+      } else {
+        int id = Varints.readInt(array, offset) >>> 1;
+        ids.clear(id);
+        offset =
+            skipValue(
+                prefixes.getEntryBytes()[prefixes.getEntryOffset(id + 1) - 1], array, valueOffset);
+      }
+    }
   }
 
   static int skipValue(int tag, byte[] array, int offset) {

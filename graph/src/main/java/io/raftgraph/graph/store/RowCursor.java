@@ -6,6 +6,7 @@ import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,14 @@ public final class RowCursor {
 
   public Slice properties() {
     return isVertex() ? vertices.properties() : edges.properties();
+  }
+
+  void clearUsedPropertyIds(BitSet ids) {
+    if (isVertex()) {
+      vertices.clearUsedPropertyIds(ids);
+    } else {
+      edges.clearUsedPropertyIds(ids);
+    }
   }
 
   /** This and the following accessors are for edge rows only. */

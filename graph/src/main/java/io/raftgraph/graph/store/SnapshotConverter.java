@@ -74,7 +74,7 @@ public final class SnapshotConverter {
     for (String name : source.footer.sections().keySet()) {
       sections.put(name, target -> source.openSection(name).transferTo(target));
     }
-    SnapshotWriter.finishSnapshot(source, table, sections, output);
+    SnapshotWriter.finishSnapshot(source, source.propertyPrefixes, table, sections, output);
   }
 
   private void convertVertex(int hash, long headerOffset) throws IOException {

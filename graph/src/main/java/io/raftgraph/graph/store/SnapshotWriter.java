@@ -3,6 +3,7 @@ package io.raftgraph.graph.store;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -24,6 +25,10 @@ public final class SnapshotWriter {
   private final VertexTable oldTable = new VertexTable();
   private final List<DeltaScanPrefetcher> prefetchers;
   private final VertexMerger vertexMerger;
+  private final UnusedNameScan retiredNameScan;
+
+  /** The retired ids whose names the new snapshot omits. */
+  private final BitSet omittedIds = new BitSet();
 
   /** The first slot of the old table that is neither carried over nor replaced, and its data. */
   private int oldSlot;
@@ -41,6 +46,7 @@ public final class SnapshotWriter {
     FIND_CHANGED_VERTEX,
     COPY_UNCHANGED,
     MERGE_VERTEX,
+    SCAN_RETIRED_NAMES,
     WRITE_FOOTER,
     COMPLETE
   }
@@ -55,6 +61,13 @@ public final class SnapshotWriter {
     prefetchers = Arrays.stream(source.deltas).map(DeltaScanPrefetcher::new).toList();
     output = new SnapshotOutput(target);
     vertexMerger = new VertexMerger(source, output, table);
+    SymbolTable oldPrefixes = oldSnapshot.propertyPrefixes;
+    for (int id = 0; id < oldPrefixes.getEntryCount(); id++) {
+      omittedIds.set(id, oldPrefixes.getEntryLength(id) == 0);
+    }
+    retiredNameScan =
+        new UnusedNameScan(
+            source, id -> source.propertyPrefixes.isRetired(id) && !omittedIds.get(id));
   }
 
   /**
@@ -66,15 +79,21 @@ public final class SnapshotWriter {
     source.checkOpen();
     long positionLimit = output.getPosition() + Math.min(maxBytes, Long.MAX_VALUE / 2);
     while (phase != Phase.COMPLETE && output.getPosition() < positionLimit) {
+      boolean isScanning = phase == Phase.SCAN_RETIRED_NAMES;
       phase =
           switch (phase) {
             case FIND_CHANGED_VERTEX -> findChangedVertex();
             case COPY_UNCHANGED -> copyUnchanged(positionLimit);
             case MERGE_VERTEX ->
                 vertexMerger.writeUntil(positionLimit) ? Phase.FIND_CHANGED_VERTEX : phase;
+            case SCAN_RETIRED_NAMES -> retiredNameScan.scanNextRows() ? Phase.WRITE_FOOTER : phase;
             case WRITE_FOOTER -> writeFooter();
             case COMPLETE -> phase;
           };
+      if (isScanning && phase == Phase.SCAN_RETIRED_NAMES) {
+        // The scan writes no bytes, but the caller must be able to cancel it.
+        break;
+      }
     }
     return phase == Phase.COMPLETE;
   }
@@ -126,20 +145,23 @@ public final class SnapshotWriter {
       return Phase.COPY_UNCHANGED;
     }
     if (!hasChangedVertex) {
-      return Phase.WRITE_FOOTER;
+      return Phase.SCAN_RETIRED_NAMES;
     }
     vertexMerger.open(changedVertices.id, changedVertices.hash);
     return Phase.MERGE_VERTEX;
   }
 
   private Phase writeFooter() throws IOException {
-    finishSnapshot(source, table, sections, output);
+    omittedIds.or(retiredNameScan.getUnusedIds());
+    finishSnapshot(
+        source, source.propertyPrefixes.copyWithout(omittedIds), table, sections, output);
     return Phase.COMPLETE;
   }
 
   /** Writes all that follows the vertices. */
   static void finishSnapshot(
       GraphView source,
+      SymbolTable propertyPrefixes,
       VertexTableWriter table,
       SortedMap<String, SnapshotSection> sections,
       SnapshotOutput output)
@@ -161,7 +183,7 @@ public final class SnapshotWriter {
             source.getEdgeCount(EdgeDirection.OUT),
             source.getEdgeCount(EdgeDirection.IN),
             source.labels,
-            source.propertyPrefixes,
+            propertyPrefixes,
             extents)
         .writeTo(output.buffer);
     output.finishContent();

@@ -4,6 +4,7 @@ import io.raftgraph.protocol.wire.MalformedDataException;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -11,12 +12,18 @@ import java.util.Objects;
  * 2 * length + 1} followed by the bytes of a string that the table did not admit.
  *
  * <p>Ids are assigned in log order and survive checkpoints, so they are equal on all replicas. A
- * string that was refused once is refused forever, so each stored string has exactly one symbol.
+ * string that was refused once is refused forever, so each stored string has exactly one symbol,
+ * unless its id is retired. A retired id can be read, but no look-up returns it and it is never
+ * reused. Only property names are retired, because labels are compared by their ids.
  */
 final class SymbolTable {
   static final int ABSENT = -1;
   static final int MAX_ENTRY_COUNT = 4096;
   private static final int MAX_ENTRY_BYTES = 128;
+
+  /** Added to the encoded length of a retired entry. */
+  private static final int RETIRED_FLAG = 256;
+
   private static final int MAX_REUSED_SLOT_COUNT = 128;
 
   /** The concatenated entries, and padding that lets {@link ShortRanges} read whole words. */
@@ -26,6 +33,7 @@ final class SymbolTable {
   private int[] entryOffsets = new int[2];
 
   private int entryCount;
+  private final BitSet retiredIds = new BitSet();
 
   /** A linear-probing table of ids plus 1, at most a quarter full. */
   private short[] slots = new short[32];
@@ -39,6 +47,7 @@ final class SymbolTable {
   /** Reads the output of {@link #writeTo} into the memory of this table. */
   void replaceEntries(WireReader input) {
     entryCount = 0;
+    retiredIds.clear();
     if (slots.length > MAX_REUSED_SLOT_COUNT) {
       slots = new short[MAX_REUSED_SLOT_COUNT];
     }
@@ -46,7 +55,12 @@ final class SymbolTable {
     int count = input.readVarint32();
     for (int id = 0; id < count; id++) {
       int length = input.readVarint32();
-      if (intern(input.array(), input.skip(length), length) != id) {
+      if (length >= RETIRED_FLAG
+          && length <= RETIRED_FLAG + MAX_ENTRY_BYTES
+          && id < MAX_ENTRY_COUNT) {
+        retiredIds.set(id);
+        addEntry(input.array(), input.skip(length - RETIRED_FLAG), length - RETIRED_FLAG);
+      } else if (intern(input.array(), input.skip(length), length) != id) {
         throw new MalformedDataException("symbol " + id + " is a duplicate or exceeds a limit");
       }
     }
@@ -121,11 +135,36 @@ final class SymbolTable {
         && Arrays.equals(entryBytes, 0, byteCount, other.entryBytes, 0, byteCount);
   }
 
+  boolean hasEqualRetiredIds(SymbolTable other) {
+    return retiredIds.equals(other.retiredIds);
+  }
+
+  boolean isRetired(int id) {
+    return retiredIds.get(id);
+  }
+
+  void retireIds(BitSet ids) {
+    retiredIds.or(ids.get(0, entryCount));
+    Arrays.fill(slots, (short) 0);
+    indexEntries(0);
+  }
+
+  /** Returns a copy in which the entries of {@code clearedIds}, which are retired, are empty. */
+  SymbolTable copyWithout(BitSet clearedIds) {
+    SymbolTable copy = new SymbolTable();
+    copy.retiredIds.or(retiredIds);
+    for (int id = 0; id < entryCount; id++) {
+      copy.addEntry(entryBytes, entryOffsets[id], clearedIds.get(id) ? 0 : getEntryLength(id));
+    }
+    return copy;
+  }
+
   SymbolTable copy() {
     SymbolTable copy = new SymbolTable();
     copy.entryBytes = entryBytes.clone();
     copy.entryOffsets = entryOffsets.clone();
     copy.entryCount = entryCount;
+    copy.retiredIds.or(retiredIds);
     copy.slots = slots.clone();
     return copy;
   }
@@ -133,7 +172,8 @@ final class SymbolTable {
   void writeTo(WireWriter output) {
     output.writeVarint(entryCount);
     for (int id = 0; id < entryCount; id++) {
-      getEntry(id, new Slice()).writeDelimited(output);
+      output.writeVarint(getEntryLength(id) + (isRetired(id) ? RETIRED_FLAG : 0L));
+      getEntry(id, new Slice()).writeTo(output);
     }
   }
 
@@ -141,7 +181,7 @@ final class SymbolTable {
     return result.wrap(entryBytes, entryOffsets[id], getEntryLength(id));
   }
 
-  private int getEntryLength(int id) {
+  int getEntryLength(int id) {
     return entryOffsets[id + 1] - entryOffsets[id];
   }
 
@@ -160,10 +200,16 @@ final class SymbolTable {
       slots = new short[2 * slots.length];
       firstUnindexedId = 0;
     }
-    for (int id = firstUnindexedId; id < entryCount; id++) {
-      slots[findSlot(entryBytes, entryOffsets[id], getEntryLength(id))] = (short) (id + 1);
-    }
+    indexEntries(firstUnindexedId);
     return entryCount - 1;
+  }
+
+  private void indexEntries(int firstId) {
+    for (int id = firstId; id < entryCount; id++) {
+      if (!isRetired(id)) {
+        slots[findSlot(entryBytes, entryOffsets[id], getEntryLength(id))] = (short) (id + 1);
+      }
+    }
   }
 
   private int findSlot(byte[] array, int offset, int length) {

@@ -2,6 +2,7 @@ package io.raftgraph.graph.store;
 
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -86,6 +87,12 @@ public final class VertexCursor implements SizedPropertySource {
   public Slice properties() {
     writeProperties(null, propertiesBuffer.clear());
     return properties.wrap(propertiesBuffer);
+  }
+
+  void clearUsedPropertyIds(BitSet ids) {
+    Slice stored = readStoredProperties();
+    PropertyCodec.clearUsedIds(
+        stored.array(), stored.offset(), stored.end(), view.propertyPrefixes, ids);
   }
 
   /** Appends the properties that {@code nameFilter} accepts, or all, as a {@code PropertyMap}. */

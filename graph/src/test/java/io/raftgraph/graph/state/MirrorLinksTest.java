@@ -16,7 +16,7 @@ class MirrorLinksTest {
 
   private final ShardState leader = new ShardState(0, SHARD_COUNT);
   private final ShardState follower = new ShardState(0, SHARD_COUNT);
-  private final Evaluator evaluator = leader.beginLeading(() -> 1, () -> {});
+  private final Evaluator evaluator = leader.beginLeading(0, () -> 1, () -> {});
   private int edgeCount;
 
   @AfterEach

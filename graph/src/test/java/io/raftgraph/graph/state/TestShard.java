@@ -34,6 +34,7 @@ final class TestShard implements AutoCloseable {
   Evaluator evaluator;
   long timeMs = 1_000;
   long epoch;
+  int versionEpoch;
   int requestCount;
 
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
@@ -45,7 +46,7 @@ final class TestShard implements AutoCloseable {
     leader = new ShardState(shard, shardCount);
     follower = new ShardState(shard, shardCount);
     preparer = new EntryPreparer(follower, new EntryPreparer.Output());
-    evaluator = leader.beginLeading(() -> timeMs, () -> {});
+    evaluator = leader.beginLeading(versionEpoch, () -> timeMs, () -> {});
   }
 
   @Nullable RequestOutcome evaluate(List<Mutation> mutations) {
@@ -141,7 +142,7 @@ final class TestShard implements AutoCloseable {
     leader.close();
     leader = new ShardState(follower.getShard(), follower.getShardCount(), snapshot);
     snapshot.release();
-    evaluator = leader.beginLeading(() -> timeMs, () -> {});
+    evaluator = leader.beginLeading(versionEpoch, () -> timeMs, () -> {});
   }
 
   /** Drops unapplied entries, and exchanges the roles of the two replicas. */
@@ -153,7 +154,7 @@ final class TestShard implements AutoCloseable {
     leader = follower;
     follower = oldLeader;
     preparer = new EntryPreparer(follower, new EntryPreparer.Output());
-    evaluator = leader.beginLeading(() -> timeMs, () -> {});
+    evaluator = leader.beginLeading(versionEpoch, () -> timeMs, () -> {});
   }
 
   static byte[] writeSnapshot(ShardState state) throws IOException {

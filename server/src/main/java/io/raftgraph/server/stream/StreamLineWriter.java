@@ -25,6 +25,14 @@ public final class StreamLineWriter {
   public void writeChange(int shard, String token, Change change) throws IOException {
     beginLine("change", shard, token);
     generator.writeNumberField("sequence", change.getSequence());
+    long version =
+        switch (change.getOperation()) {
+          case PUT_OUT_EDGE, DELETE_OUT_EDGE -> change.getEdge().getVersion();
+          default -> change.getVersion();
+        };
+    if (version > change.getSequence()) {
+      generator.writeNumberField("version", version);
+    }
     writeElement(change.getOperation(), change.hasVertex() ? change.getVertex() : change.getEdge());
     writeField("before", change.hasBefore() ? change.getBefore() : null);
     writeField("after", change.hasAfter() ? change.getAfter() : null);

@@ -132,6 +132,15 @@ class OverridePreconditionTest {
     return deliveries;
   }
 
+  @Test
+  @ExpectedFailure("two histories can share the epoch of their bookmarks and versions")
+  void replicasWithOneResidueAndDifferentMembersStartDifferentEpochs() {
+    long firstTerm = HistoryEpochs.selectOverrideTerm(1, List.of(2, 3), 0);
+    long secondTerm = HistoryEpochs.selectOverrideTerm(129, List.of(2, 3), 0);
+
+    assertThat(HistoryEpochs.getEpoch(firstTerm)).isNotEqualTo(HistoryEpochs.getEpoch(secondTerm));
+  }
+
   private int getEpoch(Machine machine) {
     return HistoryEpochs.getEpoch(shard.getReplica(machine).getTerm());
   }

@@ -145,7 +145,8 @@ public final class StoreBenchmark {
       throws IOException {
     try (var file =
         new ChecksummedFileWriter(fileSystem, path, ChecksummedFileWriter.DEFAULT_CHUNK_SIZE)) {
-      new SnapshotWriter(graph, sections, file).writeNext(Long.MAX_VALUE);
+      SnapshotWriter writer = new SnapshotWriter(graph, sections, file);
+      while (!writer.writeNext(Long.MAX_VALUE)) {}
       file.commit();
       return file.getPosition();
     }

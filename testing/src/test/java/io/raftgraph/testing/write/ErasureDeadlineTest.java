@@ -5,17 +5,19 @@ import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteResponse;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erased and expired data leaves every replica in time, without further writes. */
 final class ErasureDeadlineTest {
@@ -56,12 +58,14 @@ final class ErasureDeadlineTest {
     }
   }
 
-  @Test
-  void valueLeavesTheOutboxOfASnapshotOnceItsTargetShardReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valueLeavesTheOutboxOfASnapshotOnceItsTargetShardReturns(boolean restartsAfterTrim) {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, SETTINGS)) {
       cluster.runFor(Duration.ofSeconds(3));
       int nodeId = cluster.findLeader(SHARD_COUNT).orElseThrow();
-      VertexId source = findVertex("payer", findShard(cluster, nodeId, true));
+      int sourceShard = findShard(cluster, nodeId, true);
+      VertexId source = findVertex("payer", sourceShard);
       int targetShard = findShard(cluster, nodeId, false);
       VertexId target = findVertex("payee", targetShard);
       cluster.isolateNode(cluster.findLeader(targetShard).orElseThrow());
@@ -75,6 +79,11 @@ final class ErasureDeadlineTest {
       assertThat(cluster.findFilesContaining(SECRET)).anyMatch(path -> path.endsWith(".snapshot"));
 
       cluster.healNetwork();
+      if (restartsAfterTrim) {
+        MirrorLink link = cluster.getReplica(nodeId, sourceShard).getState().getLink(targetShard);
+        cluster.runUntil(() -> link.getTrimmedVersion() == link.getTailVersion());
+        cluster.crashNode(nodeId, Duration.ofSeconds(1));
+      }
       cluster.runFor(Duration.ofSeconds(140));
 
       assertThat(cluster.findFilesContaining(SECRET)).isEmpty();
@@ -82,7 +91,6 @@ final class ErasureDeadlineTest {
   }
 
   @Test
-  @ExpectedFailure("the names of erased properties stay in a shard's dictionary")
   void propertyNameIsGone() {
     try (BlockingCluster cluster = new BlockingCluster(1, SETTINGS)) {
       putAndErase(cluster, Map.of(SECRET, 1));

@@ -124,7 +124,6 @@ class MirrorOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("an override that loses writes repeats their versions")
   void versionOfALostWriteIsNotRepeated() {
     cluster.isolateNode(3);
     long lostVersion = putEdgeWithout(3, "edge").getResults(0).getVersion();
@@ -132,6 +131,51 @@ class MirrorOverrideTest {
     cluster.forceLeader(3, TARGET_SHARD);
 
     assertThat(putEdge(3, "edge").getResults(0).getVersion()).isNotEqualTo(lostVersion);
+  }
+
+  @Test
+  void versionOfALostVertexWriteFailsTheCondition() {
+    cluster.isolateNode(3);
+    cluster.runFor(Duration.ofSeconds(5));
+    long lostVersion = putVertex(1, 0);
+    cluster.forceLeader(3, SOURCE_SHARD);
+    long version = putVertex(3, 0);
+    cluster.healNetwork();
+    cluster.restartNode(3);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThatThrownBy(() -> putVertex(1, lostVersion)).hasMessageStartingWith("CONDITION_FAILED");
+    long nextVersion = putVertex(1, version);
+    assertThat(cluster.getChanges(SOURCE_SHARD))
+        .extracting(Change::getSequence, Change::getVersion)
+        .containsExactly(tuple(1L, version), tuple(2L, nextVersion));
+  }
+
+  @Test
+  @ExpectedFailure("an entry that only an override commits keeps a version of the old epoch")
+  void entryThatOnlyTheOverrideCommitsHasANewVersion() {
+    putUntrimmedEdge("saved");
+    int survivor = cluster.findLeader(SOURCE_SHARD).orElseThrow();
+    cluster.isolateNode(survivor);
+    assertThatThrownBy(() -> putEdge(survivor, "uncommitted"))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+    long lostVersion = putEdgeWithout(survivor, "lost").getResults(0).getVersion();
+    cluster.forceLeader(survivor, SOURCE_SHARD);
+
+    assertThat(healAndPutEdge("uncommitted").getResults(0).getVersion()).isNotEqualTo(lostVersion);
+  }
+
+  /** Returns the new version. */
+  private long putVertex(int nodeId, long expectedVersion) {
+    Mutation.Builder put =
+        Mutations.putVertex(
+            BlockingCluster.findVertex("account", SOURCE_SHARD), Map.of("node", nodeId))
+            .toBuilder();
+    put.getPutVertexBuilder().setExpectedVersion(expectedVersion);
+    return cluster
+        .call(nodeId, Mutations.createRequest(put.build()), WriteResponse.parser())
+        .getResults(0)
+        .getVersion();
   }
 
   /** Records in {@code shard} that it has repaired every epoch of {@code overriddenShard}. */

@@ -1,0 +1,166 @@
+package io.raftgraph.testing.write;
+
+import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.client.Mutations;
+import io.raftgraph.graph.state.Deletion;
+import io.raftgraph.graph.state.ShardState;
+import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.testing.simulation.BlockingCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An erased vertex stays erased although an override loses a change of one half of its edge. */
+final class DeletionOverrideTest {
+  private static final int SOURCE_SHARD = 0;
+  private static final int TARGET_SHARD = 1;
+  private static final int SURVIVOR_ID = 3;
+  private static final VertexId SOURCE = findVertex("account", SOURCE_SHARD);
+  private static final VertexId TARGET = findVertex("account", TARGET_SHARD);
+  private static final Mutation ERASE_TARGET =
+      Mutations.withErasure(Mutations.deleteVertex(TARGET));
+
+  @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, Map.of());
+
+  @Test
+  void repairRepeatsALostDeleteOfAnOutHalf() {
+    loseDeleteOfOutHalf();
+
+    assertTargetIsErased();
+  }
+
+  @Test
+  void repairKeepsAnEdgeThatIsPutAgainWithEqualProperties() {
+    loseDeleteOfOutHalf();
+    putEdge(SURVIVOR_ID, 1);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasureDeletesAnInHalfWhosePutTheSourceHasLost(boolean hasEarlierPut) {
+    if (hasEarlierPut) {
+      putEdge(1, 1);
+    }
+    isolateSurvivor();
+    putEdge(1, 2);
+    overrideShard(SOURCE_SHARD);
+    writeMutation(1, ERASE_TARGET);
+
+    assertTargetIsErased();
+  }
+
+  @Test
+  void erasureIncludesAnEdgeWhoseInHalfIsLost() {
+    writeMutation(1, Mutations.putVertex(TARGET, Map.of()));
+    isolateSurvivor();
+    putEdge(1, 1);
+    overrideShard(TARGET_SHARD);
+    writeMutation(SURVIVOR_ID, ERASE_TARGET);
+
+    assertTargetIsErased();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SOURCE_SHARD, TARGET_SHARD})
+  void erasureThatSpansAnOverrideLeavesNoEdge(int overriddenShard) {
+    for (int batch = 0; batch < 4; batch++) {
+      cluster.write(
+          IntStream.range(500 * batch, 500 * (batch + 1))
+              .mapToObj(index -> Mutations.putEdge(SOURCE, "paid", TARGET, "p" + index, Map.of()))
+              .toList());
+    }
+    var _ = cluster.send(1, Mutations.createRequest(ERASE_TARGET));
+    cluster.runUntil(
+        () ->
+            cluster
+                .getReplica(SURVIVOR_ID, TARGET_SHARD)
+                .getState()
+                .hasSystemValues(Deletion.KEY_PREFIX));
+    cluster.isolateNode(SURVIVOR_ID);
+    cluster.runFor(Duration.ofSeconds(10));
+    overrideShard(overriddenShard);
+
+    assertTargetIsErased();
+  }
+
+  @Test
+  void erasureThatWaitsForAShardEndsAfterItsOverride() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    putEdge(1, 2);
+    cluster.isolateNode(2);
+    cluster.runFor(Duration.ofSeconds(5));
+    // Node 1 has all writes, so this only gives the target shard a leader.
+    cluster.forceLeader(1, TARGET_SHARD);
+    var _ = cluster.send(1, Mutations.createRequest(ERASE_TARGET));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getState(TARGET_SHARD).hasSystemValues(Deletion.KEY_PREFIX)).isTrue();
+    overrideShard(SOURCE_SHARD);
+
+    assertTargetIsErased();
+  }
+
+  private void loseDeleteOfOutHalf() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, ERASE_TARGET);
+    overrideShard(SOURCE_SHARD);
+  }
+
+  private void isolateSurvivor() {
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.isolateNode(SURVIVOR_ID);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  private void overrideShard(int shard) {
+    cluster.forceLeader(SURVIVOR_ID, shard);
+    cluster.healNetwork();
+  }
+
+  private void putEdge(int nodeId, int amount) {
+    writeMutation(nodeId, Mutations.putEdge(SOURCE, "paid", TARGET, "", Map.of("amount", amount)));
+  }
+
+  private void writeMutation(int nodeId, Mutation mutation) {
+    cluster.call(nodeId, Mutations.createRequest(mutation), WriteResponse.parser());
+  }
+
+  private void assertTargetIsErased() {
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(getState(TARGET_SHARD).hasSystemValues(Deletion.KEY_PREFIX)).isFalse();
+    assertThat(getState(TARGET_SHARD).getGraph().getVertexCount()).as("vertex count").isZero();
+    assertEdgeCount(0);
+    for (int shard : List.of(SOURCE_SHARD, TARGET_SHARD)) {
+      assertThat(cluster.getChanges(shard))
+          .filteredOn(change -> !change.hasAfter())
+          .noneMatch(Change::hasBefore);
+    }
+  }
+
+  private void assertEdgeCount(int expectedCount) {
+    assertThat(getState(SOURCE_SHARD).getGraph().getEdgeCount(EdgeDirection.OUT))
+        .isEqualTo(expectedCount);
+    assertThat(getState(TARGET_SHARD).getGraph().getEdgeCount(EdgeDirection.IN))
+        .isEqualTo(expectedCount);
+  }
+
+  private ShardState getState(int shard) {
+    return cluster.getReplica(cluster.findLeader(shard).orElseThrow(), shard).getState();
+  }
+}
