@@ -7,9 +7,7 @@ import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
-import java.util.LinkedHashSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -31,9 +29,6 @@ final class CallDispatcher {
   private static final long STALL_CHECK_INTERVAL_MS = 10;
   private static final long HEDGE_CHECK_INTERVAL_MS = 3;
 
-  /** The additional delay of a retry that exceeds the {@link RetryBudget}. */
-  private static final long UNBUDGETED_RETRY_DELAY_MS = 1000;
-
   /**
    * About a hundred small calls. With fewer in flight, warm-up calls would be a noticeable share.
    */
@@ -54,9 +49,8 @@ final class CallDispatcher {
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
-  private final Set<PendingCall> delayedCalls = new LinkedHashSet<>();
+  private final RetryQueue retries;
   private final HedgePolicy hedgePolicy = new HedgePolicy();
-  private final RetryBudget retryBudget = new RetryBudget();
   private long nextStallCheckMs = Long.MIN_VALUE;
   private boolean stallCheckScheduled;
   private boolean topologySuspect;
@@ -72,6 +66,13 @@ final class CallDispatcher {
     this.loop = loop;
     this.tracker = tracker;
     this.maxInFlightBytes = maxInFlightBytes;
+    retries =
+        new RetryQueue(
+            loop,
+            maxInFlightBytes / 4,
+            ClusterClock::getMonotonicMs,
+            this::enqueueCall,
+            call -> failCall(call, call.getFinalError()));
     router =
         new CallRouter(
             rack,
@@ -103,15 +104,9 @@ final class CallDispatcher {
 
   void completeCall(PendingCall call, byte[] response, int offset, int length) {
     inFlightBytes.addAndGet(-call.getMemoryBytes());
-    // Like TCP's slow start, this doubles the retries per round trip once an outage has ended.
-    for (int i = 0; i < 2 && call.hasFailedRepeatedly() && !delayedCalls.isEmpty(); i++) {
-      resumeCall(delayedCalls.iterator().next());
-    }
+    retries.recordSuccess(call);
     if (!call.tryComplete()) {
       return;
-    }
-    if (call.isRead()) {
-      retryBudget.recordSuccess();
     }
     try {
       call.handler.onResponse(response, offset, length);
@@ -122,8 +117,7 @@ final class CallDispatcher {
 
   /** Ends an attempt. A retry is always dispatched by a later task of the loop. */
   void handleFailure(PendingCall call, ErrorDetail error) {
-    boolean isRefusedRead = call.isRead() && error.getCode() == ErrorCode.OVERLOADED;
-    if (isRefusedRead) {
+    if (call.isRead() && error.getCode() == ErrorCode.OVERLOADED) {
       hedgePolicy.recordOverload();
     }
     if (!call.needsResult()) {
@@ -134,18 +128,11 @@ final class CallDispatcher {
         error.getCode() == ErrorCode.UNAVAILABLE
             || error.getCode() == ErrorCode.NO_QUORUM
             || error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    long delayMs = call.recordFailure(error, ClusterClock.getMonotonicMs(), delayedCalls.size());
-    if (delayMs >= 0 && isRefusedRead && !retryBudget.tryAcquireRetry()) {
-      delayMs += UNBUDGETED_RETRY_DELAY_MS;
-      delayMs = call.isRetryPeriodOver(ClusterClock.getMonotonicMs() + delayMs) ? -1 : delayMs;
-    }
-    if (delayMs < 0 || closed) {
+    long backoffMs = call.recordFailure(error, ClusterClock.getMonotonicMs());
+    if (backoffMs < 0 || closed) {
       failCall(call, call.getFinalError());
-    } else if (delayMs == 0) {
-      enqueueCall(call);
     } else {
-      delayedCalls.add(call);
-      loop.schedule(() -> resumeCall(call), delayMs, TimeUnit.MILLISECONDS);
+      retries.addCall(call, backoffMs);
     }
   }
 
@@ -188,20 +175,8 @@ final class CallDispatcher {
   void close() {
     closed = true;
     router.getConnections().forEach(connection -> connection.failConnection(CLOSED_ERROR));
-    readyCalls.addAll(delayedCalls);
-    delayedCalls.clear();
+    readyCalls.addAll(retries.removeAllCalls());
     failReadyCalls();
-  }
-
-  private void resumeCall(PendingCall call) {
-    if (!delayedCalls.remove(call)) {
-      return;
-    }
-    if (call.isRetryPeriodOver(ClusterClock.getMonotonicMs())) {
-      failCall(call, call.getFinalError());
-    } else {
-      enqueueCall(call);
-    }
   }
 
   private void enqueueCall(PendingCall call) {
@@ -328,7 +303,7 @@ final class CallDispatcher {
 
   /** Fails {@code call} without a further attempt. Thread-safe. */
   private void refuseCall(PendingCall call, ErrorDetail refusal) {
-    call.recordFailure(refusal, call.deadlineMs, 0);
+    call.recordFailure(refusal, call.deadlineMs);
     failCall(call, call.getFinalError());
   }
 

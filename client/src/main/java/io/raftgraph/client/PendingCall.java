@@ -33,6 +33,11 @@ final class PendingCall {
   final long deadlineMs;
   private final long retryDeadlineMs;
 
+  /**
+   * With less time left, a retry on an overloaded node would only turn a refusal into a timeout.
+   */
+  private final long overloadMarginMs;
+
   /** Whether a follower answers as fast as the leader. */
   boolean isFollowerRead;
 
@@ -72,6 +77,7 @@ final class PendingCall {
     attemptTimeMs = ClusterClock.getMonotonicMs();
     deadlineMs = attemptTimeMs + timeoutMs;
     retryDeadlineMs = attemptTimeMs + Math.min(timeoutMs, MAX_RETRY_PERIOD_MS);
+    overloadMarginMs = Math.min(timeoutMs / 10, MAX_BACKOFF_MS);
   }
 
   /** Returns a copy of this read that is attempted once, and whose result is discarded. */
@@ -130,34 +136,23 @@ final class PendingCall {
     return failureCount > UNPACED_RETRY_COUNT;
   }
 
-  boolean isRetryPeriodOver(long nowMs) {
-    return nowMs >= retryDeadlineMs;
+  boolean wasOverloaded() {
+    return wasOverloaded;
   }
 
-  /**
-   * Records a failed attempt. Returns the delay before the next one, or -1 if there is none.
-   *
-   * @param delayedCallCount the client's calls that wait for a retry. Each adds up to 1 ms, so that
-   *     together they send about 2,000 attempts a second to a cluster that is overloaded or
-   *     starting
-   */
-  long recordFailure(ErrorDetail failure, long nowMs, int delayedCallCount) {
+  /** Returns for how long a retry may still start. */
+  long getRemainingRetryMs(long nowMs) {
+    return retryDeadlineMs - (wasOverloaded ? overloadMarginMs : 0) - nowMs;
+  }
+
+  /** Records a failed attempt. Returns the backoff before the next one, or -1 if there is none. */
+  long recordFailure(ErrorDetail failure, long nowMs) {
     error = AttemptErrors.mergeErrors(error, failure);
-    boolean overloaded = failure.getCode() == ErrorCode.OVERLOADED;
-    wasOverloaded = overloaded;
-    int exponent = failureCount++ + (overloaded ? 6 : 0);
-    long maxDelayMs = Math.min(MAX_BACKOFF_MS, 1L << Math.min(exponent, 16));
-    long delayMs = ThreadLocalRandom.current().nextLong(maxDelayMs / 2, maxDelayMs);
-    if (!isRetryable(failure) || isRetryPeriodOver(nowMs + delayMs)) {
-      return -1;
-    }
-    if (overloaded || hasFailedRepeatedly()) {
-      delayMs += ThreadLocalRandom.current().nextLong(delayedCallCount + 1L);
-    }
-    // Excess load is shed. After an outage, other calls' successes resume this call early.
-    return overloaded && isRetryPeriodOver(nowMs + delayMs)
-        ? -1
-        : Math.min(delayMs, retryDeadlineMs - nowMs);
+    wasOverloaded = failure.getCode() == ErrorCode.OVERLOADED;
+    int exponent = failureCount++ + (wasOverloaded ? 6 : 0);
+    long maxBackoffMs = Math.min(MAX_BACKOFF_MS, 1L << Math.min(exponent, 16));
+    long backoffMs = ThreadLocalRandom.current().nextLong(maxBackoffMs / 2, maxBackoffMs);
+    return isRetryable(failure) && backoffMs < getRemainingRetryMs(nowMs) ? backoffMs : -1;
   }
 
   /** Returns the error to report after the last {@link #recordFailure}. */

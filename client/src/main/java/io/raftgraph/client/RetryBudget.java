@@ -1,8 +1,8 @@
 package io.raftgraph.client;
 
 /**
- * Bounds the prompt retries of reads that a node refused for overload to a tenth of the successful
- * reads. Owned by the client's loop.
+ * Bounds the prompt retries of calls that a node refused for overload to a tenth of the successful
+ * calls. Owned by the client's loop.
  */
 final class RetryBudget {
   private static final int TOKENS_PER_RETRY = 10;

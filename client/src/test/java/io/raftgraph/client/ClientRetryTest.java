@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -241,6 +242,19 @@ class ClientRetryTest {
 
     assertThatThrownBy(() -> client.write(oversized)).hasMessageStartingWith("LIMIT_EXCEEDED");
     assertThat(nodes.getCalls()).isEmpty();
+  }
+
+  @Test
+  void refusedWritesBehindABacklogDoNotFailLongBeforeTheirTimeout() {
+    nodes.scriptResults(FakeNode.createFailure(ErrorCode.OVERLOADED));
+    RaftGraphClient large = nodes.connectClient(builder -> builder.setMaxInFlightBytes(256 << 20));
+
+    // The pacing delay of the last ones reaches 40 s, and their timeout is 30 s.
+    List<CompletableFuture<WriteResponse>> results =
+        Stream.generate(() -> large.writeAsync(WRITE)).limit(40_000).toList();
+    await().atMost(Duration.ofSeconds(25)).until(() -> nodes.getCalls().size() > 42_000);
+
+    assertThat(results.stream().filter(CompletableFuture::isDone).count()).isZero();
   }
 
   @Test
