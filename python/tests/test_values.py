@@ -78,5 +78,5 @@ def test_final_error_never_denies_a_possible_effect(codes, expected_code):
     retries = RetryState()
     for code in codes:
         results = [{}, {"error_code": "NO_QUORUM"}] if code == "PARTIALLY_APPLIED" else []
-        retries.record_failure(RaftGraphError(code, "scripted", {"results": results}), 0)
+        retries.record_failure(RaftGraphError(code, "scripted", {"results": results}))
     assert retries.get_final_error().code == expected_code

@@ -33,7 +33,7 @@ def parse_failure(text):
 def test_attempts_are_merged_per_mutation(attempts, expected):
     retries = RetryState()
     for attempt in attempts:
-        retries.record_failure(parse_failure(attempt), 0)
+        retries.record_failure(parse_failure(attempt))
     error, expected_error = retries.get_final_error(), parse_failure(expected)
     assert error.code == "OUTCOME_UNKNOWN"
     assert error.detail.get("results") == expected_error.detail.get("results")

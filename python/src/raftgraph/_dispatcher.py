@@ -14,7 +14,7 @@ from raftgraph._channels import Channels, ClientOptions, TransportError
 from raftgraph._decoding import decode_message
 from raftgraph._errors import IncompleteWriteError, RaftGraphError
 from raftgraph._hedging import Hedger
-from raftgraph._retries import RetryState
+from raftgraph._retries import RetryQueue, RetryState
 from raftgraph._routing import Router
 from raftgraph._tasks import TaskSet
 
@@ -43,7 +43,7 @@ class Dispatcher:
         self._hedger = Hedger()
         self._tasks = TaskSet()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._delayed_count = 0
+        self._retry_queue = RetryQueue()
         self._is_closed = False
 
     async def connect(self) -> None:
@@ -125,7 +125,7 @@ class Dispatcher:
         deadline = start_time + (request.timeout_ms / 1000 or self.timeout_s)
         retry_deadline = min(deadline, start_time + _MAX_RETRY_PERIOD_S)
         shard = self.router.get_shard(request)
-        retries = None
+        retries: RetryState | None = None
         avoided_node = 0
         while True:
             node, stream = self._select_stream(shard, avoided_node)
@@ -140,14 +140,14 @@ class Dispatcher:
                 stream.submit_attempt(attempt)
                 outcome = await self._wait_for_outcome(attempt, node)
             if not isinstance(outcome, RaftGraphError):
+                self._retry_queue.record_success(retries)
                 return outcome
             if outcome.code in ("UNAVAILABLE", "NO_QUORUM", "OUTCOME_UNKNOWN"):
                 self.router.request_refresh()
             # Another node would only forward the request to the same overloaded leader.
             avoided_node = 0 if outcome.code == "OVERLOADED" else node
             retries = retries or RetryState(is_resent)
-            delay_s = retries.record_failure(outcome, self._delayed_count)
-            if delay_s is None or not await self._wait_for_retry(delay_s, retry_deadline):
+            if not await self._wait_for_retry(retries, outcome, retry_deadline):
                 raise retries.get_final_error()
 
     async def _wait_for_outcome(self, attempt: Attempt, node: int) -> Any:
@@ -167,16 +167,15 @@ class Dispatcher:
         stream.submit_attempt(hedge)
         return hedge
 
-    async def _wait_for_retry(self, delay_s: float, deadline: float) -> bool:
+    async def _wait_for_retry(
+        self, retries: RetryState, failure: RaftGraphError, deadline: float
+    ) -> bool:
         """Returns whether another attempt may start."""
-        if self._is_closed or time.monotonic() + delay_s >= deadline:
+        backoff_s = retries.record_failure(failure)
+        if backoff_s is None or self._is_closed:
             return False
-        self._delayed_count += 1
-        try:
-            await asyncio.sleep(delay_s)
-        finally:
-            self._delayed_count -= 1
-        return not self._is_closed and time.monotonic() < deadline
+        may_retry = await self._retry_queue.wait_for_retry(retries, backoff_s, deadline)
+        return may_retry and not self._is_closed
 
     def _select_stream(self, shard: int, avoided_node: int) -> tuple[int, BatchStream | None]:
         """Prefers the leader, then the other replicas, then any node, which forwards the request.

@@ -1,6 +1,9 @@
 """Which failed attempts are repeated, when, and which error is reported in the end."""
 
+import asyncio
 import random
+import time
+from collections import OrderedDict
 from typing import Any
 
 from raftgraph._errors import TRANSIENT_CODES, RaftGraphError
@@ -17,6 +20,7 @@ _FINAL_CODES = {
 }
 _MAX_BACKOFF_MS = 500
 _UNPACED_RETRY_COUNT = 2
+_SUCCESSES_PER_RETRY = 10
 
 
 class RetryState:
@@ -27,26 +31,74 @@ class RetryState:
         code = "OUTCOME_UNKNOWN" if is_resent else "UNAVAILABLE"
         self._error = RaftGraphError(code, "no attempt was made")
         self._failure_count = 0
+        self._was_overloaded = False
 
-    def record_failure(self, failure: RaftGraphError, delayed_count: int) -> float | None:
-        """Returns the delay in seconds before the next attempt, or None if there is none.
-
-        Each of the `delayed_count` requests that wait for a retry adds up to 1 ms, so that together
-        they send at most about 2,000 attempts a second.
-        """
+    def record_failure(self, failure: RaftGraphError) -> float | None:
+        """Returns the backoff in seconds before the next attempt, or None if there is none."""
         self._error = _merge_errors(self._error, failure)
         if not _is_retryable(failure):
             return None
-        is_overloaded = failure.code == "OVERLOADED"
-        backoff_ms = min(_MAX_BACKOFF_MS, (64 if is_overloaded else 1) << self._failure_count)
+        self._was_overloaded = failure.code == "OVERLOADED"
+        first_backoff_ms = 64 if self._was_overloaded else 1
+        backoff_ms = min(_MAX_BACKOFF_MS, first_backoff_ms << self._failure_count)
         self._failure_count += 1
-        delay_ms = random.uniform(backoff_ms / 2, backoff_ms)
-        if is_overloaded or self._failure_count > _UNPACED_RETRY_COUNT:
-            delay_ms += random.uniform(0, delayed_count)
-        return delay_ms / 1000
+        return random.uniform(backoff_ms / 2, backoff_ms) / 1000
+
+    def has_failed_repeatedly(self) -> bool:
+        return self._failure_count > _UNPACED_RETRY_COUNT
+
+    def needs_pacing(self) -> bool:
+        return self._was_overloaded or self.has_failed_repeatedly()
 
     def get_final_error(self) -> RaftGraphError:
         return self._error
+
+
+class RetryQueue:
+    """The requests that wait for a retry. Timers pace them while no request succeeds, and
+    successes resume them earlier, oldest first.
+    """
+
+    def __init__(self) -> None:
+        self._delayed_count = 0
+        self._success_count = 0
+        # The requests whose backoff has ended.
+        self._waiters: OrderedDict[asyncio.Event, None] = OrderedDict()
+
+    async def wait_for_retry(self, state: RetryState, backoff_s: float, deadline: float) -> bool:
+        """Returns whether another attempt may start before `deadline`."""
+        if time.monotonic() + backoff_s >= deadline:
+            return False
+        resumed = asyncio.Event()
+        self._delayed_count += 1
+        try:
+            await asyncio.sleep(backoff_s)
+            if state.needs_pacing():
+                self._waiters[resumed] = None
+                # Each request adds up to 1 ms, so that the timers send 2,000 attempts a second.
+                retry_time = time.monotonic() + random.uniform(0, self._delayed_count) / 1000
+                try:
+                    async with asyncio.timeout(min(retry_time, deadline) - time.monotonic()):
+                        await resumed.wait()
+                except TimeoutError:
+                    if retry_time >= deadline:
+                        return False
+        finally:
+            self._delayed_count -= 1
+            self._waiters.pop(resumed, None)
+        return time.monotonic() < deadline
+
+    def record_success(self, state: RetryState | None) -> None:
+        self._success_count += 1
+        if state and state.has_failed_repeatedly():
+            # This doubles the retries per round trip once an outage has ended.
+            self._resume_requests(2)
+        elif self._success_count % _SUCCESSES_PER_RETRY == 0:
+            self._resume_requests(1)
+
+    def _resume_requests(self, count: int) -> None:
+        for _ in range(min(count, len(self._waiters))):
+            self._waiters.popitem(last=False)[0].set()
 
 
 def _merge_errors(earlier: RaftGraphError, latest: RaftGraphError) -> RaftGraphError:

@@ -67,6 +67,33 @@ class ConsumerContext:
     restarts_expired: bool
 
 
+class MoveLimiter:
+    """Limits how often a subscription leaves a working replica for a better one. The interval
+    doubles while moves recur, as they do when every replica is overloaded.
+    """
+
+    def __init__(self) -> None:
+        self._interval_s = 0.0
+        self._move_time = -math.inf
+        self._isolated_move_time = -math.inf
+
+    def try_move(self, now: float, is_node_isolated: bool) -> bool:
+        """An isolated node delivers nothing, so moves from such nodes have a constant interval."""
+        if is_node_isolated:
+            if now - self._isolated_move_time < _MIN_MOVE_INTERVAL_S:
+                return False
+            self._isolated_move_time = now
+            return True
+        elapsed_s = now - self._move_time
+        if elapsed_s < self._interval_s:
+            return False
+        recurs = elapsed_s < 4 * self._interval_s
+        interval_s = 2 * self._interval_s if recurs else _MIN_MOVE_INTERVAL_S
+        self._interval_s = min(interval_s, _MAX_MOVE_INTERVAL_S)
+        self._move_time = now
+        return True
+
+
 class Subscription:
     """Follows a shard on one replica, and resumes on the next after a failure."""
 
@@ -87,8 +114,7 @@ class Subscription:
         self._handled_sequence = -1
         self._is_in_snapshot = False
         self._failure_count = 0
-        self._move_interval_s = 0.0
-        self._move_time = -math.inf
+        self._moves = MoveLimiter()
         self._unhandled_bytes = 0
         self._credit_bytes = 0
         self._send_command: Callable[..., None] | None = None
@@ -154,19 +180,11 @@ class Subscription:
                     return target
 
     def _select_move(self, node: int, batch: Any) -> int:
-        """Returns one of the nodes that `batch` prefers to `node`, or 0 to stay. The interval
-        between moves doubles while they recur, as they do when every replica is overloaded.
-        """
+        """Returns one of the nodes that `batch` prefers to `node`, or 0 to stay."""
         calls = self._context.calls
-        elapsed_s = time.monotonic() - self._move_time
-        if elapsed_s >= self._move_interval_s:
-            for target in calls.list_replicas(self.shard, node):
-                if target in batch.preferred_nodes and not calls.is_avoided(target):
-                    recurs = elapsed_s < 4 * self._move_interval_s
-                    interval_s = 2 * self._move_interval_s if recurs else _MIN_MOVE_INTERVAL_S
-                    self._move_interval_s = min(interval_s, _MAX_MOVE_INTERVAL_S)
-                    self._move_time = time.monotonic()
-                    return target
+        for target in calls.list_replicas(self.shard, node):
+            if target in batch.preferred_nodes and not calls.is_avoided(target):
+                return target if self._moves.try_move(time.monotonic(), batch.isolated) else 0
         return 0
 
     def _accept_batch(self, batch: Any, encoded_batch: bytes) -> None:

@@ -25,7 +25,7 @@ final class RetryQueue {
   private final LongSupplier clockMs;
   private final Consumer<PendingCall> onResumed;
   private final Consumer<PendingCall> onExpired;
-  private final RetryBudget budget = new RetryBudget();
+  private final RetryBudget budget;
   private final Map<PendingCall, Future<?>> timersByCall = new LinkedHashMap<>();
 
   /** The keys of {@link #timersByCall} that were refused for overload and have backed off. */
@@ -48,11 +48,13 @@ final class RetryQueue {
     this.clockMs = clockMs;
     this.onResumed = onResumed;
     this.onExpired = onExpired;
+    budget = new RetryBudget(clockMs.getAsLong());
   }
 
   /** Adds a call for which {@link PendingCall#recordFailure} has returned {@code backoffMs}. */
   void addCall(PendingCall call, long backoffMs) {
     if (call.wasOverloaded()) {
+      budget.recordRefusal(clockMs.getAsLong());
       setTimer(call, backoffMs, () -> awaitBudget(call));
       return;
     }
@@ -71,7 +73,7 @@ final class RetryQueue {
       resumeCall(timersByCall.keySet().iterator().next());
     }
     if (call.needsResult()) {
-      budget.recordSuccess();
+      budget.recordSuccess(clockMs.getAsLong());
       resumeBudgetedCalls();
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.netty.shaded.io.netty.channel.embedded.EmbeddedChannel;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class RetryQueueTest {
   private static final int TIMEOUT_MS = 10_000;
   private static final int MAX_REFUSED_BYTES = 8 << 20;
+  private static final ErrorDetail OVERLOADED = Errors.createDetail(ErrorCode.OVERLOADED, "");
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<PendingCall> resumedCalls = new ArrayList<>();
@@ -51,6 +53,21 @@ class RetryQueueTest {
   }
 
   @Test
+  void budgetGrowsAfterTheLastRefusalAndShrinksAtTheNext() {
+    refuseReads(1000);
+    advanceTime(950);
+    resumedCalls.clear();
+
+    recordSuccesses(100);
+    assertThat(resumedCalls).hasSize(50);
+
+    PendingCall read = createRead();
+    queue.addCall(read, read.recordFailure(OVERLOADED, nowMs));
+    recordSuccesses(100);
+    assertThat(resumedCalls).hasSize(60);
+  }
+
+  @Test
   void lastingOverloadShedsReadsBeyondTheMemoryLimitAndEndsEveryCall() {
     List<PendingCall> reads = refuseReads(MAX_REFUSED_BYTES / createRead().getMemoryBytes());
     assertThat(expiredCalls).isEmpty();
@@ -67,7 +84,7 @@ class RetryQueueTest {
   private List<PendingCall> refuseReads(int count) {
     List<PendingCall> reads = Stream.generate(RetryQueueTest::createRead).limit(count).toList();
     for (PendingCall read : reads) {
-      queue.addCall(read, read.recordFailure(Errors.createDetail(ErrorCode.OVERLOADED, ""), nowMs));
+      queue.addCall(read, read.recordFailure(OVERLOADED, nowMs));
     }
     advanceTime(100);
     return reads;

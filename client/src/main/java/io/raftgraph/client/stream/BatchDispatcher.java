@@ -33,6 +33,7 @@ final class BatchDispatcher {
   private StreamBatch.Type lastType = StreamBatch.Type.CHANGES;
 
   private boolean hasSnapshotLease;
+  private boolean isNodeIsolated;
   private final List<Integer> preferredNodes = new ArrayList<>();
   private ErrorDetail lastError = ErrorDetail.getDefaultInstance();
 
@@ -71,6 +72,11 @@ final class BatchDispatcher {
     return preferredNodes;
   }
 
+  /** Returns the {@code isolated} field of the last batch. */
+  boolean isNodeIsolated() {
+    return isNodeIsolated;
+  }
+
   /** Returns the first varint field with {@code fieldNumber} of the {@code message}, or 0. */
   static long findVarintField(WireReader message, int fieldNumber) {
     while (message.hasRemaining()) {
@@ -88,6 +94,7 @@ final class BatchDispatcher {
     lastType = StreamBatch.Type.CHANGES;
     preferredNodes.clear();
     hasSnapshotLease = false;
+    isNodeIsolated = false;
     String token = "";
     long lastSequence = 0;
     WireReader reader = new WireReader(array, offset, length);
@@ -108,6 +115,7 @@ final class BatchDispatcher {
             readPreferredNodes(new WireReader(reader.readBytes()));
         case StreamBatch.SNAPSHOT_LEASE_MS_FIELD_NUMBER ->
             hasSnapshotLease = reader.readVarint() > 0;
+        case StreamBatch.ISOLATED_FIELD_NUMBER -> isNodeIsolated = reader.readVarint() != 0;
         default -> reader.skipField(tag);
       }
     }

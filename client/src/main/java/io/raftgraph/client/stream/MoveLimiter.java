@@ -1,5 +1,6 @@
 package io.raftgraph.client.stream;
 
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,9 +16,21 @@ final class MoveLimiter {
 
   private long lastMoveNs;
   private long intervalNs;
+  private OptionalLong lastIsolatedMoveNs = OptionalLong.empty();
 
-  /** Returns whether a move is allowed, and records it if so. */
-  boolean tryMove(long nowNs) {
+  /**
+   * Returns whether a move is allowed, and records it if so. An isolated node delivers nothing, so
+   * the moves from such nodes have their own constant interval.
+   */
+  boolean tryMove(long nowNs, boolean isNodeIsolated) {
+    if (isNodeIsolated) {
+      if (lastIsolatedMoveNs.isPresent()
+          && nowNs - lastIsolatedMoveNs.getAsLong() < MIN_INTERVAL_NS) {
+        return false;
+      }
+      lastIsolatedMoveNs = OptionalLong.of(nowNs);
+      return true;
+    }
     long elapsedNs = intervalNs == 0 ? Long.MAX_VALUE : nowNs - lastMoveNs;
     if (elapsedNs < intervalNs) {
       return false;

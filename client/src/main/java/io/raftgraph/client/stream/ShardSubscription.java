@@ -200,7 +200,7 @@ final class ShardSubscription {
     List<Integer> targets = listReplicas();
     targets.retainAll(dispatcher.getPreferredNodes());
     targets.removeIf(context.calls()::isAvoided);
-    if (targets.isEmpty() || !moveLimiter.tryMove(System.nanoTime())) {
+    if (targets.isEmpty() || !moveLimiter.tryMove(System.nanoTime(), dispatcher.isNodeIsolated())) {
       return false;
     }
     leaveCall();

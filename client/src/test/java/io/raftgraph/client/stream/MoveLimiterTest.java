@@ -15,9 +15,19 @@ class MoveLimiterTest {
     assertThat(listAllowedSeconds(300, 304)).containsExactly(300, 301, 303);
   }
 
+  @Test
+  void earlierMovesDoNotKeepASubscriptionOnAnIsolatedNode() {
+    assertThat(listAllowedSeconds(0, 96)).endsWith(95);
+
+    for (int second = 95; second < 100; second++) {
+      assertThat(limiter.tryMove(TimeUnit.SECONDS.toNanos(second), true)).isTrue();
+      assertThat(limiter.tryMove(TimeUnit.SECONDS.toNanos(second + 1) - 1, true)).isFalse();
+    }
+  }
+
   private int[] listAllowedSeconds(int firstSecond, int endSecond) {
     return IntStream.range(firstSecond, endSecond)
-        .filter(second -> limiter.tryMove(TimeUnit.SECONDS.toNanos(second)))
+        .filter(second -> limiter.tryMove(TimeUnit.SECONDS.toNanos(second), false))
         .toArray();
   }
 }

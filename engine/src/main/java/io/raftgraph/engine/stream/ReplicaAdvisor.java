@@ -6,6 +6,7 @@ import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.ShardSettings;
+import io.raftgraph.protocol.v1.StreamBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,34 +40,43 @@ final class ReplicaAdvisor {
     if (sharedState.subscriptionCount().get() == 0) {
       return;
     }
-    Map<Integer, List<Integer>> nodesByShard = new TreeMap<>();
+    Map<Integer, StreamBatch> redirectsByShard = new TreeMap<>();
     for (Replica replica : replicas.getAll()) {
-      List<Integer> nodes = findPreferredNodes(replica);
-      if (!nodes.isEmpty()) {
-        nodesByShard.put(replica.getShard(), nodes);
+      StreamBatch redirect = createRedirect(replica);
+      if (redirect.getPreferredNodesCount() > 0) {
+        redirectsByShard.put(replica.getShard(), redirect);
       }
     }
-    if (!nodesByShard.isEmpty()) {
+    if (!redirectsByShard.isEmpty()) {
       sharedState
           .services()
           .forEach(
-              service -> service.getLoop().execute(() -> service.sendPreferredNodes(nodesByShard)));
+              service ->
+                  service.getLoop().execute(() -> service.sendPreferredNodes(redirectsByShard)));
     }
   }
 
-  private List<Integer> findPreferredNodes(Replica replica) {
+  /** Returns the fields that a heartbeat of {@code replica} should have. */
+  private StreamBatch createRedirect(Replica replica) {
     boolean isSlow = !isHealthy(loop.getNodeId());
     boolean isLagging = !replica.isCurrent() || !replica.isCaughtUp(maxLagMs);
     if (!isSlow && !isLagging) {
-      return List.of();
+      return StreamBatch.getDefaultInstance();
     }
+    List<Integer> nodes = loop.getTopology().getReplicaNodes(replica.getShard());
+    List<Integer> downNodes =
+        nodes.stream().filter(nodeId -> health.getState(nodeId) == PeerHealth.State.DOWN).toList();
+    // Either this node is cut off, or the shard has no change to deliver.
+    boolean isIsolated = isLagging && 2 * downNodes.size() >= nodes.size();
+    return StreamBatch.newBuilder()
+        .addAllPreferredNodes(isIsolated ? downNodes : findHealthyNodes(replica, isSlow))
+        .setIsolated(isIsolated)
+        .build();
+  }
+
+  private List<Integer> findHealthyNodes(Replica replica, boolean isSlow) {
     List<Integer> nodes = new ArrayList<>(loop.getTopology().getReplicaNodes(replica.getShard()));
     nodes.removeIf(nodeId -> nodeId == loop.getNodeId());
-    if (isLagging
-        && nodes.stream().allMatch(nodeId -> health.getState(nodeId) == PeerHealth.State.DOWN)) {
-      // Either this node is isolated, or the shard has no change to deliver.
-      return nodes;
-    }
     nodes.removeIf(nodeId -> !isHealthy(nodeId));
     if (isSlow) {
       return nodes;

@@ -146,10 +146,10 @@ public final class StreamService {
     openSets.remove(set);
   }
 
-  void sendPreferredNodes(Map<Integer, List<Integer>> nodesByShard) {
+  void sendPreferredNodes(Map<Integer, StreamBatch> redirectsByShard) {
     for (Subscription subscription : List.copyOf(subscriptions)) {
-      List<Integer> nodes = nodesByShard.get(subscription.getShard());
-      if (nodes != null && subscription.trySendPreferredNodes(nodes)) {
+      StreamBatch redirect = redirectsByShard.get(subscription.getShard());
+      if (redirect != null && subscription.trySendPreferredNodes(redirect)) {
         sentRedirects.increment();
       }
     }

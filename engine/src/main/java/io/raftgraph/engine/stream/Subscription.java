@@ -11,7 +11,6 @@ import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +67,9 @@ public final class Subscription {
   private long heartbeatDeadlineNs;
   private long liveDeadlineNs;
   private long nextRedirectNs;
+
+  /** The {@code isolated} field of the last redirect. */
+  private boolean wasIsolated;
 
   /** The end of the log when this subscription last entered the catch-up queue, or 0. */
   private long queuedEndIndex;
@@ -138,13 +140,17 @@ public final class Subscription {
     return request.getShard();
   }
 
-  /** Returns whether a heartbeat that names {@code nodeIds} was sent. The stream continues. */
-  boolean trySendPreferredNodes(List<Integer> nodeIds) {
-    if (!hasSentStart || loop.getNowNs() < nextRedirectNs || !subscriber.isReady()) {
+  /**
+   * Returns whether a heartbeat with the fields of {@code redirect} was sent. The stream continues.
+   */
+  boolean trySendPreferredNodes(StreamBatch redirect) {
+    boolean isDue = loop.getNowNs() >= nextRedirectNs || (redirect.getIsolated() && !wasIsolated);
+    if (!hasSentStart || !isDue || !subscriber.isReady()) {
       return false;
     }
     nextRedirectNs = loop.getNowNs() + REDIRECT_INTERVAL_NS;
-    byte[] fields = StreamBatch.newBuilder().addAllPreferredNodes(nodeIds).build().toByteArray();
+    wasIsolated = redirect.getIsolated();
+    byte[] fields = redirect.toByteArray();
     // The next regular heartbeat stays due, because its fetch ends a stream that no replica serves.
     subscriber.onBatch(
         encodeBatch(StreamBatch.Type.HEARTBEAT, Slice.of(fields), requireNonNull(position)));

@@ -28,6 +28,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -129,6 +130,33 @@ class StreamFailureTest {
 
     assertThat(getPreferredNodes(subscriber)).isNotEmpty().doesNotContain(isolated.nodeId);
     assertThat(getPreferredNodes(other)).doesNotContain(isolated.nodeId);
+    assertThat(subscriber.batches).anyMatch(batch -> batch.getIsolated());
+    assertThat(other.batches).noneMatch(batch -> batch.getIsolated());
+  }
+
+  @Test
+  void twoOfFiveReplicasNameTheUnreachableMajority() {
+    Scheduler fiveScheduler = new Scheduler(new SplittableRandom(1));
+    Profile profile =
+        new Profile(5, 1, 5, 1, 0, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), SETTINGS);
+    try (SimulatedCluster fiveNodes =
+        new SimulatedCluster(fiveScheduler, profile, new Coverage())) {
+      fiveScheduler.runFor(2 * SECOND_NS);
+      RecordingSubscriber subscriber =
+          new RecordingSubscriber(
+              fiveNodes.getMachines().getFirst(),
+              SubscribeRequest.newBuilder().setFrom(From.LATEST));
+      fiveScheduler.runFor(SECOND_NS);
+
+      fiveNodes.getMachines().subList(2, 5).forEach(fiveNodes.network::isolateMachine);
+      fiveScheduler.runFor(2 * SECOND_NS);
+
+      assertThat(subscriber.batches)
+          .anyMatch(
+              batch ->
+                  batch.getIsolated()
+                      && Set.copyOf(batch.getPreferredNodesList()).equals(Set.of(3, 4, 5)));
+    }
   }
 
   @Test
