@@ -14,4 +14,5 @@ The Java client and the command line therefore send `raftgraph-deadline-time-ms`
 **Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`; `delayedCallDoesNotReplaceALaterTtl` is an expected failure.
 For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `ClientRoutingTest.unaryCallNamesItsDeadlineInClusterTime`.
 
-**Cost.** Admin calls to a node need a retry for 3 s after a pause.
+**Cost.** Admin calls to a node need a retry for 3 s after a pause. The Java client and the command line retry by themselves
+(`ClientRoutingTest.unaryCallThatAStalledNodeRefusesIsRepeated`); without that, commands failed on an overloaded machine.

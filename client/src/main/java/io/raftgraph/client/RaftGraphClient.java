@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -55,6 +56,8 @@ import java.util.function.Supplier;
  * with it. Cancelling a future or interrupting a thread does not cancel the request.
  */
 public final class RaftGraphClient implements AutoCloseable {
+  private static final long STALL_RETRY_DELAY_MS = 250;
+
   private final ClientThreads threads;
   private final boolean ownsThreads;
   private final EventLoop loop;
@@ -230,9 +233,31 @@ public final class RaftGraphClient implements AutoCloseable {
   /**
    * Calls any unary RPC once, on the first responsive node. If the connection fails during the
    * call, the error is {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} for a safe {@code method}.
-   * The future completes on the I/O thread.
+   * Only a call that a node refuses to run after its own pause is sent again. The future completes
+   * on the I/O thread.
    */
   public <Q, R> CompletableFuture<R> callAsync(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    long startNs = System.nanoTime();
+    return sendAttempt(method, request, timeout)
+        .exceptionallyCompose(
+            failure -> {
+              Duration remaining =
+                  timeout.minusNanos(System.nanoTime() - startNs).minusMillis(STALL_RETRY_DELAY_MS);
+              if (remaining.toMillis() < STALL_RETRY_DELAY_MS
+                  || !(failure.getCause() instanceof RaftGraphException error)
+                  || !error.getDetail().equals(Errors.STALL_REFUSAL)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return CompletableFuture.completedFuture(remaining)
+                  .thenComposeAsync(
+                      nextTimeout -> callAsync(method, request, nextTimeout),
+                      CompletableFuture.delayedExecutor(
+                          STALL_RETRY_DELAY_MS, TimeUnit.MILLISECONDS));
+            });
+  }
+
+  private <Q, R> CompletableFuture<R> sendAttempt(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     ErrorDetail textError = RequestText.findError(request);
     if (textError != null) {

@@ -40,6 +40,17 @@ class ClientRoutingTest {
   }
 
   @Test
+  void unaryCallThatAStalledNodeRefusesIsRepeated() {
+    nodes.forEachNode(node -> node.stallRefusalCount.set(2));
+
+    assertThat(
+            client
+                .call(ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance())
+                .getNodesList())
+        .hasSize(1);
+  }
+
+  @Test
   void unaryCallNamesItsDeadlineInClusterTime() {
     client.call(
         ClusterServiceGrpc.getStatusMethod(),

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -50,6 +51,7 @@ final class FakeNode implements ServerInterceptor {
   /** Returns null to leave a call unanswered. */
   volatile Function<BatchCall, BatchResult.Builder> responder = this::createSuccess;
 
+  final AtomicInteger stallRefusalCount = new AtomicInteger();
   volatile boolean paused;
   volatile String requiredAuthorization;
   private final Supplier<RoutingResponse> routing;
@@ -137,6 +139,10 @@ final class FakeNode implements ServerInterceptor {
 
     @Override
     public void status(StatusRequest request, StreamObserver<StatusResponse> responses) {
+      if (stallRefusalCount.getAndDecrement() > 0) {
+        responses.onError(GrpcErrors.toStatusException(Errors.STALL_REFUSAL));
+        return;
+      }
       responses.onNext(
           StatusResponse.newBuilder().addNodes(NodeStatus.newBuilder().setId(id)).build());
       responses.onCompleted();

@@ -5,6 +5,12 @@ import io.raftgraph.protocol.v1.ErrorDetail;
 
 /** Creates and classifies errors. */
 public final class Errors {
+  /** The answer to a command that a node did not run, because it may have waited in a socket. */
+  public static final ErrorDetail STALL_REFUSAL =
+      Errors.createDetail(
+          ErrorCode.UNAVAILABLE,
+          "this node was paused or stalled, so the request may be outdated and was not applied; retry");
+
   private Errors() {}
 
   public static ErrorDetail createDetail(ErrorCode code, String message) {

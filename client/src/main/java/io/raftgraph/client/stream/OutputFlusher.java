@@ -3,8 +3,9 @@ package io.raftgraph.client.stream;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs a member's calls of {@link ChangeHandler#flushOutput} in turn. After one has failed, all
- * later ones fail, because the output of any shard may be lost. Confined to the I/O executor.
+ * Runs a member's calls of {@link ChangeHandler#flushOutput} in turn. After one of them or the
+ * handler has failed, all later ones fail, because the output of any shard may be lost. Confined to
+ * the I/O executor.
  */
 final class OutputFlusher {
   private final ConsumerContext context;
@@ -23,10 +24,21 @@ final class OutputFlusher {
           lastFlush.thenComposeAsync(
               result -> {
                 isFlushQueued = false;
-                return context.options().handler().flushOutput();
+                checkHandler();
+                return context
+                    .options()
+                    .handler()
+                    .flushOutput()
+                    .thenRunAsync(this::checkHandler, context.getIoExecutor());
               },
               context.getIoExecutor());
     }
     return lastFlush;
+  }
+
+  private void checkHandler() {
+    if (context.hasHandlerFailed().get()) {
+      throw new IllegalStateException("the handler has failed, so its output may be incomplete");
+    }
   }
 }

@@ -7,7 +7,6 @@ import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.DeleteGroupRequest;
 import io.raftgraph.protocol.v1.EdgeTtl;
 import io.raftgraph.protocol.v1.ErrorCode;
-import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.LeaveGroupRequest;
 import io.raftgraph.protocol.v1.MembershipChange;
@@ -52,12 +51,6 @@ public final class Endpoints {
           ResetGroupRequest.class,
           RevokeCredentialRequest.class,
           UpdateRetentionRequest.class);
-
-  /** The answer to a request that must not run during {@link EngineLoop#hasRecentStall}. */
-  private static final ErrorDetail STALL_REFUSAL =
-      Errors.createDetail(
-          ErrorCode.UNAVAILABLE,
-          "this node was paused or stalled, so the request may be outdated and was not applied; retry");
 
   private final Map<Class<?>, EncodedHandler> handlers = new HashMap<>();
   private final @Nullable EngineLoop loop;
@@ -126,7 +119,7 @@ public final class Endpoints {
     Runnable runCommand =
         () -> {
           if (loop.hasRecentStall()) {
-            context.fail(STALL_REFUSAL);
+            context.fail(Errors.STALL_REFUSAL);
           } else if (context.mayBeCancelled()) {
             context.fail(
                 ErrorCode.UNAVAILABLE,

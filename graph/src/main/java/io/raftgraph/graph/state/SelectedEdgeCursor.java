@@ -10,7 +10,10 @@ import io.raftgraph.graph.store.VertexCursor;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Iterates over the edge halves of one vertex that a {@link DeleteEdges} selects. The graph may
@@ -23,6 +26,7 @@ public final class SelectedEdgeCursor {
   private final EdgeCursor edges = new EdgeCursor();
   private final List<EdgeList> lists = new ArrayList<>();
   private final int candidateCount;
+  private final Set<String> labels;
   private int listIndex = -1;
   private boolean isComplete;
 
@@ -30,10 +34,11 @@ public final class SelectedEdgeCursor {
     this.graph = graph;
     this.selector = selector;
     this.vertex = Slice.of(selector.getVertex().toByteArray());
+    this.labels = new HashSet<>(selector.getLabelsList());
     List<EdgeList> candidates = findCandidateLists();
     candidateCount = candidates.size();
     for (EdgeList list : candidates) {
-      if (selectsList(selector, list.direction(), list.label())) {
+      if (selectsList(selector, labels, list.direction(), list.label())) {
         lists.add(list);
       }
     }
@@ -87,15 +92,19 @@ public final class SelectedEdgeCursor {
   /** Returns whether the selector matches the edge half that {@code change} puts. */
   boolean selects(ChangeView change) {
     return change.getOwner().equals(vertex)
-        && selectsEdge(selector, change.getDirection(), change.label, change.timestampMs);
+        && selectsTime(selector, change.timestampMs)
+        && selectsList(selector, labels, change.getDirection(), change.label);
   }
 
   /** Returns whether {@code selector} matches an edge half of its vertex. */
   static boolean selectsEdge(
       DeleteEdges selector, EdgeDirection direction, Slice label, long timestampMs) {
-    return timestampMs >= getFromMs(selector)
-        && timestampMs < getToMs(selector)
-        && selectsList(selector, direction, label);
+    return selectsTime(selector, timestampMs)
+        && selectsList(selector, selector.getLabelsList(), direction, label);
+  }
+
+  private static boolean selectsTime(DeleteEdges selector, long timestampMs) {
+    return timestampMs >= getFromMs(selector) && timestampMs < getToMs(selector);
   }
 
   /** The list of a named label may be empty, and has the degree 0 here. */
@@ -105,19 +114,18 @@ public final class SelectedEdgeCursor {
       vertices.find(graph, vertex);
       return vertices.edgeLists();
     }
-    List<Slice> labels =
-        selector.getLabelsList().stream().map(Slice::of).distinct().sorted().toList();
+    List<Slice> sortedLabels = labels.stream().map(Slice::of).sorted().toList();
     return Arrays.stream(EdgeDirection.values())
-        .flatMap(direction -> labels.stream().map(label -> new EdgeList(direction, label, 0)))
+        .flatMap(direction -> sortedLabels.stream().map(label -> new EdgeList(direction, label, 0)))
         .toList();
   }
 
-  private static boolean selectsList(DeleteEdges selector, EdgeDirection direction, Slice label) {
+  private static boolean selectsList(
+      DeleteEdges selector, Collection<String> labels, EdgeDirection direction, Slice label) {
     DeleteEdges.Direction excluded =
         direction == EdgeDirection.OUT ? DeleteEdges.Direction.IN : DeleteEdges.Direction.OUT;
     return selector.getDirection() != excluded
-        && (selector.getLabelsCount() == 0
-            || selector.getLabelsList().contains(label.toUtf8String()));
+        && (labels.isEmpty() || labels.contains(label.toUtf8String()));
   }
 
   private static long getFromMs(DeleteEdges selector) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.graph.store.Slice;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +15,31 @@ import org.junit.jupiter.api.Test;
 /** Checks that the work of a request without changes is bounded. */
 final class RequestWorkTest {
   @AutoClose private final TestShard shard = new TestShard(0, 1);
+
+  @Test
+  void repeatedLabelsOfADeleteAreNotSearchedForEachPendingEdge() throws IOException {
+    measureDeletesNs("a", 1);
+    long baselineNs = measureDeletesNs("b", 1);
+
+    assertThat(measureDeletesNs("c", 2600)).isLessThan(10 * baselineNs + 1_000_000_000);
+  }
+
+  private long measureDeletesNs(String source, int labelCount) throws IOException {
+    String delete =
+        "delete_edges {vertex <%s> %s}".formatted(source, "labels: 'x' ".repeat(labelCount));
+    String[] mutations =
+        Stream.concat(
+                IntStream.range(0, 9000)
+                    .mapToObj(
+                        key ->
+                            "put_edge {source <%s> label: 'p' target <d> key: '%d'}"
+                                .formatted(source, key)),
+                Collections.nCopies(100, delete).stream())
+            .toArray(String[]::new);
+    long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    shard.write(mutations);
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+  }
 
   @Test
   void repeatedPutsOfALargeVertexAreRejected() throws IOException {

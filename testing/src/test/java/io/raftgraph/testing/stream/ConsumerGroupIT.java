@@ -132,6 +132,38 @@ class ConsumerGroupIT {
   }
 
   @Test
+  void unflushedChangesAreDeliveredAgainAfterAHandlerFailure() throws InterruptedException {
+    AtomicInteger changeCount = new AtomicInteger();
+    CompletableFuture<Void> flush = new CompletableFuture<>();
+    ChangeConsumer failing =
+        createMember("rollback")
+            .setHandlerExecutor(Runnable::run)
+            .start(
+                new ChangeHandler() {
+                  @Override
+                  public void onChange(ChangeEvent event) {
+                    if (changeCount.incrementAndGet() > 20) {
+                      flush.complete(null);
+                      throw new IllegalStateException("rolled back");
+                    }
+                  }
+
+                  @Override
+                  public CompletionStage<?> flushOutput() {
+                    return flush;
+                  }
+                });
+    List<String> keys = new ArrayList<>(writeVertices(cluster, "rollback", 0, 20));
+    waitUntilAsserted(() -> assertThat(changeCount).hasValue(20));
+    keys.addAll(writeVertices(cluster, "rollback", 20, 21));
+    assertThatThrownBy(failing::awaitCompletion).hasMessage("rolled back");
+
+    RecordingHandler handler = new RecordingHandler();
+    createMember("rollback").setFollow(false).start(handler).awaitCompletion();
+    assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
   void shardsThatWaitForAFlushShareIt() {
     AtomicInteger flushCount = new AtomicInteger();
     CompletableFuture<Void> firstFlush = new CompletableFuture<>();
