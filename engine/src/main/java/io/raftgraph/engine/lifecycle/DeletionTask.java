@@ -1,5 +1,6 @@
 package io.raftgraph.engine.lifecycle;
 
+import io.raftgraph.protocol.v1.Change.Cause;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.mirror.MirrorSender;
@@ -136,9 +137,11 @@ final class DeletionTask {
         skippedShards.set(neighborShard);
       } else {
         stepShards.set(neighborShard);
+// The source's shard knows only its own erasures.
+Cause cause = !isOut && leader.getEvaluator().isInHalfBeingErased(target, cursor.label(), edge) ? Cause.ERASURE : deletion.getEdgeCause();
         byteCount +=
             batchesBySourceShard
-                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(deletion.getEdgeCause()))
+                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause)).setCause(cause)
                 .addEdge(source, cursor.label(), target, edge);
       }
     }

@@ -21,6 +21,12 @@ final class EdgeDeleteBatch {
     delete.hasExpectedVersion = true;
   }
 
+  /** Sets the cause of the edges that are added next. */
+  EdgeDeleteBatch setCause(Cause cause) {
+    delete.cause = cause;
+    return this;
+  }
+
   /** Adds the edge at {@code edge}, and returns the approximate length of its change. */
   int addEdge(Slice source, Slice label, Slice target, EdgeCursor edge) {
     int start = output.size();

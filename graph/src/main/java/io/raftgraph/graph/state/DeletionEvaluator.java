@@ -58,8 +58,20 @@ final class DeletionEvaluator {
   /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
   boolean isBeingErased(MutationView identity, PendingGraph.Element edge) {
     return !erasures.isEmpty()
-        && (isBeingErased(identity.vertex, EdgeDirection.OUT, identity.label, edge)
-            || isBeingErased(identity.target, EdgeDirection.IN, identity.label, edge));
+        && (isBeingErased(
+                identity.vertex,
+                EdgeDirection.OUT,
+                identity.label,
+                state.getShard(),
+                edge.version,
+                edge.timestampMs)
+            || isBeingErased(
+                identity.target,
+                EdgeDirection.IN,
+                identity.label,
+                state.getShard(),
+                edge.version,
+                edge.timestampMs));
   }
 
   /**
@@ -188,14 +200,19 @@ final class DeletionEvaluator {
     }
   }
 
-  private boolean isBeingErased(
-      Slice vertex, EdgeDirection direction, Slice label, PendingGraph.Element edge) {
+  boolean isBeingErased(
+      Slice vertex,
+      EdgeDirection direction,
+      Slice label,
+      int sourceShard,
+      long version,
+      long timestampMs) {
     return erasures.getOrDefault(vertex, Map.of()).values().stream()
         .anyMatch(
             erasure ->
-                erasure.includesVersion(state.getShard(), edge.version)
+                erasure.includesVersion(sourceShard, version)
                     && SelectedEdgeCursor.selectsEdge(
-                        erasure.getSelector(), direction, label, edge.timestampMs));
+                        erasure.getSelector(), direction, label, timestampMs));
   }
 
   /** Returns the version of the delete. */

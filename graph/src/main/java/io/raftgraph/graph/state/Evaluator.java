@@ -10,6 +10,8 @@ import io.raftgraph.graph.mutation.ResultWriter;
 import io.raftgraph.graph.outcome.RequestIdentity;
 import io.raftgraph.graph.outcome.RequestKey;
 import io.raftgraph.graph.outcome.RequestOutcome;
+import io.raftgraph.graph.store.EdgeCursor;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.wire.WireReader;
@@ -238,6 +240,17 @@ public final class Evaluator {
    */
   public void boundErasure(String key, long expectedVersion, BitSet unflushedShards) {
     deletions.boundErasure(key, expectedVersion, unflushedShards);
+  }
+
+  /** Returns whether a running erasure of {@code target} covers its in half at {@code edge}. */
+  public boolean isInHalfBeingErased(Slice target, Slice label, EdgeCursor edge) {
+    return deletions.isBeingErased(
+        target,
+        EdgeDirection.IN,
+        label,
+        state.getShardOf(edge.neighbor()),
+        edge.version(),
+        edge.timestampMs());
   }
 
   /** Logs the last step of the {@link Deletion} under {@code key}, whose edges are all deleted. */

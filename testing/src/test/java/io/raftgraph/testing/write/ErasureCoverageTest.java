@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Step;
 import io.raftgraph.protocol.v1.TraverseRequest;
@@ -89,8 +90,9 @@ final class ErasureCoverageTest {
     assertThat(readPayees()).hasSize(1);
   }
 
-  @Test
-  void laterDeletionStreamsAnErasedEdgeAsErased() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterDeletionStreamsAnErasedEdgeAsErased(boolean isRemoteInEdge) {
     VertexId device = findVertex("device", 0);
     for (int batch = 0; batch < 2; batch++) {
       cluster.write(
@@ -98,10 +100,21 @@ final class ErasureCoverageTest {
               .mapToObj(key -> Mutations.putEdge(payee, "paid", payer, "k" + key, 1, Map.of()))
               .toList());
     }
-    cluster.write(List.of(Mutations.putEdge(payee, "used", device, "", 1, Map.of("email", "a"))));
     cluster.write(
         List.of(
-            Mutations.withErasure(Mutations.deleteVertex(payee)), Mutations.deleteVertex(device)));
+            Mutations.putEdge(
+                isRemoteInEdge ? payer : payee,
+                "used",
+                isRemoteInEdge ? payee : device,
+                "",
+                1,
+                Map.of("email", "a"))));
+    Mutation.Builder deleteInEdges = Mutation.newBuilder();
+    deleteInEdges.getDeleteEdgesBuilder().setVertex(payee).setDirection(DeleteEdges.Direction.IN);
+    cluster.write(
+        List.of(
+            Mutations.withErasure(Mutations.deleteVertex(payee)),
+            isRemoteInEdge ? deleteInEdges.build() : Mutations.deleteVertex(device)));
     assertThat(cluster.getChanges(0))
         .filteredOn(change -> change.getOperation().name().matches("DELETE_.*_EDGE"))
         .hasSize(2002)
