@@ -91,8 +91,9 @@ final class DeletionQueue implements SystemValueListener {
     }
   }
 
+  /** The end of leadership may abort a task's waiter before it closes this queue. */
   boolean isClosed() {
-    return isClosed;
+    return isClosed || !leader.isLeader();
   }
 
   void onTaskEnded() {
@@ -144,7 +145,7 @@ final class DeletionQueue implements SystemValueListener {
 
   /** An empty batch is answered once the shard has committed all that it has accepted. */
   private void probeShard(int shard) {
-    if (isClosed) {
+    if (isClosed()) {
       return;
     }
     EngineLoop loop = leader.getLoop();

@@ -1,6 +1,5 @@
 package io.raftgraph.engine.lifecycle;
 
-import io.raftgraph.protocol.v1.Change.Cause;
 import static java.util.Objects.requireNonNull;
 
 import io.raftgraph.engine.mirror.MirrorSender;
@@ -16,6 +15,7 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.Change.Cause;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -137,11 +137,15 @@ final class DeletionTask {
         skippedShards.set(neighborShard);
       } else {
         stepShards.set(neighborShard);
-// The source's shard knows only its own erasures.
-Cause cause = !isOut && leader.getEvaluator().isInHalfBeingErased(target, cursor.label(), edge) ? Cause.ERASURE : deletion.getEdgeCause();
+        // The source's shard knows only its own erasures.
+        Cause cause =
+            !isOut && leader.getEvaluator().isInHalfBeingErased(target, cursor.label(), edge)
+                ? Cause.ERASURE
+                : deletion.getEdgeCause();
         byteCount +=
             batchesBySourceShard
-                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause)).setCause(cause)
+                .computeIfAbsent(sourceShard, _ -> new EdgeDeleteBatch(cause))
+                .setCause(cause)
                 .addEdge(source, cursor.label(), target, edge);
       }
     }

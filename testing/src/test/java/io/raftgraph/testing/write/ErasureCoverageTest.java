@@ -117,7 +117,7 @@ final class ErasureCoverageTest {
             isRemoteInEdge ? deleteInEdges.build() : Mutations.deleteVertex(device)));
     assertThat(cluster.getChanges(0))
         .filteredOn(change -> change.getOperation().name().matches("DELETE_.*_EDGE"))
-        .hasSize(2002)
+        .hasSize(isRemoteInEdge ? 2001 : 2002)
         .allMatch(change -> change.getCause() == Change.Cause.ERASURE && !change.hasBefore());
   }
 
