@@ -18,9 +18,9 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -173,7 +173,7 @@ final class DeletionTask {
   /** An earlier attempt may have deleted out halves whose in halves are still in the outbox. */
   private void finishDeletion() {
     MirrorSender sender = mirrors.getSender(leader);
-    BitSet targets = sender.findUnsavedDeletes(Set.of(deletion.getVertex()));
+    BitSet targets = sender.findUnsavedDeletes(List.of(deletion.getSelector()));
     OptionalInt blockedShard = targets.stream().filter(queue::isBlocked).findFirst();
     if (blockedShard.isPresent()) {
       queue.suspendTask(key, blockedShard.getAsInt());

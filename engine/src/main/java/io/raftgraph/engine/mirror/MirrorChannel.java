@@ -4,19 +4,18 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.BookmarkPositions;
 import io.raftgraph.engine.shard.Replica;
-import io.raftgraph.graph.log.ChangeView;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorLink.OutboxPosition;
 import io.raftgraph.graph.state.MirrorTerms;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.graph.state.UnsavedDeletes;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +36,7 @@ final class MirrorChannel {
   private final int targetShard;
   private final MirrorLink link;
   private final MirrorTerms terms;
+  private final UnsavedDeletes unsavedDeletes;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
   private OutboxPosition sent;
@@ -53,26 +53,15 @@ final class MirrorChannel {
     this.link = replica.getState().getLink(targetShard);
     sent = link.getHead();
     acknowledged = sent;
+    unsavedDeletes = new UnsavedDeletes(link);
   }
 
   long getBacklogBytes() {
     return link.getBytesAfter(acknowledged);
   }
 
-  boolean hasUnsavedDelete(Set<Slice> sources) {
-    WireWriter backlog = new WireWriter();
-    link.writeMirrors(
-        acknowledged, link.advancePosition(acknowledged, Long.MAX_VALUE, Long.MAX_VALUE), backlog);
-    WireReader input = new WireReader(backlog.array(), 0, backlog.size());
-    ChangeView change = new ChangeView();
-    while (input.hasRemaining()) {
-      input.readVarint();
-      if (!change.decode(new Slice().readDelimited(input)).isPut()
-          && sources.contains(change.source)) {
-        return true;
-      }
-    }
-    return false;
+  boolean hasUnsavedDelete(List<DeleteEdges> selectors) {
+    return selectors.stream().anyMatch(unsavedDeletes::containsSelected);
   }
 
   /**
@@ -132,6 +121,7 @@ final class MirrorChannel {
     }
     sender.onAcknowledged(batch.end.offset() - acknowledged.offset());
     acknowledged = batch.end;
+    unsavedDeletes.removeThrough(acknowledged);
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
     while (!waits.isEmpty() && waits.getFirst().version <= acknowledged.version()) {
       waits.removeFirst().barrier.onTargetSaved();

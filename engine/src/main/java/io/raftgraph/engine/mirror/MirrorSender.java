@@ -5,9 +5,9 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorLink;
 import io.raftgraph.graph.state.MirrorTerms;
 import io.raftgraph.graph.state.ShardState;
-import io.raftgraph.graph.store.Slice;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import java.util.BitSet;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +75,13 @@ public final class MirrorSender {
     barrier.onTargetSaved();
   }
 
-  /** Returns the shards that have yet to save the delete of an edge from one of {@code sources}. */
-  public BitSet findUnsavedDeletes(Set<Slice> sources) {
+  /**
+   * Returns the shards that have yet to save the delete of an edge that {@code selectors} match.
+   */
+  public BitSet findUnsavedDeletes(List<DeleteEdges> selectors) {
     BitSet targets = new BitSet();
     untrimmedTargets.stream()
-        .filter(target -> getChannel(target).hasUnsavedDelete(sources))
+        .filter(target -> getChannel(target).hasUnsavedDelete(selectors))
         .forEach(targets::set);
     return targets;
   }

@@ -64,7 +64,7 @@ final class PendingReply implements Waiter {
       case COMMIT -> onCommitted();
       case DELETIONS -> {
         results = DeletionVersions.completeResults(leader.getState(), outcome);
-        summary.targetShards().or(sender.findUnsavedDeletes(summary.deletionVertices()));
+        summary.targetShards().or(sender.findUnsavedDeletes(summary.deletionSelectors()));
         awaitMirrors();
       }
       case MIRRORS ->

@@ -3,7 +3,9 @@ package io.raftgraph.graph.mutation;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.graph.store.Varints;
 import io.raftgraph.protocol.v1.Change.Cause;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation.KindCase;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 
@@ -151,5 +153,16 @@ public final class MutationView {
     hasExpectedVersion = (flags & HAS_EXPECTED_VERSION) != 0;
     keepsTimestamp = (flags & KEEPS_TIMESTAMP) != 0;
     cause = Cause.forNumber((flags & ~KEEPS_TIMESTAMP) >>> CAUSE_SHIFT);
+  }
+
+  /** Returns the edges that a {@code delete_vertex} or {@code delete_edges} selects. */
+  public DeleteEdges parseSelector() {
+    return kind == KindCase.DELETE_VERTEX
+        ? DeleteEdges.newBuilder()
+            .setVertex(vertex.parseMessage(VertexId.parser()))
+            .setDirection(DeleteEdges.Direction.BOTH)
+            .setErase(cause == Cause.ERASURE)
+            .build()
+        : selector.parseMessage(DeleteEdges.parser());
   }
 }

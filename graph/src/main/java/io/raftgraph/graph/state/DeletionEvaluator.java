@@ -12,7 +12,6 @@ import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.Change.Cause;
 import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
-import io.raftgraph.protocol.v1.VertexId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -89,14 +88,7 @@ final class DeletionEvaluator {
    */
   boolean stage(MutationView mutation) {
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
-    DeleteEdges selector =
-        includesVertex
-            ? DeleteEdges.newBuilder()
-                .setVertex(mutation.vertex.parseMessage(VertexId.parser()))
-                .setDirection(DeleteEdges.Direction.BOTH)
-                .setErase(mutation.cause == Cause.ERASURE)
-                .build()
-            : mutation.selector.parseMessage(DeleteEdges.parser());
+    DeleteEdges selector = mutation.parseSelector();
     if (!graph.hasEdges(selector)) {
       return false;
     }

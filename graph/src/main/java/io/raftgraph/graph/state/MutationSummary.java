@@ -3,51 +3,51 @@ package io.raftgraph.graph.state;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.Slice;
 import io.raftgraph.protocol.v1.DeleteEdges;
-import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.wire.WireReader;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What admission and acknowledgement need to know about one shard's mutations.
  *
  * @param targetShards the other shards that hold in halves of the named edges
- * @param deletionVertices the vertices of {@code delete_vertex} and {@code delete_edges} mutations
- * @param deletesInEdges whether one of those mutations selects in halves
+ * @param deletionSelectors the edges of {@code delete_vertex} and {@code delete_edges} mutations
  */
 public record MutationSummary(
-    BitSet targetShards, boolean hasPut, Set<Slice> deletionVertices, boolean deletesInEdges) {
+    BitSet targetShards, boolean hasPut, List<DeleteEdges> deletionSelectors) {
   /** Reads the remaining mutations of {@code input} through {@code view}. */
   public static MutationSummary read(WireReader input, MutationView view, ShardState state) {
     BitSet targetShards = new BitSet();
     boolean hasPut = false;
-    boolean deletesInEdges = false;
-    Set<Slice> deletionVertices = null;
+    List<DeleteEdges> selectors = new ArrayList<>();
     while (input.hasRemaining()) {
       hasPut |= view.decode(input).isPut();
       if (view.isEdge()) {
         targetShards.set(state.getShardOf(view.target));
       } else if (!view.isPut()) {
-        if (deletionVertices == null) {
-          deletionVertices = new HashSet<>();
-        }
-        deletionVertices.add(view.vertex.copy());
-        deletesInEdges |=
-            view.kind == Mutation.KindCase.DELETE_VERTEX
-                || view.selector.parseMessage(DeleteEdges.parser()).getDirection()
-                    != DeleteEdges.Direction.OUT;
+        selectors.add(view.parseSelector());
       }
     }
     targetShards.clear(state.getShard());
-    return new MutationSummary(
-        targetShards,
-        hasPut,
-        deletionVertices == null ? Set.of() : deletionVertices,
-        deletesInEdges);
+    return new MutationSummary(targetShards, hasPut, selectors);
   }
 
   public boolean hasDeletion() {
-    return !deletionVertices.isEmpty();
+    return !deletionSelectors.isEmpty();
+  }
+
+  public Set<Slice> deletionVertices() {
+    return deletionSelectors.stream()
+        .map(selector -> Slice.of(selector.getVertex().toByteArray()))
+        .collect(Collectors.toSet());
+  }
+
+  public boolean deletesInEdges() {
+    return hasDeletion()
+        && deletionSelectors.stream()
+            .anyMatch(selector -> selector.getDirection() != DeleteEdges.Direction.OUT);
   }
 }

@@ -103,7 +103,7 @@ public final class SelectedEdgeCursor {
         && selectsList(selector, selector.getLabelsList(), direction, label);
   }
 
-  private static boolean selectsTime(DeleteEdges selector, long timestampMs) {
+  static boolean selectsTime(DeleteEdges selector, long timestampMs) {
     return timestampMs >= getFromMs(selector) && timestampMs < getToMs(selector);
   }
 
@@ -128,7 +128,7 @@ public final class SelectedEdgeCursor {
         && (labels.isEmpty() || labels.contains(label.toUtf8String()));
   }
 
-  private static long getFromMs(DeleteEdges selector) {
+  static long getFromMs(DeleteEdges selector) {
     return selector.hasFromMs() ? selector.getFromMs() : Long.MIN_VALUE;
   }
 

@@ -9,11 +9,13 @@ import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.ShardRouting;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,56 @@ final class BlockedDeletionTest {
 
     assertThatThrownBy(() -> write(List.of(deleteRemoteEdge(99))))
         .hasMessageContaining("exceed write.outbox.size");
+  }
+
+  @Test
+  void deletionWaitsOnlyForTheUnsavedDeletesThatItSelects() {
+    write(
+        List.of(
+            Mutations.putEdge(localVertex, "paid", remoteVertex, "k0", 100, Map.of()),
+            Mutations.putEdge(localVertex, "used", localVertex, "", Map.of())));
+    cluster.isolateNode(cluster.findLeader(failedShard).orElseThrow());
+    assertThatThrownBy(() -> write(List.of(deleteRemoteEdge(0))))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+
+    write(List.of(deleteEdges(DeleteEdges.newBuilder().addLabels("used"))));
+    write(List.of(deleteEdges(DeleteEdges.newBuilder().setToMs(100))));
+    write(List.of(deleteEdges(DeleteEdges.newBuilder().setDirection(DeleteEdges.Direction.IN))));
+    assertThatThrownBy(
+            () ->
+                write(
+                    List.of(
+                        deleteEdges(DeleteEdges.newBuilder().addLabels("paid").setFromMs(100)))))
+        .hasMessageStartingWith("OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void costOfDeletionsDoesNotGrowWithTheOutbox() {
+    cluster.isolateNode(cluster.findLeader(failedShard).orElseThrow());
+    measureDeletionsNs();
+    long baselineNs = measureDeletionsNs();
+    IntStream.range(0, 90_000)
+        .mapToObj(key -> Mutations.putEdge(localVertex, "paid", remoteVertex, "k" + key, Map.of()))
+        .gather(Gatherers.windowFixed(5000))
+        .forEach(
+            mutations -> {
+              var _ = cluster.send(nodeId, createRequest(mutations));
+              cluster.runFor(Duration.ofMillis(200));
+            });
+
+    assertThat(measureDeletionsNs()).isLessThan(5 * baselineNs + 1_000_000_000);
+  }
+
+  private long measureDeletionsNs() {
+    long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int count = 0; count < 2000; count++) {
+      write(List.of(deleteEdges(DeleteEdges.newBuilder().addLabels("absent"))));
+    }
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
+  }
+
+  private Mutation deleteEdges(DeleteEdges.Builder selector) {
+    return Mutation.newBuilder().setDeleteEdges(selector.setVertex(localVertex)).build();
   }
 
   private Mutation deleteRemoteEdge(int index) {
