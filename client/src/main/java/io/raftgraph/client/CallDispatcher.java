@@ -34,6 +34,12 @@ final class CallDispatcher {
    */
   private static final long MIN_BUSY_IN_FLIGHT_BYTES = 32 << 10;
 
+  /**
+   * A stall check visits each stalled call. At a constant interval, a large backlog would leave the
+   * loop no time to reduce that backlog.
+   */
+  private static final int MAX_CHECKED_CALLS_PER_MS = 500;
+
   private static final int MAX_CALLS_PER_DISPATCH = 4096;
   private static final ErrorDetail NO_NODE_ERROR =
       Errors.createDetail(ErrorCode.UNAVAILABLE, "no node of the cluster is reachable");
@@ -291,7 +297,10 @@ final class CallDispatcher {
     }
     long nowMs = ClusterClock.getMonotonicMs();
     router.getConnections().forEach(connection -> connection.checkStalledCalls(nowMs));
-    nextStallCheckMs = nowMs + STALL_CHECK_INTERVAL_MS;
+    int unansweredCount =
+        router.getConnections().stream().mapToInt(NodeConnection::getUnansweredCount).sum();
+    nextStallCheckMs =
+        nowMs + Math.max(STALL_CHECK_INTERVAL_MS, unansweredCount / MAX_CHECKED_CALLS_PER_MS);
   }
 
   /** Thread-safe. */

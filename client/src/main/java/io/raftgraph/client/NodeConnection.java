@@ -8,10 +8,11 @@ import io.raftgraph.protocol.HedgePolicy;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.NodeInfo;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,9 @@ final class NodeConnection implements BatchStream.Listener {
   private final ClusterClock clock;
 
   // Both collections are ordered by attempt time.
-  private final ArrayDeque<PendingCall> unsentCalls = new ArrayDeque<>();
+  @SuppressWarnings("JdkObsolete") // A change of leader removes many calls from the middle.
+  private final Queue<PendingCall> unsentCalls = new LinkedList<>();
+
   private final SentCalls sentCalls = new SentCalls();
 
   private @Nullable BatchStream stream;

@@ -17,11 +17,14 @@ import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -255,6 +258,23 @@ class ClientRetryTest {
     await().atMost(Duration.ofSeconds(25)).until(() -> nodes.getCalls().size() > 42_000);
 
     assertThat(results.stream().filter(CompletableFuture::isDone).count()).isZero();
+  }
+
+  @Test
+  void backlogOfUnansweredCallsLeavesTheLoopMostlyIdle() throws Exception {
+    nodes.forEachNode(node -> node.responder = call -> null);
+    RaftGraphClient large = nodes.connectClient(builder -> builder.setMaxInFlightBytes(256 << 20));
+    WriteRequest request = WRITE.toBuilder().setTimeoutMs(200_000).build();
+    List<CompletableFuture<WriteResponse>> results =
+        Stream.generate(() -> large.writeAsync(request)).limit(200_000).toList();
+    await().atMost(Duration.ofMinutes(2)).until(() -> nodes.getCalls().size() >= results.size());
+    Callable<Long> getCpuNs = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+
+    long startNs = System.nanoTime();
+    long startCpuNs = large.getExecutor().submit(getCpuNs).get();
+    long endCpuNs = large.getExecutor().schedule(getCpuNs, 2, TimeUnit.SECONDS).get();
+
+    assertThat(endCpuNs - startCpuNs).isLessThan((System.nanoTime() - startNs) / 3);
   }
 
   @Test
