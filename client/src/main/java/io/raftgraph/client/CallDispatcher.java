@@ -55,7 +55,11 @@ final class CallDispatcher {
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final Queue<PendingCall> readyCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
-  private final RetryQueue retries;
+  private final RetryQueue readRetries;
+
+  /** Separate, so that a backlog of refused reads delays no write. */
+  private final RetryQueue writeRetries;
+
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private long nextStallCheckMs = Long.MIN_VALUE;
   private boolean stallCheckScheduled;
@@ -72,13 +76,8 @@ final class CallDispatcher {
     this.loop = loop;
     this.tracker = tracker;
     this.maxInFlightBytes = maxInFlightBytes;
-    retries =
-        new RetryQueue(
-            loop,
-            maxInFlightBytes / 4,
-            ClusterClock::getMonotonicMs,
-            this::enqueueCall,
-            call -> failCall(call, call.getFinalError()));
+    readRetries = createRetryQueue();
+    writeRetries = createRetryQueue();
     router =
         new CallRouter(
             rack,
@@ -110,7 +109,7 @@ final class CallDispatcher {
 
   void completeCall(PendingCall call, byte[] response, int offset, int length) {
     inFlightBytes.addAndGet(-call.getMemoryBytes());
-    retries.recordSuccess(call);
+    getRetryQueue(call).recordSuccess(call);
     if (!call.tryComplete()) {
       return;
     }
@@ -138,7 +137,7 @@ final class CallDispatcher {
     if (backoffMs < 0 || closed) {
       failCall(call, call.getFinalError());
     } else {
-      retries.addCall(call, backoffMs);
+      getRetryQueue(call).addCall(call, backoffMs);
     }
   }
 
@@ -181,8 +180,22 @@ final class CallDispatcher {
   void close() {
     closed = true;
     router.getConnections().forEach(connection -> connection.failConnection(CLOSED_ERROR));
-    readyCalls.addAll(retries.removeAllCalls());
+    readyCalls.addAll(readRetries.removeAllCalls());
+    readyCalls.addAll(writeRetries.removeAllCalls());
     failReadyCalls();
+  }
+
+  private RetryQueue createRetryQueue() {
+    return new RetryQueue(
+        loop,
+        maxInFlightBytes / 4,
+        ClusterClock::getMonotonicMs,
+        this::enqueueCall,
+        call -> failCall(call, call.getFinalError()));
+  }
+
+  private RetryQueue getRetryQueue(PendingCall call) {
+    return call.isRead() ? readRetries : writeRetries;
   }
 
   private void enqueueCall(PendingCall call) {

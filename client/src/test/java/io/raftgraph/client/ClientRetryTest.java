@@ -10,6 +10,7 @@ import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.BatchResult;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.MutationResult;
 import io.raftgraph.protocol.v1.VertexId;
@@ -22,8 +23,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -275,6 +278,27 @@ class ClientRetryTest {
     long endCpuNs = large.getExecutor().schedule(getCpuNs, 2, TimeUnit.SECONDS).get();
 
     assertThat(endCpuNs - startCpuNs).isLessThan((System.nanoTime() - startNs) / 3);
+  }
+
+  @Test
+  void refusedWritesDoNotWaitBehindRefusedReads() {
+    RaftGraphClient large = nodes.connectClient(builder -> builder.setMaxInFlightBytes(256 << 20));
+    Set<String> refusedIds = ConcurrentHashMap.newKeySet();
+    nodes.forEachNode(
+        node ->
+            node.responder =
+                call ->
+                    !call.hasWrite() || refusedIds.add(call.getWrite().getRequestId())
+                        ? FakeNode.createFailure(ErrorCode.OVERLOADED)
+                        : node.createSuccess(call));
+    GetRequest read = GetRequest.newBuilder().setVertex(VERTEX).setTimeoutMs(200_000).build();
+    int readCount = Stream.generate(() -> large.getAsync(read)).limit(100_000).toList().size();
+    await().atMost(Duration.ofMinutes(2)).until(() -> nodes.getCalls().size() > readCount + 2000);
+
+    List<CompletableFuture<WriteResponse>> results =
+        Stream.generate(() -> large.writeAsync(WRITE)).limit(20).toList();
+
+    assertThat(results).allMatch(result -> result.join().getResultsCount() == 1);
   }
 
   @Test
