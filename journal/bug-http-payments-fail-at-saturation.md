@@ -8,3 +8,4 @@
 - Cause: The benchmark saturates the nodes on purpose. By the code, `RequestQueue` then defers a backlog, serves it newest first, and refuses what has waited
   for 1 s. The Java client retries such a refusal; the benchmark's HTTP sender does not. Both errors are documented as not applied.
 - Not tried: serving in order. It would avoid these refusals in a closed loop, but make every request late under open-loop overload.
+- See also: [the same refusals under open-loop load](bug-refused-calls-starve-after-overload.md), with one run that served old requests first.
