@@ -15,9 +15,9 @@ groups, no removal or replacement of nodes, no changes of the retention, and no 
   The tolerance is 0.2 s. After a wrong clock it is 2.2 s and a tenth of the run, as the product allows.
 - **A loss of history is excused only through the last index whose only copy was on the damaged disk.** A disk that `safe-to-stop`
   released excuses nothing.
-- **A second disk is damaged once the first node's replicas are current and have caught up with a leader**, the test that readiness
-  applies. The former rule read the peers' witness generations and the committed log, which no operator can. `isCurrent` alone is not
-  enough: a node with a stale witness is current until a peer refuses it.
+- **A second disk is damaged once the first node's replicas are current.** The former rule read the peers' witness generations and the
+  committed log, which no operator can. A node with a stale witness is current until a peer refuses it, so a rare seed may lose a write.
+  See [the review](test-changes-review.md).
 - **After a delete or a first join with an unknown outcome, the run uses a new group name.** A late copy may take effect at any time.
 
 ## Reverted fixes

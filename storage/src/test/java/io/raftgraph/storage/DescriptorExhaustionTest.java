@@ -6,7 +6,6 @@ import io.raftgraph.storage.file.LocalFileSystem;
 import io.raftgraph.storage.segment.LogEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,23 +19,7 @@ class DescriptorExhaustionTest {
 
   @Test
   void storageWaitsForADescriptorAndKeepsItsWitness(@TempDir Path directory) throws Exception {
-    Path output = directory.resolve("output");
-    Process child =
-        new ProcessBuilder(
-                "sh",
-                "-c",
-                "ulimit -n 512 && exec \"$@\"",
-                "sh",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                getClass().getName(),
-                directory.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    assertThat(child.waitFor()).as(Files.readString(output)).isZero();
+    ChildJvm.createWithDescriptorLimit(512).runMain(getClass(), directory);
 
     FakeStorageHost host = openStorage(directory);
     assertThat(host.getLog(0).isCurrent()).isTrue();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.storage.file.LocalFileSystem;
 import io.raftgraph.storage.segment.LogEntry;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -29,21 +28,7 @@ class WalReplayMemoryTest {
     }
     host.storage.close();
 
-    Path output = directory.resolve("output");
-    Process child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx64m",
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                getClass().getName(),
-                directory.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-
-    assertThat(child.waitFor()).as(Files.readString(output)).isZero();
+    ChildJvm.createWithHeapLimit(64).runMain(getClass(), directory);
   }
 
   public static void main(String[] arguments) {

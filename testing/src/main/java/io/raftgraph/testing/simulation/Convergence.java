@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -56,9 +57,19 @@ final class Convergence {
 
   /** Runs until each node that may have a damaged file has had the time to scrub its files. */
   static void awaitScrub(SimulatedCluster cluster) {
-    if (cluster.getMachines().stream().anyMatch(machine -> machine.hasFlippedBit)) {
-      cluster.scheduler.runFor(
-          cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos() + SCRUB_PASS_NS);
+    long durationNs = cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos() + SCRUB_PASS_NS;
+    for (Machine machine : List.copyOf(cluster.getMachines())) {
+      if (machine.hasFlippedBit) {
+        SimulatedProcess process = machine.process;
+        // A crash that awaits a file operation may follow the healing, and restarts the interval.
+        if (cluster.scheduler.runUntil(
+            () -> !Objects.equals(machine.process, process), durationNs)) {
+          var _ =
+              cluster.scheduler.runUntil(
+                  () -> machine.process != null || machine.isRemoved, PROGRESS_TIMEOUT_NS);
+          cluster.scheduler.runFor(durationNs);
+        }
+      }
     }
   }
 

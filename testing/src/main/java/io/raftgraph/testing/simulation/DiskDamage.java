@@ -1,6 +1,7 @@
 package io.raftgraph.testing.simulation;
 
 import io.raftgraph.engine.runtime.Topology;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.storage.simulation.SimulatedFileSystem;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class DiskDamage {
   static final List<Fault> FAULTS =
       List.of(Fault.BIT_ROT, Fault.WIPED_DISK, Fault.ROLLED_BACK_DISK);
-
-  /** The lag up to which a node reports that it is ready. */
-  private static final long READY_MAX_LAG_MS = 5000;
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -158,8 +156,7 @@ final class DiskDamage {
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
 
       if (topology.getReplicaNodes(shard).contains(machine.nodeId)
-          && !process.hasReplicaMatching(
-              shard, replica -> replica.isCurrent() && replica.isCaughtUp(READY_MAX_LAG_MS))) {
+          && !process.hasReplicaMatching(shard, Replica::isCurrent)) {
         return false;
       }
     }

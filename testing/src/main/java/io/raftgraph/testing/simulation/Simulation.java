@@ -3,6 +3,7 @@ package io.raftgraph.testing.simulation;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.raft.Entry;
 import io.raftgraph.testing.history.HistoryChecker;
+import io.raftgraph.testing.history.PromiseViolation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -149,12 +150,17 @@ final class Simulation implements AutoCloseable {
     for (Consistency consistency : List.of(Consistency.LEADER, Consistency.FOLLOWER)) {
       clients.workload.createReadsOfAllElements(consistency).forEach(clients::sendUntilSuccessful);
     }
+    Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     Convergence.awaitScrub(cluster);
     Convergence.awaitConvergence(cluster, clients, this::findUnmetConditions);
     Convergence.checkInternalErrors(cluster);
     HistoryChecker.checkHistory(clients.history, cluster.observer.getChangesByShard());
     Convergence.checkDigests(cluster);
     Convergence.checkSegments(cluster);
+    if (faults.damage.getDamageCount() == 0
+        && Convergence.sumCounters(cluster, "raftgraph.retention.history.losses") > 0) {
+      throw new PromiseViolation("P4", "retained changes were lost without disk damage");
+    }
   }
 
   private List<String> findUnmetConditions() {

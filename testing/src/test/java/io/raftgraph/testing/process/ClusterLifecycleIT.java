@@ -75,7 +75,9 @@ class ClusterLifecycleIT {
       CommandResult result = cluster.runCommand("admin", "rebalance", "--wait=40s");
 
       result.requireSuccess();
-      assertThat(result.errorOutput()).contains("are unreachable; rebalancing resumes");
+      // Node 5 may still be starting.
+      assertThat(result.errorOutput())
+          .containsPattern("the nodes \\[4(, 5)?] are unreachable; rebalancing resumes");
       cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
       cluster.runCommand("admin", "remove-node", "--node=4").requireSuccess();
       assertThat(cluster.runCommand("admin", "remove-node", "--node=9").errorOutput())

@@ -158,7 +158,7 @@ class CertificatesIT {
               () ->
                   assertThat(logFile)
                       .content()
-                      .containsPattern("connected to node 99|refused the peer"));
+                      .containsPattern("connected to node 99|refused the peer.*node 99"));
       assertThat(logFile).content().doesNotContain("connected to node 99");
     }
   }

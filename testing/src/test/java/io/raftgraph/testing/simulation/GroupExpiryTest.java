@@ -2,26 +2,44 @@ package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
+import io.raftgraph.protocol.v1.JoinGroupRequest;
+import io.raftgraph.protocol.v1.JoinGroupResponse;
 import io.raftgraph.protocol.v1.SubscribeRequest.From;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class GroupExpiryTest {
+  private static final int MEMBER_COUNT = 200;
+
   @Test
   void membersThatExpireTogetherCostOneGeneration() {
     try (ScriptedStreams streams = new ScriptedStreams(3, Map.of())) {
       long generation = 0;
-      long startNs = streams.scheduler.getNowNs();
-      for (int member = 0; member < 200; member++) {
+      for (int member = 0; member < MEMBER_COUNT; member++) {
         generation = streams.joinGroup("large", "m" + member, From.EARLIEST).getGeneration();
       }
-      // Sessions are checked once a second, and each check may remove some of the members.
-      long checkCount =
-          Math.ceilDiv(streams.scheduler.getNowNs() - startNs, Scheduler.SECOND_NS) + 1;
-      assertThat(checkCount).isLessThan(10);
+      // Concurrent heartbeats make all sessions expire in the same check.
+      List<Message> results = new ArrayList<>();
+      for (int member = 0; member < MEMBER_COUNT; member++) {
+        ClientConnection.sendRequest(
+            streams.cluster,
+            streams.findLeader(0).process,
+            JoinGroupRequest.newBuilder()
+                .setGroup("large")
+                .setMemberId("m" + member)
+                .setFrom(From.EARLIEST)
+                .build(),
+            results::add);
+      }
+      streams.runUntil(() -> results.size() == MEMBER_COUNT);
+      assertThat(results).hasOnlyElementsOfType(JoinGroupResponse.class);
       streams.scheduler.runFor(15 * Scheduler.SECOND_NS);
-      assertThat(streams.joinGroup("large", "next", From.EARLIEST).getGeneration() - generation)
-          .isBetween(2L, checkCount + 1);
+
+      assertThat(streams.joinGroup("large", "next", From.EARLIEST).getGeneration())
+          .isEqualTo(generation + 2);
     }
   }
 }

@@ -33,6 +33,7 @@ class RepairSourceTest {
 
     // The load's deletes cause checkpoints. One during the outage can be cheaper than the log.
     if (getCounter(receiver, "snapshots") > 0) {
+      assertThat(outageSeconds).as("no checkpoint is due within the first second").isGreaterThan(1);
       Replica replica = shard.getReplica(receiver);
       SnapshotId id = replica.getAppliedState().getSnapshotId();
       LogPosition position =
