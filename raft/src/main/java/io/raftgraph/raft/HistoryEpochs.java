@@ -46,6 +46,10 @@ public final class HistoryEpochs {
     return getEpoch(term) + (MAX_EPOCH + 1L) * (getHistoryNumber(term) & QUOTIENT_MASK);
   }
 
+  public static int getEpochOfHistory(long historyNumber) {
+    return getEpoch(historyNumber << QUOTIENT_SHIFT);
+  }
+
   public static long getFirstTerm(int epoch) {
     return (long) epoch << EPOCH_SHIFT;
   }

@@ -8,13 +8,17 @@ import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
+import io.raftgraph.graph.state.MirrorLink;
+import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Configuration;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** What the reachable nodes know about a shard, just before its override. */
 final class OverrideSurvey {
@@ -42,18 +46,43 @@ final class OverrideSurvey {
     loop.getCalls()
         .register(
             QUERY,
-            (caller, _) -> {
+            (caller, request) -> {
               Replica replica = replicas.get(caller.getShard());
+              int overriddenShard = request.readVarint32();
               caller
                   .reply()
                   .writeLong(loop.getNowNs())
                   .writeVarint(
                       Math.max(
-                          loop.getTopology().getLeaderTerm(caller.getShard()),
-                          replica == null ? 0 : replica.getRaft().getHighestSeenTerm()))
-                  .writeLong(replica == null ? Configuration.NO_NODE : replica.getRaft().leaderId())
+                          loop.getTopology().getLeaderTerm(overriddenShard),
+                          replica == null ? 0 : getKnownTerm(replica, overriddenShard)))
+                  .writeLong(
+                      replica == null || caller.getShard() != overriddenShard
+                          ? Configuration.NO_NODE
+                          : replica.getRaft().leaderId())
                   .writeLong(metadata.getVersion());
             });
+  }
+
+  /** Routing forgets an override at a restart, but the other shards have stored its epoch. */
+  private static long getKnownTerm(Replica replica, int overriddenShard) {
+    if (replica.getShard() == overriddenShard) {
+      return replica.getRaft().getHighestSeenTerm();
+    }
+    MirrorLink link = replica.getState().findLink(overriddenShard);
+    return HistoryEpochs.getFirstTerm(
+        Math.max(
+            OverrideState.readRepairedEpoch(replica.getState(), overriddenShard),
+            link == null ? 0 : HistoryEpochs.getEpochOfHistory(link.getPeerEpoch())));
+  }
+
+  /** Returns {@code shard} and, for a graph shard, the other graph shards of {@code nodeId}. */
+  private static int[] listQueriedShards(Topology topology, int nodeId, int shard) {
+    return shard == topology.getMetadataShard()
+        ? new int[] {shard}
+        : IntStream.range(0, topology.getShardCount())
+            .filter(other -> other == shard || topology.getReplicaNodes(other).contains(nodeId))
+            .toArray();
   }
 
   static void queryNodes(
@@ -66,7 +95,6 @@ final class OverrideSurvey {
                 nodeId -> nodeId == targetId || health.getState(nodeId) != PeerHealth.State.DOWN)
             .toList();
     OverrideSurvey survey = new OverrideSurvey();
-    survey.pendingCallCount = nodeIds.size();
     Runnable finishCall =
         () -> {
           if (--survey.pendingCallCount == 0) {
@@ -75,19 +103,22 @@ final class OverrideSurvey {
         };
 
     for (int nodeId : nodeIds) {
-      loop.getCalls()
-          .callNode(
-              nodeId,
-              shard,
-              QUERY,
-              loop.getNowNs() + TIMEOUT_NS,
-              ShardCall.of(
-                  _ -> {},
-                  reply -> {
-                    survey.addReply(nodeId, nodeId == targetId, reply);
-                    finishCall.run();
-                  },
-                  _ -> finishCall.run()));
+      for (int queriedShard : listQueriedShards(loop.getTopology(), nodeId, shard)) {
+        survey.pendingCallCount++;
+        loop.getCalls()
+            .callNode(
+                nodeId,
+                queriedShard,
+                QUERY,
+                loop.getNowNs() + TIMEOUT_NS,
+                ShardCall.of(
+                    request -> request.writeVarint(shard),
+                    reply -> {
+                      survey.addReply(nodeId, nodeId == targetId && queriedShard == shard, reply);
+                      finishCall.run();
+                    },
+                    _ -> finishCall.run()));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.raftgraph.engine.verify;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
+import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
@@ -16,7 +17,7 @@ import java.util.List;
  * The identity of an edge, and a hash of one half's version, timestamp and properties.
  *
  * @param direction which half was read
- * @param isDeleteLost whether this is an out half whose in half a lost write has deleted
+ * @param isDeleteLost whether this is an out half whose target vertex has been deleted
  */
 record EdgeHalf(
     EdgeDirection direction,
@@ -54,11 +55,9 @@ record EdgeHalf(
     output.writeLong(contentHash).writeBoolean(isDeleteLost);
   }
 
-  /** Returns this half, marked if it is an out half and {@code targetGraph} has no in half. */
-  EdgeHalf markIfInHalfIsAbsent(GraphView targetGraph, EdgeCursor cursor) {
-    boolean isAbsent =
-        direction == EdgeDirection.OUT
-            && !cursor.find(targetGraph, target, EdgeDirection.IN, label, source, key);
+  /** Returns this half, marked if it is an out half and {@code targetGraph} lacks its target. */
+  EdgeHalf markIfTargetIsAbsent(GraphStore targetGraph) {
+    boolean isAbsent = direction == EdgeDirection.OUT && targetGraph.getVertexVersion(target) == 0;
     return new EdgeHalf(direction, source, label, target, key, contentHash, isAbsent);
   }
 

@@ -172,11 +172,9 @@ final class EdgePageCheck {
           if (isRepair && failIfBeingDeleted(replica, caller, halves)) {
             return;
           }
-          // Unless this shard has lost writes since the last repair, only a delete removes an in
-          // half.
+          // Without lost writes, only a delete_vertex, which covers all edges, removes a vertex.
           if (replica.getEvaluator().getOverrideState().getEpoch() <= repairedEpoch) {
-            halves.replaceAll(
-                half -> half.markIfInHalfIsAbsent(replica.getState().getGraph(), cursor));
+            halves.replaceAll(half -> half.markIfTargetIsAbsent(replica.getState().getGraph()));
           }
           awaitMirrors(
               mirrors,

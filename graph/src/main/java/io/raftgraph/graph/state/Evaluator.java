@@ -286,8 +286,8 @@ public final class Evaluator {
   }
 
   /**
-   * Deletes the out half of {@code edge}, whose in half a lost write has deleted, unless it was put
-   * after the override. That write may have been an erasure, so this is one too.
+   * Deletes the out half of {@code edge}, whose target a write has deleted, unless it was put after
+   * the override. That write may have been an erasure, so this is one too.
    */
   public void repeatLostDelete(MutationView edge) {
     openEntry();

@@ -133,7 +133,7 @@ public final class MirrorLink {
     receivedVersion = version;
   }
 
-  long getPeerEpoch() {
+  public long getPeerEpoch() {
     return peerEpoch;
   }
 

@@ -2,6 +2,7 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's history epoch, and the overrides after which its shard has repaired its edge halves.
@@ -34,7 +35,15 @@ public final class OverrideState {
 
   /** Returns the last epoch of {@code overriddenShard} whose repair this shard has ended, or 0. */
   public int getRepairedEpoch(int overriddenShard) {
-    SystemValue value = evaluator.getSystemValue(KEY_PREFIX + overriddenShard);
+    return decodeEpoch(evaluator.getSystemValue(KEY_PREFIX + overriddenShard));
+  }
+
+  /** Like {@link #getRepairedEpoch}, for the applied {@code state} of any replica. */
+  public static int readRepairedEpoch(ShardState state, int overriddenShard) {
+    return decodeEpoch(state.getSystemValue(KEY_PREFIX + overriddenShard));
+  }
+
+  private static int decodeEpoch(@Nullable SystemValue value) {
     return value == null ? 0 : new WireReader(value.bytes()).readVarint32();
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.raft.HistoryEpochs;
 import java.time.Duration;
@@ -19,6 +21,23 @@ final class ConcurrentOverrideTest {
 
   @AutoClose
   private final BlockingCluster cluster = new BlockingCluster(1, NODE_COUNT, 3, Map.of());
+
+  @Test
+  void overrideFollowsAnEpochThatOnlyOtherShardsHaveStored() {
+    List<Integer> replicaIds =
+        cluster.cluster.findNewestTopology().orElseThrow().getReplicaNodes(0);
+    Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
+    Runnable storeEpoch = () -> neighbor.getEvaluator().getOverrideState().setRepairedEpoch(0, 100);
+    neighbor.getLoop().execute(() -> neighbor.awaitWritable(Waiter.of(storeEpoch, () -> {})));
+    cluster.runFor(PHASE_DURATION);
+    replicaIds.subList(0, 2).forEach(id -> cluster.crashNode(id, Duration.ofHours(1)));
+    cluster.runFor(PHASE_DURATION);
+
+    cluster.forceLeader(replicaIds.getLast(), 0);
+
+    assertThat(HistoryEpochs.getEpoch(cluster.getReplica(replicaIds.getLast(), 0).getTerm()))
+        .isGreaterThan(100);
+  }
 
   @Test
   void nodeThatKnowsOnlyALostOverrideDoesNotStopTheShard() {

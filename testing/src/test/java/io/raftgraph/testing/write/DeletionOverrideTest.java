@@ -114,6 +114,17 @@ final class DeletionOverrideTest {
     assertTargetIsErased();
   }
 
+  @Test
+  void repairKeepsAnEdgeOfTheSurvivorWhoseTargetExists() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, Mutations.deleteEdge(SOURCE, "paid", TARGET, ""));
+    overrideShard(SOURCE_SHARD);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(1);
+  }
+
   private void loseDeleteOfOutHalf() {
     putEdge(1, 1);
     isolateSurvivor();

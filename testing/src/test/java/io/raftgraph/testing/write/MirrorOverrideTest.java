@@ -108,10 +108,10 @@ class MirrorOverrideTest {
   @CsvSource({"0, 1", "1, 0"})
   void verifyReportsALostHalfUntilARequestRepairsIt(int overriddenShard, int intactShard) {
     cluster.runFor(Duration.ofSeconds(5));
-    disableAutomaticRepair(intactShard, overriddenShard);
     cluster.isolateNode(3);
     putEdgeWithout(3, "lost");
     cluster.forceLeader(3, overriddenShard);
+    disableAutomaticRepair(intactShard, overriddenShard);
     cluster.healNetwork();
     cluster.runFor(Duration.ofSeconds(15));
 
