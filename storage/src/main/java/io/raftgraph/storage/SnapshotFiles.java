@@ -6,6 +6,7 @@ import io.raftgraph.storage.file.CorruptFileException;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
 import io.raftgraph.storage.segment.SegmentRecovery;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -71,6 +72,22 @@ public final class SnapshotFiles {
         table.verifyChunk(path, chunk, buffer.flip());
       }
       return 0;
+    }
+  }
+
+  /**
+   * Like {@link #verify}, but returns 0 after a failure if a later snapshot exists: a checkpoint or
+   * a repair may delete or overwrite {@code id} at any time.
+   */
+  public int verifyUnlessSuperseded(SnapshotId id, int firstChunk, long maxBytes) {
+    try {
+      return verify(id, firstChunk, maxBytes);
+    } catch (CorruptFileException | UncheckedIOException e) {
+      SnapshotId latest = getLatest();
+      if (latest != null && latest.index() > id.index()) {
+        return 0;
+      }
+      throw e;
     }
   }
 

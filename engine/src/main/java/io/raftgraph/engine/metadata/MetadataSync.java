@@ -12,14 +12,17 @@ import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.SystemValueCalls;
 import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.ShardPlacement;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.raft.HistoryEpochs;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -82,11 +85,18 @@ final class MetadataSync {
 
   /**
    * Offers this node's cache to the members of the metadata group. A member with an old map may not
-   * know that it is one, and the group may be unable to elect a leader without it.
+   * know that it is one, and the group may be unable to elect a leader without it. The other
+   * connected nodes get the offer too, because only equal caches confirm each other's credentials.
    */
   void announceCachedVersion() {
     int shard = loop.getTopology().getMetadataShard();
-    for (int nodeId : loop.getTopology().getReplicaNodes(shard)) {
+    Set<Integer> nodeIds = new LinkedHashSet<>(loop.getTopology().getReplicaNodes(shard));
+    for (NodeInfo node : image.clusterMap().getNodesList()) {
+      if (node.getId() != loop.getNodeId() && loop.getTopology().isConnected(node.getId())) {
+        nodeIds.add(node.getId());
+      }
+    }
+    for (int nodeId : nodeIds) {
       loop.getMessenger().sendToShard(nodeId, shard, CACHED_VERSION).writeLong(image.version());
     }
   }

@@ -90,7 +90,7 @@ final class Problems {
         Problem.Severity.WARNING,
         shard -> shard.getReplicasList().stream().anyMatch(ReplicaStatus::getBackfilling),
         "a replica is still copying the retained log",
-        "Wait, or raise `repair.backfill.rate`. Run `raftgraph admin safe-to-stop` before stopping or replacing a node.");
+        "Wait, or raise `repair.backfill.rate`; free space if its disk is near `disk.reserve`. Run `raftgraph admin safe-to-stop` before stopping or replacing a node.");
     addShardProblem(
         problems,
         status,

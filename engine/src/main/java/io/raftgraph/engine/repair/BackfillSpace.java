@@ -33,6 +33,11 @@ final class BackfillSpace {
     return writtenBytes + measureSpareBytes.getAsLong() - marginBytes;
   }
 
+  /** Returns whether live writes have used half of the margin. Blocks. */
+  boolean isLow() {
+    return measureSpareBytes.getAsLong() < marginBytes / 2;
+  }
+
   synchronized boolean tryReserve(long byteCount, long limit) {
     if (reservedBytes + byteCount > limit) {
       if (reservedBytes == releasedBytes && !isPaused) {

@@ -4,6 +4,8 @@ import io.raftgraph.storage.file.ChecksummedFileWriter;
 import io.raftgraph.storage.file.ChunkTable;
 import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.StorageFile;
+import io.raftgraph.storage.file.StorageFullException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,11 +50,24 @@ final class PartialSnapshot {
     }
   }
 
-  /** Creates the file if necessary, and returns the chunks that it lacks. */
+  /**
+   * Creates the file if necessary, and returns the chunks that it lacks.
+   *
+   * @throws StorageFullException if the disk cannot hold the rest of the file
+   */
   List<SnapshotChunk> findMissingChunks() {
     fileSystem.createDirectories(FileSystem.getParent(path));
     deleteAll(fileSystem, FileSystem.getParent(path), path);
     try (StorageFile file = fileSystem.open(path + SUFFIX, FileSystem.OpenMode.WRITE)) {
+      long requiredBytes = snapshot.table().getContentLength() - file.getSize();
+      long freeBytes = fileSystem.getFreeBytes();
+      if (requiredBytes > freeBytes) {
+        throw new StorageFullException(
+            path,
+            new IOException(
+                "the snapshot needs %d bytes of disk space, and %d are free"
+                    .formatted(requiredBytes, freeBytes)));
+      }
       return IntStream.range(0, snapshot.table().getChunkCount())
           .mapToObj(index -> SnapshotChunk.of(snapshot, index))
           .filter(chunk -> chunk.readVerified(file).length == 0)

@@ -31,6 +31,7 @@ public final class RepairService implements ReplicaListener {
 
   private final EngineLoop loop;
   private final RepairBudgets budgets;
+  private final CopyBackoff backoff;
   private final Map<Integer, SourceWindow> windowsByNode = new HashMap<>();
   private final List<RepairSession> waiting = new ArrayList<>();
   private final List<RepairSession> running = new ArrayList<>();
@@ -38,6 +39,7 @@ public final class RepairService implements ReplicaListener {
   private RepairService(EngineLoop loop, RepairBudgets budgets) {
     this.loop = loop;
     this.budgets = budgets;
+    this.backoff = new CopyBackoff(loop);
     loop.scheduleRepeating(
         PROGRESS_INTERVAL_NS, () -> running.forEach(RepairSession::publishProgress));
   }
@@ -64,6 +66,7 @@ public final class RepairService implements ReplicaListener {
       RepairService service = new RepairService(loop, budgets);
       budgets.monitor(loop, replicas);
       replicas.addListener(service);
+      replicas.addListener(service.backoff);
 
       Scrubber scrubber = new Scrubber(loop, replicas, budgets.scrub);
       sourcesByLoop.add(
@@ -75,6 +78,7 @@ public final class RepairService implements ReplicaListener {
               service::getWindow,
               service.running::isEmpty,
               space,
+              service.backoff,
               new HistoryLosses(loop, replicas))
           .start();
     }
@@ -84,6 +88,11 @@ public final class RepairService implements ReplicaListener {
   @Override
   public void onRepairRequired(
       Replica.RepairTarget target, int leaderId, Configuration configuration) {
+    if (backoff.isDelayed(target.getReplica())) {
+      // The leader's next heartbeat requests the repair again.
+      loop.runNextCycle(target.getReplica().getRaft()::finishRepair);
+      return;
+    }
     List<Integer> peers =
         loop.getSettings().get(RepairSettings.SOURCES) == RepairSettings.SourcePolicy.LEADER
             ? List.of(leaderId)
@@ -95,6 +104,7 @@ public final class RepairService implements ReplicaListener {
             target,
             peers,
             budgets,
+            backoff,
             this::getWindow,
             finished -> {
               running.remove(finished);

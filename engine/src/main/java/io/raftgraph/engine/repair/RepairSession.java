@@ -26,6 +26,7 @@ final class RepairSession {
   private final EngineLoop loop;
   private final List<Integer> peers;
   private final RepairBudgets budgets;
+  private final CopyBackoff backoff;
   private final IntFunction<SourceWindow> getWindow;
   private final Consumer<RepairSession> onFinished;
   private SourceSet sources;
@@ -40,6 +41,7 @@ final class RepairSession {
       Replica.RepairTarget target,
       List<Integer> peers,
       RepairBudgets budgets,
+      CopyBackoff backoff,
       IntFunction<SourceWindow> getWindow,
       Consumer<RepairSession> onFinished) {
     this.target = target;
@@ -47,6 +49,7 @@ final class RepairSession {
     this.loop = replica.getLoop();
     this.peers = peers;
     this.budgets = budgets;
+    this.backoff = backoff;
     this.getWindow = getWindow;
     this.onFinished = onFinished;
     this.sources = new SourceSet(Receiver.of(replica), List.of(), budgets.receiving, getWindow);
@@ -120,6 +123,7 @@ final class RepairSession {
             sources,
             plan.snapshot(),
             target::cancelCheckpoint,
+            this::abandonSnapshot,
             state -> {
               if (state.isEmpty() || replica.isClosed()) {
                 state.ifPresent(AppliedState::close);
@@ -137,6 +141,14 @@ final class RepairSession {
                   .counter("raftgraph.repair.resumed.bytes")
                   .increment((double) byteCount);
             });
+  }
+
+  /** A query for an index beyond every log replaces this node's pins, and pins nothing. */
+  private void abandonSnapshot(Exception cause) {
+    backoff.recordFailure(replica, cause, sources.getReceivedBytes());
+    if (!replica.isClosed()) {
+      ManifestQuery.start(Receiver.of(replica), peers, Long.MAX_VALUE, _ -> {});
+    }
   }
 
   /**
@@ -197,7 +209,10 @@ final class RepairSession {
           .execute(
               replica.getLog()::sync,
               this::completeRepair,
-              _ -> loop.schedule(RETRY_DELAY_NS, this::syncAndFinish));
+              cause -> {
+                backoff.recordFailure(replica, cause, 0);
+                loop.schedule(RETRY_DELAY_NS, this::syncAndFinish);
+              });
     }
   }
 
@@ -212,6 +227,7 @@ final class RepairSession {
           earlierRoundBytes + sources.getReceivedBytes(),
           TimeUnit.NANOSECONDS.toMillis(loop.getNowNs() - startNs));
       loop.getMeterRegistry().counter("raftgraph.repairs").increment();
+      backoff.clearFailure(replica);
       target.installRepairedPrefix();
     }
     replica.getLog().setCopying(false);

@@ -76,7 +76,7 @@ final class Scrubber {
             replica
                 .getFileTasks()
                 .run(
-                    () -> verifyUnlessSuperseded(snapshots, id, firstChunk),
+                    () -> snapshots.verifyUnlessSuperseded(id, firstChunk, STEP_BYTES),
                     nextChunk -> {
                       if (nextChunk == 0) {
                         onFinished.run();
@@ -92,20 +92,6 @@ final class Scrubber {
                       }
                       onFinished.run();
                     }));
-  }
-
-  /** A checkpoint or a repair deletes the previous snapshot before the loop learns of the next. */
-  private static int verifyUnlessSuperseded(
-      SnapshotFiles snapshots, SnapshotId id, int firstChunk) {
-    try {
-      return snapshots.verify(id, firstChunk, STEP_BYTES);
-    } catch (CorruptFileException e) {
-      SnapshotId latest = snapshots.getLatest();
-      if (latest != null && latest.index() > id.index()) {
-        return 0;
-      }
-      throw e;
-    }
   }
 
   private void scrubSegments(Replica replica, Iterator<SegmentRange> ranges) {

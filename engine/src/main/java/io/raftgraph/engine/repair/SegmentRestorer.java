@@ -50,6 +50,7 @@ final class SegmentRestorer implements ReplicaListener {
   private final IntFunction<SourceWindow> getWindow;
   private final BooleanSupplier isRepairIdle;
   private final BackfillSpace space;
+  private final CopyBackoff backoff;
   private final HistoryLosses losses;
   private final SequencedSet<Integer> waitingShards = new LinkedHashSet<>();
   private final BitSet runningShards = new BitSet();
@@ -57,9 +58,7 @@ final class SegmentRestorer implements ReplicaListener {
   /** The shards that may have quarantined or partial files. */
   private final BitSet shardsToClean = new BitSet();
 
-  /**
-   * Per shard, the last index at which a checkpoint was requested to supersede a damaged segment.
-   */
+  /** Per shard, the last index at which a checkpoint was requested to supersede a segment. */
   private final Map<Integer, Long> checkpointIndexes = new HashMap<>();
 
   /** Per shard, the retention floor below which the quarantined segments were last deleted. */
@@ -73,7 +72,7 @@ final class SegmentRestorer implements ReplicaListener {
   private record Misses(long index, long configurationIndex, int count) {}
 
   /** The result of the part of a backfill step that needs no peer. */
-  private record LocalStep(int restoredCount, long spaceLimit) {}
+  private record LocalStep(int restoredCount, long spaceLimit, boolean isSpaceLow) {}
 
   SegmentRestorer(
       EngineLoop loop,
@@ -82,7 +81,9 @@ final class SegmentRestorer implements ReplicaListener {
       IntFunction<SourceWindow> getWindow,
       BooleanSupplier isRepairIdle,
       BackfillSpace space,
+      CopyBackoff backoff,
       HistoryLosses losses) {
+    this.backoff = backoff;
     this.space = space;
     this.losses = losses;
     this.loop = loop;
@@ -144,6 +145,9 @@ final class SegmentRestorer implements ReplicaListener {
   private boolean startStep(Replica replica) {
     if (!replica.isCurrent() || replica.getRaft().isRepairing()) {
       shardsToClean.set(replica.getShard());
+      return false;
+    }
+    if (backoff.isDelayed(replica)) {
       return false;
     }
     SegmentLog log = replica.getLog();
@@ -237,17 +241,23 @@ final class SegmentRestorer implements ReplicaListener {
    * commit, because the peers may need it to form a majority.
    */
   private void supersedeSegment(Replica replica, SegmentRange range) {
+    if (requestCheckpoint(replica, range.end().index())) {
+      loop.getMeterRegistry().counter("raftgraph.repair.superseded.segments").increment();
+    }
+  }
+
+  /** Returns false if no checkpoint may start, or an earlier one includes {@code neededIndex}. */
+  private boolean requestCheckpoint(Replica replica, long neededIndex) {
     long savedIndex =
         Math.max(
             checkpointIndexes.getOrDefault(replica.getShard(), 0L),
             replica.getAppliedState().getSnapshotId().index());
-    if (replica.isCurrent()
-        && !replica.getRaft().isRepairing()
-        && savedIndex < range.end().index()) {
+    if (replica.isCurrent() && !replica.getRaft().isRepairing() && savedIndex < neededIndex) {
       replica.requestLocalCheckpoint();
       checkpointIndexes.put(replica.getShard(), replica.getAppliedIndex());
-      loop.getMeterRegistry().counter("raftgraph.repair.superseded.segments").increment();
+      return true;
     }
+    return false;
   }
 
   /**
@@ -299,7 +309,9 @@ final class SegmentRestorer implements ReplicaListener {
         .run(
             () ->
                 new LocalStep(
-                    restoreQuarantinedSegments(replica.getLog(), floorIndex), space.measureLimit()),
+                    restoreQuarantinedSegments(replica.getLog(), floorIndex),
+                    space.measureLimit(),
+                    space.isLow()),
             step -> {
               if (step.restoredCount() > 0) {
                 finishBackfill(replica, step.restoredCount());
@@ -307,9 +319,14 @@ final class SegmentRestorer implements ReplicaListener {
                 queryPeers(
                     replica,
                     lastIndex,
-                    manifests ->
+                    manifests -> {
+                      if (step.isSpaceLow()) {
+                        evictOldestSegment(replica, manifests);
+                      } else {
                         copyPredecessors(
-                            replica, manifests, lastIndex, floorIndex, step.spaceLimit()));
+                            replica, manifests, lastIndex, floorIndex, step.spaceLimit());
+                      }
+                    });
               }
             },
             _ -> finishStep(replica, false));
@@ -324,6 +341,43 @@ final class SegmentRestorer implements ReplicaListener {
       count++;
     }
     return count;
+  }
+
+  /**
+   * Retention frees no space on a replica that lacks the oldest entries. Such a replica therefore
+   * deletes its oldest segment, if its snapshot covers it and a majority of the voters holds it.
+   */
+  private void evictOldestSegment(Replica replica, List<Manifest> manifests) {
+    SegmentLog log = replica.getLog();
+    List<SegmentRange> ranges = log.getSegmentRanges();
+    if (!replica.isCurrent() || replica.getRaft().isRepairing() || ranges.size() <= 1) {
+      finishStep(replica, false);
+      return;
+    }
+    long endIndex = ranges.getFirst().end().index();
+    List<Integer> voters = replica.getRaft().configuration().voters();
+    long holderCount =
+        manifests.stream()
+            .filter(manifest -> voters.contains(manifest.nodeId()))
+            .filter(
+                manifest ->
+                    manifest.requested() != null
+                        && !manifest.segmentStarts().isEmpty()
+                        && manifest.end().index() >= endIndex)
+            .count();
+    if (holderCount <= voters.size() / 2) {
+      finishStep(replica, false);
+    } else if (endIndex > replica.getAppliedState().getSnapshotId().index()) {
+      requestCheckpoint(replica, endIndex);
+      finishStep(replica, false);
+    } else {
+      replica
+          .getFileTasks()
+          .execute(
+              () -> log.truncatePrefix(endIndex + 1),
+              () -> finishStep(replica, true),
+              _ -> finishStep(replica, false));
+    }
   }
 
   private void copyPredecessors(
@@ -425,7 +479,7 @@ final class SegmentRestorer implements ReplicaListener {
       List<Manifest> manifests,
       List<SegmentTransfer.Range> ranges,
       IntConsumer onFinished) {
-    new SegmentTransfer(replica, ranges, onFinished)
-        .start(new SourceSet(Receiver.of(replica), manifests, queue, getWindow));
+    SourceSet sources = new SourceSet(Receiver.of(replica), manifests, queue, getWindow);
+    new SegmentTransfer(replica, ranges, sources, backoff, onFinished).start();
   }
 }

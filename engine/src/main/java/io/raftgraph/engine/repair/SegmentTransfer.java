@@ -35,7 +35,15 @@ final class SegmentTransfer {
 
     @Override
     public void accept(EncodedRecords records, Runnable onConsumed, Runnable onFailure) {
-      replica.getFileTasks().execute(() -> writeRecords(records), onConsumed, _ -> onFailure.run());
+      replica
+          .getFileTasks()
+          .execute(
+              () -> writeRecords(records),
+              onConsumed,
+              cause -> {
+                localFailure = cause;
+                onFailure.run();
+              });
     }
 
     private void writeRecords(EncodedRecords records) {
@@ -49,17 +57,27 @@ final class SegmentTransfer {
   private final Replica replica;
   private final List<Sink> sinks;
   private final IntConsumer onFinished;
+  private final SourceSet sources;
+  private final CopyBackoff backoff;
+  private @Nullable Exception localFailure;
   private int pendingCount;
   private int adoptedCount;
 
   /** {@code ranges} is newest first. {@code onFinished} receives the number of adopted segments. */
-  SegmentTransfer(Replica replica, List<Range> ranges, IntConsumer onFinished) {
+  SegmentTransfer(
+      Replica replica,
+      List<Range> ranges,
+      SourceSet sources,
+      CopyBackoff backoff,
+      IntConsumer onFinished) {
+    this.sources = sources;
+    this.backoff = backoff;
     this.replica = replica;
     this.sinks = ranges.stream().map(Sink::new).toList();
     this.onFinished = onFinished;
   }
 
-  void start(SourceSet sources) {
+  void start() {
     pendingCount = sinks.size();
     for (Sink sink : sinks) {
       new RecordTransfer<>(
@@ -76,7 +94,15 @@ final class SegmentTransfer {
   private void finishCopy(Sink sink, boolean isComplete) {
     sink.isComplete = isComplete;
     if (--pendingCount == 0) {
-      replica.getFileTasks().execute(this::adoptCopies, this::finishTransfer, _ -> discardCopies());
+      replica
+          .getFileTasks()
+          .execute(
+              this::adoptCopies,
+              this::finishTransfer,
+              cause -> {
+                localFailure = cause;
+                discardCopies();
+              });
     }
   }
 
@@ -112,6 +138,11 @@ final class SegmentTransfer {
   }
 
   private void finishTransfer() {
+    if (localFailure != null) {
+      backoff.recordFailure(replica, localFailure, sources.getReceivedBytes());
+    } else if (adoptedCount > 0) {
+      backoff.clearFailure(replica);
+    }
     onFinished.accept(adoptedCount);
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +32,17 @@ final class SnapshotTransfer {
   private final Manifest.SnapshotOffer snapshot;
   private final PartialSnapshot file;
   private final Consumer<Optional<AppliedState>> onFinished;
+  private final Consumer<Exception> onLocalFailure;
   private final ArrayDeque<SnapshotChunk> missingChunks = new ArrayDeque<>();
   private int pendingCount;
   private boolean hasFailed;
+  private @Nullable Exception writeFailure;
 
   /**
    * Prepares the transfer.
    *
    * @param afterCheckpoint runs a task once no checkpoint writes to the shard's directory
+   * @param onLocalFailure runs before {@code onFinished} if this node caused the failure
    * @param onFinished receives the state of the installed snapshot, or nothing after a failure
    */
   SnapshotTransfer(
@@ -46,6 +50,7 @@ final class SnapshotTransfer {
       SourceSet sources,
       Manifest.SnapshotOffer snapshot,
       Executor afterCheckpoint,
+      Consumer<Exception> onLocalFailure,
       Consumer<Optional<AppliedState>> onFinished) {
     this.receiver = receiver;
     this.afterCheckpoint = afterCheckpoint;
@@ -58,6 +63,7 @@ final class SnapshotTransfer {
             platform.getFileSystem(),
             receiver.log().getSnapshots().getPath(snapshot.getId()),
             snapshot);
+    this.onLocalFailure = onLocalFailure;
     this.onFinished = onFinished;
   }
 
@@ -85,7 +91,9 @@ final class SnapshotTransfer {
     if (pendingCount > 0) {
       return;
     }
-    if (hasFailed) {
+    if (writeFailure != null) {
+      fail(writeFailure);
+    } else if (hasFailed) {
       onFinished.accept(Optional.empty());
     } else {
       int shardCount = receiver.loop().getTopology().getShardCount();
@@ -117,7 +125,10 @@ final class SnapshotTransfer {
                     .execute(
                         () -> file.writeChunk(chunk, content),
                         () -> finishChunk(true),
-                        _ -> finishChunk(false)),
+                        cause -> {
+                          writeFailure = cause;
+                          finishChunk(false);
+                        }),
             () -> finishChunk(false)));
   }
 
@@ -166,7 +177,7 @@ final class SnapshotTransfer {
   }
 
   private void fail(Exception cause) {
-    LOG.warn("Cannot install a snapshot of shard {}: {}", receiver.shard(), cause.toString());
+    onLocalFailure.accept(cause);
     onFinished.accept(Optional.empty());
   }
 }

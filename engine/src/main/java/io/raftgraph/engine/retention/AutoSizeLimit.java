@@ -3,12 +3,13 @@ package io.raftgraph.engine.retention;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The value of {@code log.retention.size: auto} for one replica: a third of the space that is
- * available to its log.
+ * The value of {@code log.retention.size: auto} for one shard and one disk: a third of the space
+ * that is available to its log.
  *
  * <p>Only a leader's new changes lower the limit, so another program that fills the disk causes
  * {@code STORAGE_FULL} but expires no token. The limit falls to the log's size at once only if the
- * shortage has lasted {@link #SHORTAGE_DELAY_NS}.
+ * shortage has lasted {@link #SHORTAGE_DELAY_NS}. If the disk is at its reserve by then, no put can
+ * lower the limit further, so those that were written during the shortage do.
  */
 final class AutoSizeLimit {
   private static final int AVAILABLE_BYTES_PER_LOG_BYTE = 3;
@@ -22,6 +23,9 @@ final class AutoSizeLimit {
   private boolean isLimiting;
   private long lastSufficientNs;
   private boolean hasSample;
+
+  /** The bytes that were written during the current shortage and have expired nothing. */
+  private long deferredBytes;
 
   /** Whether the space has sufficed once, so that {@link #limitBytes} has a meaning. */
   private boolean hasLimit;
@@ -38,6 +42,9 @@ final class AutoSizeLimit {
     long targetBytes = (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
     if (targetBytes >= logBytes || !hasSample) {
       lastSufficientNs = nowNs;
+      deferredBytes = 0;
+    } else if (!isLimiting) {
+      deferredBytes += writtenBytes;
     }
     hasSample = true;
     if (spareBytes >= logBytes / 2) {
@@ -45,16 +52,18 @@ final class AutoSizeLimit {
       maxUnlimitedBytes = Math.min(maxUnlimitedBytes, logBytes + spareBytes / 4);
     }
     hasLimit |=
-        targetBytes >= logBytes
-            || logBytes > maxUnlimitedBytes
-            || nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS;
+        targetBytes >= logBytes || logBytes > maxUnlimitedBytes || hasLastingShortage(nowNs);
     if (!hasLimit) {
       // The replica was opened during a shortage of unknown duration.
       return Long.MAX_VALUE;
     }
     long baseBytes = isLimiting ? limitBytes : Math.max(limitBytes, logBytes);
-    if (nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS) {
+    if (hasLastingShortage(nowNs)) {
       baseBytes = Math.min(baseBytes, logBytes);
+      if (spareBytes == 0) {
+        baseBytes -= SHRINK_FACTOR * deferredBytes;
+        deferredBytes = 0;
+      }
     }
     limitBytes = Math.max(targetBytes, baseBytes - SHRINK_FACTOR * writtenBytes);
     isLimiting = limitBytes < logBytes;
@@ -62,9 +71,19 @@ final class AutoSizeLimit {
   }
 
   /** Like {@link #updateLimit}, but no growth of the log counts, and the limit expires nothing. */
-  long suspendLimit(long nowNs, long logBytes, long spareBytes) {
+  void suspendLimit(long nowNs, long logBytes, long spareBytes) {
     isLimiting = false;
     updateLimit(nowNs, logBytes, spareBytes, 0);
-    return Long.MAX_VALUE;
+  }
+
+  /** Records that the disk's space is unknown. That time is no part of a shortage. */
+  void skipSample() {
+    isLimiting = false;
+    hasSample = false;
+    maxUnlimitedBytes = Long.MAX_VALUE;
+  }
+
+  boolean hasLastingShortage(long nowNs) {
+    return hasSample && nowNs - lastSufficientNs >= SHORTAGE_DELAY_NS;
   }
 }

@@ -138,16 +138,20 @@ public final class ClusterCapacity implements ElectionSpaceCheck {
     return nodeId == loop.getNodeId() ? localDisk.isFull() : report != null && report.isDiskFull();
   }
 
-  /** Returns the least free space above the reserve that one replica of {@code shard} has. */
-  long getSpareBytes(int shard) {
-    long spareBytes = localDisk.getSpareBytes() / hostReplicaCount;
+  /**
+   * Returns the free space above the reserve per replica, for this node and each voter of {@code
+   * shard} that reports it.
+   */
+  Map<Integer, Long> getSpareBytesByNode(int shard) {
+    Map<Integer, Long> spareBytesByNode = new HashMap<>();
+    spareBytesByNode.put(loop.getNodeId(), localDisk.getSpareBytes() / hostReplicaCount);
     for (int nodeId : topology.getPlacement(shard).getNodesList()) {
       Report report = findReport(nodeId);
       if (report != null) {
-        spareBytes = Math.min(spareBytes, report.spareBytesPerReplica());
+        spareBytesByNode.put(nodeId, report.spareBytesPerReplica());
       }
     }
-    return spareBytes;
+    return spareBytesByNode;
   }
 
   private @Nullable Report findReport(int nodeId) {

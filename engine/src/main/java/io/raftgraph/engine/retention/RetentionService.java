@@ -12,6 +12,8 @@ import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.Entry;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,10 @@ public final class RetentionService implements ReplicaListener {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record ReplicaRetention(
-      Replica replica, FloorAdvancer advancer, SegmentCleaner cleaner, AutoSizeLimit autoSize) {}
+      Replica replica,
+      FloorAdvancer advancer,
+      SegmentCleaner cleaner,
+      Map<Integer, AutoSizeLimit> limitsByNode) {}
 
   private final EngineLoop loop;
   private final DiskSpace diskSpace;
@@ -102,7 +107,7 @@ public final class RetentionService implements ReplicaListener {
             replica,
             new FloorAdvancer(replica, policies, clock),
             new SegmentCleaner(replica),
-            new AutoSizeLimit()));
+            new HashMap<>()));
   }
 
   @Override
@@ -146,15 +151,42 @@ public final class RetentionService implements ReplicaListener {
   }
 
   /**
-   * The log of a follower, or of a leader that still copies its history, also grows by old changes.
-   * Without spare space it grows only by deletes, which must not displace older changes.
+   * Returns the lowest limit of the shard's disks. Each disk has its own, because a small disk
+   * would otherwise look like a large one that another program has just filled.
+   *
+   * <p>The log of a follower, or of a leader that still copies its history, also grows by old
+   * changes. A leader whose own disk has a lasting shortage would never finish that copy.
    */
-  private long updateAutoSize(ReplicaRetention retention, long logBytes, long spareBytes) {
+  private long updateAutoSize(
+      ReplicaRetention retention, long logBytes, Map<Integer, Long> spareBytesByNode) {
     Replica replica = retention.replica();
+    long nowNs = loop.getNowNs();
     long writtenBytes = retention.advancer().takeWrittenBytes();
-    return replica.isLeader() && spareBytes > 0 && !RetentionFloor.needsBackfill(replica)
-        ? retention.autoSize().updateLimit(loop.getNowNs(), logBytes, spareBytes, writtenBytes)
-        : retention.autoSize().suspendLimit(loop.getNowNs(), logBytes, spareBytes);
+    boolean needsBackfill = RetentionFloor.needsBackfill(replica);
+    Map<Integer, AutoSizeLimit> limitsByNode = retention.limitsByNode();
+    spareBytesByNode
+        .keySet()
+        .forEach(nodeId -> limitsByNode.computeIfAbsent(nodeId, _ -> new AutoSizeLimit()));
+    long limitBytes = Long.MAX_VALUE;
+    for (Map.Entry<Integer, AutoSizeLimit> entry : limitsByNode.entrySet()) {
+      AutoSizeLimit limit = entry.getValue();
+      Long spareBytes = spareBytesByNode.get(entry.getKey());
+      if (spareBytes == null) {
+        limit.skipSample();
+      } else if (replica.isLeader()
+          && (!needsBackfill
+              || (entry.getKey() == loop.getNodeId() && limit.hasLastingShortage(nowNs)))) {
+        // Without spare space the log grows only by deletes, which must not lower the limit.
+        long diskLimitBytes =
+            limit.updateLimit(nowNs, logBytes, spareBytes, spareBytes > 0 ? writtenBytes : 0);
+        if (diskLimitBytes < logBytes) {
+          limitBytes = Math.min(limitBytes, diskLimitBytes);
+        }
+      } else {
+        limit.suspendLimit(nowNs, logBytes, spareBytes);
+      }
+    }
+    return limitBytes;
   }
 
   private void applyPolicy() {
@@ -164,8 +196,9 @@ public final class RetentionService implements ReplicaListener {
     for (ReplicaRetention retention : retentionByShard.values()) {
       Replica replica = retention.replica();
       long logBytes = replica.getLog().getEnd().offset() - replica.getLog().getStart().offset();
-      long spareBytes = capacity.getSpareBytes(replica.getShard());
-      long autoSizeBytes = updateAutoSize(retention, logBytes, spareBytes);
+      Map<Integer, Long> spareBytesByNode = capacity.getSpareBytesByNode(replica.getShard());
+      long spareBytes = Collections.min(spareBytesByNode.values());
+      long autoSizeBytes = updateAutoSize(retention, logBytes, spareBytesByNode);
       retention.advancer().recordEntryAges(policy);
       retention.advancer().logUnreliableTimes();
       if (replica.isLeader()) {

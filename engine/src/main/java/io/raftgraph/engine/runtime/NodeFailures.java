@@ -5,6 +5,7 @@ import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.Problem;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,12 +41,18 @@ public final class NodeFailures {
     long nextLogNs;
   }
 
+  /** A failed copy is listed for this long after its retry was due. */
+  private static final long COPY_RETENTION_NS = TimeUnit.MINUTES.toNanos(1);
+
+  private record CopyFailure(String reason, long expiryNs) {}
+
   private final int nodeId;
   private final Platform platform;
   private final Counter counter;
   private final Counter damageCounter;
   private final SequencedMap<String, Long> damageTimeNsByPath = new LinkedHashMap<>();
   private final Map<String, TaskFailures> failuresByTask = new TreeMap<>();
+  private final Map<Integer, CopyFailure> copyFailuresByShard = new TreeMap<>();
 
   NodeFailures(int nodeId, Platform platform) {
     this.nodeId = nodeId;
@@ -86,6 +93,23 @@ public final class NodeFailures {
             .formatted(task, failures.exceptionName, nodeId));
   }
 
+  /** Records that the node could not store data of {@code shard} that it copies from its peers. */
+  public synchronized void recordCopyFailure(int shard, Exception cause, long retryDelayNs) {
+    // Only the message of an I/O error is known to contain no users' data.
+    String reason =
+        cause.getCause() instanceof IOException ioError
+            ? ioError.toString()
+            : cause.getClass().getSimpleName();
+    long expiryNs = platform.getMonotonicTimeNs() + retryDelayNs + COPY_RETENTION_NS;
+    if (copyFailuresByShard.put(shard, new CopyFailure(reason, expiryNs)) == null) {
+      LOG.warn("Cannot store a copy of shard {}: {}", shard, cause.toString());
+    }
+  }
+
+  public synchronized void clearCopyFailure(int shard) {
+    copyFailuresByShard.remove(shard);
+  }
+
   /** Returns the tasks that failed, and the damage that was found, within the last hour. */
   synchronized List<Problem> listProblems() {
     long nowNs = platform.getMonotonicTimeNs();
@@ -101,6 +125,18 @@ public final class NodeFailures {
               .setRemedy("Check the node's disk. The data is repaired from other replicas.")
               .build());
     }
+    copyFailuresByShard.values().removeIf(failure -> failure.expiryNs() <= nowNs);
+    copyFailuresByShard.forEach(
+        (shard, failure) ->
+            problems.add(
+                Problem.newBuilder()
+                    .setSeverity(Problem.Severity.WARNING)
+                    .setDescription(
+                        "Node %d cannot store its copy of shard %d: %s."
+                            .formatted(nodeId, shard, failure.reason()))
+                    .setRemedy(
+                        "Free space on the node's disk, or check the disk. The copy is retried.")
+                    .build()));
     return problems;
   }
 

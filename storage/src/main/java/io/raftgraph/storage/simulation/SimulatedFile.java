@@ -82,7 +82,7 @@ final class SimulatedFile implements StorageFile {
     synchronized (fileSystem) {
       checkOpen();
       fileSystem.beginMutation();
-      if (fileSystem.consumeSyncFailure()) {
+      if (fileSystem.consumeSyncFailure(path)) {
         inode.dropUnsyncedWrites();
         throw SimulatedFileSystem.createFailure("simulated fsync failure on " + path);
       }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private long mutationsUntilCrash = Long.MAX_VALUE;
   private final Map<String, Integer> crashCountsByRenameDirectory = new HashMap<>();
   private boolean nextSyncFails;
+  private Predicate<String> failingSyncPaths = _ -> false;
   private int processId;
 
   @Override
@@ -184,6 +186,11 @@ public final class SimulatedFileSystem implements FileSystem {
     nextSyncFails = true;
   }
 
+  /** Like {@link #failNextSync}, for every sync of a file that was opened under a matching path. */
+  public synchronized void setFailingSyncPaths(Predicate<String> failingSyncPaths) {
+    this.failingSyncPaths = failingSyncPaths;
+  }
+
   /**
    * Lets {@code mutationCount} more mutations succeed; all later ones throw {@link
    * SimulatedCrashError} until {@link #crashProcess} or {@link #losePower} is called.
@@ -280,8 +287,8 @@ public final class SimulatedFileSystem implements FileSystem {
     }
   }
 
-  synchronized boolean consumeSyncFailure() {
-    boolean fails = nextSyncFails;
+  synchronized boolean consumeSyncFailure(String path) {
+    boolean fails = nextSyncFails || failingSyncPaths.test(path);
     nextSyncFails = false;
     return fails;
   }

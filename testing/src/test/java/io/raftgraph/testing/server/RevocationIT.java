@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +84,34 @@ class RevocationIT {
       cluster.getLauncher().launchNodes(List.of(members.getFirst()));
 
       awaitAnswer(cluster, members.getFirst(), "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
+  void nodeThatMissedATokenFetchesItWithoutTheMetadataNodes() {
+    try (TestCluster cluster = startCluster(7)) {
+      List<Integer> members =
+          cluster
+              .getClient()
+              .getTopology()
+              .routing()
+              .getClusterMap()
+              .getMetadataGroup()
+              .getNodesList();
+      List<Integer> survivors =
+          IntStream.rangeClosed(1, 7).boxed().filter(nodeId -> !members.contains(nodeId)).toList();
+      awaitAnswer(cluster, survivors.getLast(), "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+      cluster.killNodes(survivors.getLast());
+      String token = createToken(cluster, AccessRole.ROLE_READ);
+      survivors
+          .subList(0, 3)
+          .forEach(nodeId -> awaitAnswer(cluster, nodeId, "get", token, "INVALID_ARGUMENT"));
+      cluster.killNodes(members.toArray(Integer[]::new));
+      cluster.getLauncher().launchNodes(List.of(survivors.getLast()));
+
+      survivors
+          .reversed()
+          .forEach(nodeId -> awaitAnswer(cluster, nodeId, "get", token, "INVALID_ARGUMENT"));
     }
   }
 

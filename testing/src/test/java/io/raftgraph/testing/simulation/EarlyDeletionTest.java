@@ -98,6 +98,26 @@ final class EarlyDeletionTest {
   }
 
   @Test
+  void writesThatUsedUpTheSpareSpaceExpireChangesOnceTheShortageHasLasted() {
+    for (int index = 0; index < 300; index++) {
+      if (index >= 250) {
+        setFreeBytes(3, RESERVE_BYTES + (4 << 20));
+      }
+      cluster.call(
+          Mutations.createRequest(
+              Mutations.putVertex(PAYER, Map.of("memo", index + "m".repeat(16_000)))),
+          WriteResponse.parser());
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    setFreeBytes(3, RESERVE_BYTES / 2);
+    cluster.runFor(Duration.ofMinutes(5));
+    assertNothingIsDeleted();
+    cluster.runFor(Duration.ofMinutes(6));
+
+    assertThat(getFloorSequence()).isBetween(50L, 110L);
+  }
+
+  @Test
   void nodeThatCatchesUpOnALowDiskExpiresNoChange() {
     cluster.runFor(Duration.ofSeconds(10));
     int nodeId = cluster.findLeader(0).orElseThrow();

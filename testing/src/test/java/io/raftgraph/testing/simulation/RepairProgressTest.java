@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.Problem;
+import io.raftgraph.protocol.v1.RetentionPolicy;
+import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
+import io.raftgraph.protocol.v1.UpdateRetentionRequest;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.segment.SegmentRecovery;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +121,75 @@ class RepairProgressTest {
   }
 
   @Test
+  void snapshotThatDoesNotFitPinsNoLogAndIsReported() {
+    startCluster(Map.of("log.segment.size", "64KiB", "log.retention.size", "256KiB"));
+    stopReceiver();
+    writeVertices(200, 200, VALUE_BYTES);
+    checkpointSources();
+    receiver.disk.setCapacityBytes(receiver.disk.getUsedBytes() + (2 << 20));
+    startReceiver();
+    scheduler.runFor(5 * SECOND_NS);
+    long lastIndex = getReplica(1).getAppliedIndex();
+    ScriptedShard.callSuccessfully(
+        cluster,
+        cluster.getMachine(1),
+        UpdateRetentionRequest.newBuilder()
+            .setPolicy(RetentionPolicy.newBuilder().setTimeMs(1000))
+            .build());
+
+    runUntil(
+        () ->
+            getReplica(1).getLog().getFirstIndex() >= lastIndex
+                && getReplica(2).getLog().getFirstIndex() >= lastIndex,
+        30);
+    assertThat(getCounter("received.bytes")).isZero();
+    assertThat(listProblems())
+        .anyMatch(problem -> problem.getDescription().contains("bytes of disk space"));
+    receiver.disk.setCapacityBytes(1 << 30);
+    runUntil(this::hasConverged, 10);
+    assertThat(listProblems())
+        .noneMatch(problem -> problem.getDescription().contains("cannot store"));
+  }
+
+  @Test
+  void snapshotThatCannotBeSyncedIsRetriedWithBackoff() {
+    startCluster(Map.of("log.segment.size", "64KiB", "log.retention.size", "256KiB"));
+    stopReceiver();
+    writeVertices(200, 200, VALUE_BYTES);
+    checkpointSources();
+    receiver.disk.setFailingSyncPaths(path -> path.endsWith(".partial"));
+    startReceiver();
+    scheduler.runFor(15 * SECOND_NS);
+
+    assertThat(getCounter("received.bytes")).isBetween(1.0, 10.0 * 200 * VALUE_BYTES);
+    receiver.disk.setFailingSyncPaths(_ -> false);
+    runUntil(this::hasConverged, 10);
+  }
+
+  @Test
+  void automaticSizeLimitFollowsTheSmallestDisk() {
+    startClusterWithSmallReceiverDisk();
+    writeGradually(300);
+
+    assertThat(receiver.disk.getFreeBytes()).isGreaterThan(1 << 20);
+  }
+
+  @Test
+  void backfillThatDoesNotFitYieldsItsSpaceToWrites() {
+    startClusterWithSmallReceiverDisk();
+    stopReceiver();
+    scheduler.runFor(5 * SECOND_NS);
+    writeVertices(500, 1, VALUE_BYTES);
+    checkpointSources();
+    startReceiver();
+    scheduler.runFor(10 * SECOND_NS);
+    assertThat(receiver.disk.getFreeBytes()).isLessThan(3 << 19);
+
+    writeGradually(300);
+    runUntil(this::hasConverged, 10);
+  }
+
+  @Test
   void snapshotCopyResumesAlthoughItsSourcesHaveWrittenALaterOne() {
     startCluster(Map.of("repair.rate", "1MiB"));
     stopReceiver();
@@ -176,6 +251,16 @@ class RepairProgressTest {
     assertThat(listFiles("installing")).isEmpty();
   }
 
+  /** The restart discards the samples of the disk's initial capacity. */
+  private void startClusterWithSmallReceiverDisk() {
+    startCluster(
+        Map.of(
+            "log.segment.size", "256KiB", "disk.reserve", "256KiB", "log.retention.size", "auto"));
+    receiver.disk.setCapacityBytes(4 << 20);
+    cluster.getMachines().forEach(machine -> cluster.crashNode(machine, SECOND_NS));
+    scheduler.runFor(15 * SECOND_NS);
+  }
+
   private void startCluster(Map<String, String> extraSettings) {
     Map<String, String> settings =
         new TreeMap<>(
@@ -218,6 +303,14 @@ class RepairProgressTest {
     }
   }
 
+  /** Writes slowly enough for retention and the disk reports to follow. */
+  private void writeGradually(int count) {
+    for (int index = 0; index < count; index++) {
+      writeVertices(1, 1, VALUE_BYTES);
+      scheduler.runFor(200 * MILLISECOND_NS);
+    }
+  }
+
   private void checkpointSources() {
     scheduler.runFor(SECOND_NS);
     long index = getReplica(1).getAppliedIndex();
@@ -229,6 +322,13 @@ class RepairProgressTest {
           .runOnLoop(replica.getLoop(), replica::requestLocalCheckpoint);
       runUntil(() -> replica.getAppliedState().getSnapshotId().index() >= index, 10);
     }
+  }
+
+  private List<Problem> listProblems() {
+    CompletableFuture<byte[]> response =
+        BlockingCluster.send(cluster.getMachine(1), StatusRequest.getDefaultInstance(), false);
+    runUntil(response::isDone, 10);
+    return BlockingCluster.parseResponse(response, StatusResponse.parser()).getProblemsList();
   }
 
   private boolean hasConverged() {
