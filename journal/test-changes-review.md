@@ -9,7 +9,7 @@ Reviewed by: independent test reviewer (model), through commit `e9e3d810`.
 | `Simulation` | Was weaker: a reported loss of expirable history passed without disk damage. Restored |
 | `RepairSourceTest` | Covers outages of 1 to 6 s, but would have passed if all copied a snapshot. The outage of 1 s must copy segments again. The former demand for that at 3 s was wrong |
 | `RepairIT`, sources | As strict, unless a node was measured as slow, as in 1 of 3 runs. `RepairSourceTest` has no such exception |
-| `RepairIT`, resumed transfer | As strict as before. In 2 of 6 runs it failed, because the snapshot was complete when the leader had been killed |
+| `RepairIT`, resumed transfer | Was as strict as before, but wrong: its snapshot could have only 2 MB, and in 2 of 6 runs the copy ended before the last fault. It now copies a larger one, and also resumes after both sources have a newer snapshot. The reviewer wrote this change |
 | `GroupExpiryTest` | Was weaker: it allowed one generation per second of joins. The members now expire together and cost exactly one |
 | `ClusterLifecycleIT` | Was weaker: the warning could name any node. It must name node 4 again |
 | `EarlyDeletionTest` | Its brief shortage has a longer log, but more free space and no later writes. The former case is not restored |

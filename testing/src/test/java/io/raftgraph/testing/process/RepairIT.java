@@ -68,13 +68,15 @@ class RepairIT {
   @Test
   void transferSurvivesTheReceiverTheLeaderAndRetention() {
     try (RepairFixture fixture =
-        new RepairFixture(directory, "repair.rate=1MiB", "log.retention.time=1s")) {
+        new RepairFixture(
+            directory, "repair.rate=1MiB", "log.retention.time=1s", "checkpoint.log.size=256KiB")) {
       TestCluster cluster = fixture.cluster;
       int leader = cluster.awaitPreferredLeader(0);
       int follower = leader % 3 + 1;
       int receiver = follower % 3 + 1;
       cluster.killNodes(receiver);
-      fixture.writeVertices(2000);
+      // The latest snapshot then has about 14 MB or more, so its transfer outlasts the faults.
+      fixture.writeVertices(5000);
       waitUntil(
           "the missed entries are deleted",
           () ->
@@ -92,9 +94,14 @@ class RepairIT {
       fixture.writeVertices(40);
       awaitTransferProgress(fixture, receiver);
       // The former leader is now the main source.
-      waitUntil(
-          "the former leader is a source",
-          () -> fixture.getReplica(receiver).getRepair().getSourcesList().contains(leader));
+      awaitSource(fixture, receiver, leader);
+
+      // Both peers have sent chunks, so both keep the snapshot after their next checkpoint.
+      cluster.killNodes(receiver);
+      writeUntilNewSnapshots(fixture, leader, follower);
+      cluster.startNodes(receiver);
+      fixture.awaitCounter(receiver, "repair.resumed.bytes");
+      awaitSource(fixture, receiver, leader);
       cluster.killNodes(leader);
       double sentBytes = fixture.getCounter(follower, "repair.sent.bytes");
       assertThat(fixture.getCounter(receiver, "repair.snapshots")).isZero();
@@ -155,6 +162,23 @@ class RepairIT {
 
       fixture.assertAllReplicasHoldAllWrites();
     }
+  }
+
+  private static void writeUntilNewSnapshots(RepairFixture fixture, int leader, int follower) {
+    long appliedIndex = fixture.getReplica(leader).getAppliedIndex();
+    waitUntil(
+        "both sources have a snapshot after index " + appliedIndex,
+        () -> {
+          fixture.writeVertices(100);
+          return fixture.getReplica(leader).getSnapshotIndex() > appliedIndex
+              && fixture.getReplica(follower).getSnapshotIndex() > appliedIndex;
+        });
+  }
+
+  private static void awaitSource(RepairFixture fixture, int receiver, int source) {
+    waitUntil(
+        "node " + source + " is a source",
+        () -> fixture.getReplica(receiver).getRepair().getSourcesList().contains(source));
   }
 
   private static void awaitTransferProgress(RepairFixture fixture, int receiver) {
