@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -57,6 +58,7 @@ public final class ChangeConsumer implements AutoCloseable {
             new NodeCalls(),
             new RetryScheduler(client.getExecutor()),
             new AtomicBoolean(),
+            new ConcurrentLinkedQueue<>(),
             this::fail);
   }
 

@@ -1,7 +1,6 @@
 package io.raftgraph.client.stream;
 
 import io.raftgraph.protocol.v1.SnapshotRow;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /**
@@ -21,11 +20,12 @@ public interface ChangeHandler {
 
   /**
    * Returns a stage that completes once the effects of all finished {@link #onToken} calls are
-   * durable. A group waits for it before each acknowledgement, and stops if it fails. Called on the
-   * client's I/O thread, concurrently with the other methods, so it must not block.
+   * durable. Before each acknowledgement, a group waits for it and for the calls that are running
+   * when it completes, and stops if it fails. Called on the client's I/O thread, concurrently with
+   * the other methods, so it must not block.
    */
   default CompletionStage<?> flushOutput() {
-    return CompletableFuture.completedFuture(null);
+    return OutputFlusher.NO_OUTPUT;
   }
 
   default void onSnapshotBegin(int shard, String token) throws Exception {}

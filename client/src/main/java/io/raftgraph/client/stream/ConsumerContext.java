@@ -7,6 +7,8 @@ import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.UnaryCalls;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +30,7 @@ record ConsumerContext(
     NodeCalls calls,
     RetryScheduler retries,
     AtomicBoolean hasHandlerFailed,
+    Queue<CompletableFuture<?>> runningHandlerCalls,
     Consumer<Throwable> onFailure) {
   private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
 
@@ -53,6 +56,8 @@ record ConsumerContext(
       handlerExecutor.execute(
           () -> {
             IN_HANDLER.set(true);
+            CompletableFuture<?> call = new CompletableFuture<>();
+            runningHandlerCalls.add(call);
             try {
               if (!hasHandlerFailed.get()) {
                 task.run();
@@ -61,6 +66,8 @@ record ConsumerContext(
               getIoExecutor().execute(() -> onFailure.accept(e));
               hasHandlerFailed.set(true);
             }
+            call.complete(null);
+            runningHandlerCalls.removeIf(CompletableFuture::isDone);
             IN_HANDLER.set(false);
             getIoExecutor().execute(continuation);
           });

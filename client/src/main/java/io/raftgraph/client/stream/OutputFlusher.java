@@ -1,6 +1,7 @@
 package io.raftgraph.client.stream;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /**
  * Runs a member's calls of {@link ChangeHandler#flushOutput} in turn. After one of them or the
@@ -8,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * the I/O executor.
  */
 final class OutputFlusher {
+  /** The flush of a handler that defers no output. */
+  static final CompletionStage<?> NO_OUTPUT = CompletableFuture.completedStage(null);
+
   private final ConsumerContext context;
   private CompletableFuture<?> lastFlush = CompletableFuture.completedFuture(null);
   private boolean isFlushQueued;
@@ -25,15 +29,24 @@ final class OutputFlusher {
               result -> {
                 isFlushQueued = false;
                 checkHandler();
-                return context
-                    .options()
-                    .handler()
-                    .flushOutput()
-                    .thenRunAsync(this::checkHandler, context.getIoExecutor());
+                return startFlush();
               },
               context.getIoExecutor());
     }
     return lastFlush;
+  }
+
+  /** A handler call that overlaps the flush may have discarded output, and throw only later. */
+  private CompletionStage<?> startFlush() {
+    CompletionStage<?> flush = context.options().handler().flushOutput();
+    return flush.equals(NO_OUTPUT)
+        ? flush
+        : flush
+            .thenCompose(
+                result ->
+                    CompletableFuture.allOf(
+                        context.runningHandlerCalls().toArray(CompletableFuture<?>[]::new)))
+            .thenRun(this::checkHandler);
   }
 
   private void checkHandler() {

@@ -44,7 +44,8 @@ final class GroupPositions {
       Comparator.comparingLong(ResumeToken::sequence)
           .thenComparing(token -> !token.isInSnapshot())
           .thenComparingLong(ResumeToken::index)
-          .thenComparing(GroupPositions::compareRows);
+          .thenComparingLong(
+              token -> token.isInSnapshot() ? SnapshotCursor.decode(token).rowCount() : 0);
 
   private GroupPositions() {}
 
@@ -123,19 +124,15 @@ final class GroupPositions {
     ResumeToken newToken = ResumeToken.decode(acknowledged.getToken());
     ResumeToken storedToken = ResumeToken.decode(stored.getToken());
     return newToken.historyId() == storedToken.historyId()
+        && !isOtherSnapshot(newToken, storedToken)
         && TOKEN_ORDER.compare(newToken, storedToken) < 0;
   }
 
-  /** A bootstrap that starts again has another pin, and replaces the former one at any row. */
-  private static int compareRows(ResumeToken first, ResumeToken second) {
-    if (!first.isInSnapshot()) {
-      return 0;
-    }
-    SnapshotCursor firstCursor = SnapshotCursor.decode(first);
-    SnapshotCursor secondCursor = SnapshotCursor.decode(second);
-    return firstCursor.pinId() == secondCursor.pinId()
-        ? Long.compare(firstCursor.rowCount(), secondCursor.rowCount())
-        : 0;
+  /** A bootstrap that starts again has another pin, and replaces the former one at any position. */
+  private static boolean isOtherSnapshot(ResumeToken first, ResumeToken second) {
+    return first.isInSnapshot()
+        && second.isInSnapshot()
+        && SnapshotCursor.decode(first).pinId() != SnapshotCursor.decode(second).pinId();
   }
 
   private static StoredPosition decodePosition(@Nullable SystemValue value) {

@@ -71,7 +71,9 @@ final class SnapshotFetch implements HistoryReader.Read {
     replica.awaitReadIndex(
         Waiter.of(
             () -> {
-              if (lacksPin.getAsBoolean()) {
+              if (replica.getHistoryId() != request.position().historyId()) {
+                redirectFetch(replica, caller);
+              } else if (lacksPin.getAsBoolean()) {
                 caller.fail(
                     StreamErrors.createExpiredError(
                         "the snapshot of token", PositionFinder.getEarliest(replica)));

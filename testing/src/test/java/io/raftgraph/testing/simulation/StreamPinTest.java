@@ -155,6 +155,21 @@ class StreamPinTest {
   }
 
   @Test
+  void groupStoresTheTokenOfASnapshotThatRestartedOnAnOlderView() {
+    writeChanges(5);
+    String olderToken =
+        streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
+    streams.putVertex("later");
+    var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));
+    streams.acknowledgeToken(
+        claim, subscribeUntil(claim.clone(), StreamBatch.Type.SNAPSHOT_ROWS).getToken());
+
+    streams.acknowledgeToken(claim, olderToken);
+
+    assertThat(streams.describeGroup("risk").getShards(0).getToken()).isEqualTo(olderToken);
+  }
+
+  @Test
   void groupStoresTheTokensOfARestartedSnapshot() {
     writeChanges(5);
     var claim = createClaim("risk", streams.joinGroup("risk", "member", From.SNAPSHOT));

@@ -137,13 +137,14 @@ class ConsumerGroupIT {
     CompletableFuture<Void> flush = new CompletableFuture<>();
     ChangeConsumer failing =
         createMember("rollback")
-            .setHandlerExecutor(Runnable::run)
             .start(
                 new ChangeHandler() {
                   @Override
-                  public void onChange(ChangeEvent event) {
+                  public void onChange(ChangeEvent event) throws InterruptedException {
                     if (changeCount.incrementAndGet() > 20) {
                       flush.complete(null);
+                      // The exception follows the rollback by two acknowledgement intervals.
+                      Thread.sleep(1000);
                       throw new IllegalStateException("rolled back");
                     }
                   }
