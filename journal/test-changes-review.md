@@ -12,7 +12,7 @@ Reviewed by: independent test reviewer (model), through commit `e9e3d810`.
 | `RepairIT`, resumed transfer | Was as strict as before, but wrong: its snapshot could have only 2 MB, and in 2 of 6 runs the copy ended before the last fault. It now copies a larger one, and also resumes after both sources have a newer snapshot. The reviewer wrote this change |
 | `GroupExpiryTest` | Was weaker: it allowed one generation per second of joins. The members now expire together and cost exactly one |
 | `ClusterLifecycleIT` | Was weaker: the warning could name any node. It must name node 4 again |
-| `EarlyDeletionTest` | Its brief shortage has a longer log, but more free space and no later writes. The former case is not restored |
+| `EarlyDeletionTest` | Its brief shortage has a longer log, but more free space and no later writes. The former case is back as a second test |
 | `LeaderTransferTest`, `ClientRoutingTest` | The original window and the single attempt are back; 3 of 3 runs passed |
 | `UnreadResponsesIT`, `RevocationIT`, `ClockQuorumTest`, `ReleasedDataIT`, the history checkers | As strict or stricter |
 | `NodeStorageTest` | Stricter, except that a hole before the snapshot in an earlier release's directory is accepted, as intended |

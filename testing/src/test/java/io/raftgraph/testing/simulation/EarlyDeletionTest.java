@@ -118,6 +118,17 @@ final class EarlyDeletionTest {
   }
 
   @Test
+  void writesDuringAndAfterABriefLackOfSpaceExpireNoChange() {
+    writeFor(20);
+    setFreeBytes(3, RESERVE_BYTES + 8192);
+    writeFor(3);
+    setFreeBytes(3, 1 << 30);
+    writeFor(3);
+
+    assertNothingIsDeleted();
+  }
+
+  @Test
   void nodeThatCatchesUpOnALowDiskExpiresNoChange() {
     cluster.runFor(Duration.ofSeconds(10));
     int nodeId = cluster.findLeader(0).orElseThrow();
