@@ -75,6 +75,11 @@ final class ConcurrentOverrideTest {
     }
   }
 
+  @Test
+  void waitingFetchDoesNotContinueInTheNewHistory() {
+    Focus.OVERRIDES.runSeed(75, new Coverage());
+  }
+
   private void putVertex(int nodeId) {
     cluster.call(
         nodeId,
