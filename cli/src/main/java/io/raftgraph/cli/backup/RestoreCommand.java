@@ -48,6 +48,12 @@ public final class RestoreCommand implements Callable<Integer> {
       RestoreState stored = readState(client);
       boolean isSameBackup = stored.getBackupId() == backupId;
       checkTarget(client, manifest, isSameBackup);
+      // Only a run of the same backup fences every shard that an earlier run writes, and rewrites
+      // the rows that arrive before the fence.
+      if (!isSameBackup && stored.getEpoch() != 0 && !stored.getComplete()) {
+        throw new CommandException(
+            "the cluster has an incomplete restore of another backup, which may still write; use a new cluster");
+      }
       if (isSameBackup && stored.getComplete()) {
         output.getErrorWriter().println("The restore was already complete; nothing was written.");
       } else {

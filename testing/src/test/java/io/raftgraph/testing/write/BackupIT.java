@@ -171,6 +171,29 @@ class BackupIT {
   }
 
   @Test
+  void incompleteRestoreWithoutRowsExcludesOtherBackups() {
+    String backupOption = "--dir=" + directory.resolve("backup");
+    try (TestCluster source =
+        TestCluster.start(directory.resolve("source"), options -> options.setNodeCount(1))) {
+      source.getClient().write(Mutations.putVertex(HUB, PROPERTIES));
+      source.runCommand("backup", backupOption).requireSuccess();
+    }
+    try (TestCluster target =
+        TestCluster.start(directory.resolve("target"), options -> options.setNodeCount(1))) {
+      target
+          .getClient()
+          .call(
+              MaintenanceServiceGrpc.getSetRestoreStateMethod(),
+              RestoreState.newBuilder().setBackupId(1).setEpoch(1).build());
+
+      assertFails(target.runCommand("restore", backupOption), "restore of another backup");
+      assertFails(
+          target.runCommand("restore", backupOption, "--resume"), "restore of another backup");
+      assertThat(target.getClient().get(HUB).getFound()).isFalse();
+    }
+  }
+
+  @Test
   void supersededRestoreSetsNoTtl() {
     String backupOption = "--dir=" + directory.resolve("backup");
     try (TestCluster source =
