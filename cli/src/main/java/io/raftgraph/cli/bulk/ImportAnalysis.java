@@ -109,7 +109,7 @@ final class ImportAnalysis implements Closeable {
       tables.put(layout.table().file(), table);
     }
     indexes.labels().buildTable();
-    KnownTypes knownTypes = new KnownTypes(graph, warnings);
+    KnownTypes knownTypes = new KnownTypes(graph);
     List<ImportSource> sources = new ArrayList<>();
     for (InputFile file : files) {
       TableAnalysis table = tables.get(file);

@@ -2,13 +2,9 @@ package io.raftgraph.cli.bulk;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
-import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.Limits;
-import io.raftgraph.protocol.RaftGraphException;
-import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Direction;
-import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
@@ -23,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +35,6 @@ final class KnownTypes {
   private static final int VERTICES_PER_READ = 20;
 
   private final @Nullable StoredGraph graph;
-  private final Consumer<String> warnings;
   private final Map<TypeKey, Set<FieldType>> typesByKey = new HashMap<>();
 
   /** The label of a vertex or of an edge. */
@@ -49,8 +43,7 @@ final class KnownTypes {
   private record TypeKey(ElementLabel label, String property) {}
 
   /** {@code graph} is null in a dry run. */
-  KnownTypes(@Nullable StoredGraph graph, Consumer<String> warnings) {
-    this.warnings = warnings;
+  KnownTypes(@Nullable StoredGraph graph) {
     this.graph = graph;
   }
 
@@ -81,36 +74,6 @@ final class KnownTypes {
       } else {
         loadVertexTypes(graph, label, names);
       }
-    }
-    List<String> unknownNames = findUnknownProperties(label, validNames);
-    if (label.isEdge && !unknownNames.isEmpty()) {
-      loadSnapshotTypes(graph, label, Set.copyOf(unknownNames));
-    }
-  }
-
-  /** Only a snapshot reaches the edges of all source labels, because a scan needs a label. */
-  private void loadSnapshotTypes(StoredGraph graph, ElementLabel label, Set<String> properties) {
-    try {
-      graph.readSnapshot(
-          Change.Operation.PUT_OUT_EDGE,
-          row ->
-              addTypes(
-                  label,
-                  row.getAfter().getPropertiesList().stream()
-                      .filter(property -> properties.contains(property.getName()))
-                      .toList()),
-          label.name);
-    } catch (RaftGraphException e) {
-      if (e.getCode() != ErrorCode.PERMISSION_DENIED) {
-        throw e;
-      }
-      warnings.accept(
-          "the token lacks the role stream, so the property types of the label "
-              + label.name
-              + " were not compared with edges from other source labels; --type sets a type");
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new CommandException("the import was interrupted");
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.raftgraph.cli.bulk.StoredEdgeMatcher.EqualValues;
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Records how many leading rows of an import have a final result, for {@code --resume}. */
 final class ProgressFile {
@@ -32,10 +34,15 @@ final class ProgressFile {
       String fingerprint,
       ImportTotals totals,
       long rejectsBytes,
-      long writerEpoch) {}
+      long writerEpoch,
+      @Nullable EqualValues equalValues) {}
 
   private final Path path;
   private final String fingerprint;
+
+  /** Not part of {@link #fingerprint}, so that a run with another value still fences this one. */
+  private final @Nullable EqualValues equalValues;
+
   private final PrintWriter errorOutput;
   private final boolean mayMixExportsAndTables;
   private final long writerEpoch;
@@ -51,6 +58,7 @@ final class ProgressFile {
       throws IOException {
     this.path = path;
     this.errorOutput = errorOutput;
+    equalValues = options.equalValues;
     StringBuilder identity =
         new StringBuilder()
             .append(routing.getClusterMap().getHistoryId())
@@ -105,7 +113,9 @@ final class ProgressFile {
     boolean isCompatible =
         saved.formatVersion == FORMAT_VERSION
             || (saved.formatVersion == PREVIOUS_FORMAT_VERSION && !mayMixExportsAndTables);
-    if (!isCompatible || !fingerprint.equals(saved.fingerprint)) {
+    // A run without --equal-values writes only if no row depends on that option.
+    boolean hasOtherEqualValues = saved.equalValues != null && saved.equalValues != equalValues;
+    if (!isCompatible || hasOtherEqualValues || !fingerprint.equals(saved.fingerprint)) {
       throw new CommandException(
           path
               + " belongs to other files, other options, another cluster or another release; run the import without --resume");
@@ -121,7 +131,8 @@ final class ProgressFile {
       PrivateFiles.replaceFile(
           path,
           JsonLinesTable.MAPPER.writeValueAsBytes(
-              new SavedProgress(FORMAT_VERSION, fingerprint, totals, rejectsBytes, writerEpoch)));
+              new SavedProgress(
+                  FORMAT_VERSION, fingerprint, totals, rejectsBytes, writerEpoch, equalValues)));
 
     } catch (IOException e) {
       if (!hasWarned) {

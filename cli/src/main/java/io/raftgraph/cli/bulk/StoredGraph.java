@@ -118,11 +118,8 @@ final class StoredGraph {
         .flatMap(page -> page.orElseThrow().getVerticesList().stream());
   }
 
-  /**
-   * Passes every stored element of one kind to {@code consumer}, one at a time. Empty {@code
-   * labels} select all labels.
-   */
-  void readSnapshot(Change.Operation operation, Consumer<SnapshotRow> consumer, String... labels)
+  /** Passes every stored element of one kind to {@code consumer}, one at a time. */
+  void readSnapshot(Change.Operation operation, Consumer<SnapshotRow> consumer)
       throws InterruptedException {
     ChangeHandler handler =
         new ChangeHandler() {
@@ -141,7 +138,6 @@ final class StoredGraph {
             .setFollow(false)
             .setRetryTimeout(timeout)
             .setOperations(operation)
-            .setLabels(labels)
             .start(handler)) {
       snapshot.awaitCompletion();
     }

@@ -3,12 +3,14 @@ package io.raftgraph.cli.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raftgraph.cli.bulk.StoredEdgeMatcher.EqualValues;
 import io.raftgraph.protocol.v1.RoutingResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,8 +19,8 @@ class ProgressFileTest {
 
   @Test
   void supersededRunNeitherReplacesNorDeletesTheFile() throws IOException {
-    ProgressFile earlierRun = startRun();
-    ProgressFile laterRun = startRun();
+    ProgressFile earlierRun = startRun(null);
+    ProgressFile laterRun = startRun(null);
     laterRun.saveProgress(new ImportTotals(), 2);
 
     assertThatThrownBy(() -> earlierRun.saveProgress(new ImportTotals(), 1))
@@ -28,15 +30,44 @@ class ProgressFileTest {
     assertThat(laterRun.loadProgress().orElseThrow().rejectsBytes()).isEqualTo(2);
   }
 
-  private ProgressFile startRun() throws IOException {
-    ProgressFile progress =
-        new ProgressFile(
-            directory.resolve("progress.json"),
-            List.of(),
-            new MappingOptions(),
-            RoutingResponse.getDefaultInstance(),
-            new PrintWriter(Writer.nullWriter()));
+  @Test
+  void resumeRequiresTheSavedEqualValuesOption() throws IOException {
+    startRun(EqualValues.MERGE);
+
+    assertThatThrownBy(createProgressFile(EqualValues.SEPARATE)::loadProgress)
+        .hasMessageContaining("other options");
+    assertThatThrownBy(createProgressFile(null)::loadProgress)
+        .hasMessageContaining("other options");
+    assertThat(createProgressFile(EqualValues.MERGE).loadProgress()).isPresent();
+  }
+
+  @Test
+  void resumeMayAddTheEqualValuesOption() throws IOException {
+    startRun(null);
+
+    assertThat(createProgressFile(EqualValues.SEPARATE).loadProgress()).isPresent();
+  }
+
+  @Test
+  void writerIdDoesNotDependOnTheEqualValuesOption() throws IOException {
+    assertThat(startRun(EqualValues.MERGE).createWriterFields().getWriterId())
+        .isEqualTo(startRun(EqualValues.SEPARATE).createWriterFields().getWriterId());
+  }
+
+  private ProgressFile startRun(@Nullable EqualValues equalValues) throws IOException {
+    ProgressFile progress = createProgressFile(equalValues);
     progress.saveProgress(new ImportTotals(), 0);
     return progress;
+  }
+
+  private ProgressFile createProgressFile(@Nullable EqualValues equalValues) throws IOException {
+    MappingOptions options = new MappingOptions();
+    options.equalValues = equalValues;
+    return new ProgressFile(
+        directory.resolve("progress.json"),
+        List.of(),
+        options,
+        RoutingResponse.getDefaultInstance(),
+        new PrintWriter(Writer.nullWriter()));
   }
 }

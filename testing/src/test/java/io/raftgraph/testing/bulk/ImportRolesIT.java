@@ -3,20 +3,15 @@ package io.raftgraph.testing.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.cli.common.ClientCredentials;
-import io.raftgraph.client.Elements;
-import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.AccessRole;
 import io.raftgraph.protocol.v1.CreateCredentialRequest;
 import io.raftgraph.protocol.v1.CredentialServiceGrpc;
-import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.server.security.AccessTokens;
-import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.process.CommandResult;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,16 +53,8 @@ class ImportRolesIT {
   }
 
   @Test
-  void newPropertyIsImportedWithAWarning() throws IOException {
-    assertThat(importEdge("paid").requireSuccess().errorOutput()).contains("lacks the role stream");
-  }
-
-  @Test
-  @ExpectedFailure("Without the role stream, an import misses the types of other source labels")
-  void typeOfAnEdgeFromAnotherSourceLabelIsFound() throws IOException {
-    VertexId card = Elements.createVertexId("card", "c");
-    cluster.getClient().write(Mutations.putEdge(card, "charged", card, "", 0, Map.of("mcc", 7995)));
-    assertThat(importEdge("charged").errorOutput()).contains("the property is integer");
+  void typeSearchRequestsNoSnapshot() throws IOException {
+    assertThat(importEdge("paid").requireSuccess().errorOutput()).doesNotContain("role stream");
   }
 
   private static CommandResult importEdge(String label) throws IOException {

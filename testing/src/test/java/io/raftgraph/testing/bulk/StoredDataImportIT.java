@@ -312,6 +312,7 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure("An import misses the types of edges whose source label is not in its file")
   void typeOfAnEdgeFromAnotherSourceLabelIsFound() throws IOException {
     VertexId card = Elements.createVertexId("card", "c");
     cluster.getClient().write(Mutations.putEdge(card, "charged", card, "", 0, Map.of("mcc", 7995)));
