@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,15 +109,28 @@ final class EngineStarter {
           "the data directory is empty; waiting for 'raftgraph admin init', or until a cluster at the seeds {} has node {}",
           seeds,
           config.getNodeId());
-      var polling =
-          loop.scheduleWithFixedDelay(
-              () -> seeds.forEach(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember)),
-              0,
-              SEED_POLL_MS,
-              TimeUnit.MILLISECONDS);
-      decision.thenRun(() -> polling.cancel(false));
+      pollSeeds(sockets, loop, () -> !decision.isDone());
     }
     return decision.join().get();
+  }
+
+  /** Asks the seeds periodically on {@code loop}, until {@code isNeeded} returns false. */
+  void pollSeeds(PeerSockets sockets, EventLoop loop, BooleanSupplier isNeeded) {
+    List<HostPort> seeds = config.settings().get(ServerSettings.SEEDS);
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    var polling =
+        loop.scheduleWithFixedDelay(
+            () -> {
+              if (isNeeded.getAsBoolean()) {
+                seeds.forEach(seed -> sockets.fetchClusterMap(loop, seed, this::joinIfMember));
+              } else {
+                ended.complete(true);
+              }
+            },
+            0,
+            SEED_POLL_MS,
+            TimeUnit.MILLISECONDS);
+    ended.thenRun(() -> polling.cancel(false));
   }
 
   /** Returns whether this process took part in creating the cluster. */

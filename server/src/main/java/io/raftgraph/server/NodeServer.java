@@ -133,6 +133,9 @@ public final class NodeServer {
       api.authenticator().disableBootstrap();
     }
     CredentialStore.install(engine, api.authenticator());
+    // Peers refuse a replacement on a new host until replace-node has described it.
+    starter.pollSeeds(
+        sockets, api.loops().get(0).getIoLoop(), api.authenticator()::needsSeedAdminDigests);
     engine
         .getNode()
         .getLoops()

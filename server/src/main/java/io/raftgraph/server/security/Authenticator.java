@@ -66,6 +66,11 @@ public final class Authenticator {
     return !isEnabled() || lease.isValid();
   }
 
+  /** Returns whether {@link #authenticateWithSeed} still depends on the replies of seeds. */
+  public boolean needsSeedAdminDigests() {
+    return isEnabled() && !isLoaded;
+  }
+
   public boolean isEnabled() {
     return root.isPresent();
   }

@@ -37,7 +37,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Starts nodes with the files and the settings that {@code admin certificates} produces. */
 class CertificatesIT {
@@ -164,8 +164,9 @@ class CertificatesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void replaceNodeMovesANodeIdToAnotherHost(boolean hasEmptyDisk) throws IOException {
+  @CsvSource({"true,1", "false,1", "true,2"})
+  void replaceNodeMovesANodeIdToAnotherHost(boolean hasEmptyDisk, int startCount)
+      throws IOException {
     Path secrets = installCertificates("730d").getParent();
     Path tokenFile = secrets.resolve("root.token");
     String token = Files.readString(tokenFile).strip();
@@ -197,25 +198,41 @@ class CertificatesIT {
                   secrets + "/localhost.pem",
                   "security.private_key",
                   secrets + "/localhost.key"));
-      cluster.getLauncher().launchNodes(List.of(3));
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(
-              () ->
-                  Files.readString(cluster.getLauncher().getLogFile(3))
-                      .contains("serves gRPC at " + newAddress));
+      for (int startIndex = 0; startIndex < startCount; startIndex++) {
+        if (startIndex > 0) {
+          cluster.killNodes(3);
+        }
+        cluster.getLauncher().launchNodes(List.of(3));
+        int expectedLineCount = startIndex + 1;
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () ->
+                    Files.readAllLines(cluster.getLauncher().getLogFile(3)).stream()
+                            .filter(line -> line.contains("serves gRPC at " + newAddress))
+                            .count()
+                        == expectedLineCount);
+      }
 
-      CommandResult.run(
-              "admin",
-              "replace-node",
-              "--node=3",
-              "--with=" + newAddress,
-              "--wait=60s",
-              "--timeout=60s",
-              "--address=" + cluster.getLauncher().getNode(1).grpcAddress(),
-              "--ca-certificate=" + secrets.resolve("ca.pem"),
-              "--token-file=" + tokenFile)
-          .requireSuccess();
+      Runnable replaceNode =
+          () ->
+              CommandResult.run(
+                      "admin",
+                      "replace-node",
+                      "--node=3",
+                      "--with=" + newAddress,
+                      "--wait=60s",
+                      "--timeout=60s",
+                      "--address=" + cluster.getLauncher().getNode(1).grpcAddress(),
+                      "--ca-certificate=" + secrets.resolve("ca.pem"),
+                      "--token-file=" + tokenFile)
+                  .requireSuccess();
+      if (startCount == 1) {
+        replaceNode.run();
+      } else {
+        // A node with a stored map can serve before a seed has answered.
+        await().atMost(TestCluster.TIMEOUT).untilAsserted(replaceNode::run);
+      }
     }
   }
 
