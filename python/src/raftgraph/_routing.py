@@ -124,6 +124,13 @@ class Router:
         self._channels.bind_to_cluster(table.cluster_map.cluster_id)
         self.search_error = None
         if (
+            self.table is not None
+            and table.cluster_map.version < self.table.cluster_map.version
+            and address not in self.addresses_by_node.values()
+        ):
+            # A seed may have missed its own removal.
+            return address
+        if (
             self.table is None
             or table.routing_version >= self.table.routing_version
             or time.monotonic() - self._update_time > _VERSION_VALIDITY_S

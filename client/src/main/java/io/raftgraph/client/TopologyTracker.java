@@ -117,13 +117,18 @@ final class TopologyTracker {
                 channel.enterIdle();
               }
             })
-        .thenAccept(this::acceptRouting);
+        .thenAccept(routing -> acceptRouting(routing, address));
   }
 
-  private void acceptRouting(RoutingResponse routing) {
+  private void acceptRouting(RoutingResponse routing, String address) {
     // The calls of the first search carry no cluster id, and several of them may be answered.
     channels.bindToCluster(routing.getClusterMap().getClusterId());
     searchError = null;
+    if (routing.getClusterMap().getVersion() < topology.routing().getClusterMap().getVersion()
+        && topology.getNodes().stream().noneMatch(node -> node.getGrpcAddress().equals(address))) {
+      // A seed may have missed its own removal.
+      return;
+    }
     long nowMs = ClusterClock.getMonotonicMs();
     if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0

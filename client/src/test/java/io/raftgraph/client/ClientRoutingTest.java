@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.Consistency;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
+import io.raftgraph.protocol.v1.RoutingResponse;
 import io.raftgraph.protocol.v1.StatusRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -48,6 +50,24 @@ class ClientRoutingTest {
                 .call(ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance())
                 .getNodesList())
         .hasSize(1);
+  }
+
+  @Test
+  void olderMapOfASeedThatHasLeftTheClusterIsIgnored() throws IOException {
+    RoutingResponse.Builder current = client.getTopology().routing().toBuilder();
+    current.getClusterMapBuilder().setVersion(2);
+    AtomicReference<RoutingResponse> seedRouting = new AtomicReference<>(current.build());
+    FakeNode seed = new FakeNode(4, seedRouting::get);
+    try (RaftGraphClient seededClient = RaftGraphClient.connect(seed.getAddress())) {
+      nodes.forEachNode(FakeNode::crash);
+      current.getClusterMapBuilder().setVersion(1);
+      seedRouting.set(current.build());
+
+      assertThat(seededClient.refreshTopology().join().routing().getClusterMap().getVersion())
+          .isEqualTo(2);
+    } finally {
+      seed.crash();
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.raftgraph.graph.state.SystemValue;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorCode;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,9 @@ final class SnapshotPins {
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private record Leadership(long term, long startNs) {}
+
+  private final Map<Integer, Leadership> leadershipsByShard = new HashMap<>();
   private final ClusterClock clock;
   private final SnapshotViews views;
   private final long leaseMs;
@@ -152,11 +156,23 @@ final class SnapshotPins {
   private void expirePins(Replica replica) {
     if (replica.isLeader()
         && !replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).isEmpty()) {
-      replica.awaitWritable(
-          Waiter.of(
-              () -> deletePins(replica, pin -> pin.expiryMs() < clock.getExpiryTimeMs()),
-              () -> {}));
+      replica.awaitWritable(Waiter.of(() -> deleteExpiredPins(replica), () -> {}));
     }
+  }
+
+  /** No renewal succeeds without a leader, so a new one first leaves a lease for renewals. */
+  private void deleteExpiredPins(Replica leader) {
+    long nowNs = leader.getLoop().getNowNs();
+    Leadership leadership = leadershipsByShard.get(leader.getShard());
+    if (leadership == null || leadership.term() != leader.getTerm()) {
+      leadership = new Leadership(leader.getTerm(), nowNs);
+      leadershipsByShard.put(leader.getShard(), leadership);
+    }
+    boolean isNewLeader = nowNs - leadership.startNs() < TimeUnit.MILLISECONDS.toNanos(leaseMs);
+    deletePins(
+        leader,
+        pin ->
+            (isNewLeader ? pin.createdMs() + maxTimeMs : pin.expiryMs()) < clock.getExpiryTimeMs());
   }
 
   private static void deletePins(Replica replica, Predicate<SnapshotPin> filter) {

@@ -188,6 +188,25 @@ class StreamPinTest {
   }
 
   @Test
+  void snapshotLastsForALeaseAfterAnOutageOfItsShard() {
+    writeChanges(5);
+    RecordingSubscriber consumer =
+        subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
+    List<Runnable> healers =
+        streams.cluster.getMachines().stream()
+            .map(streams.cluster.network::isolateMachine)
+            .toList();
+    scheduler.runFor(3 * LEASE_NS);
+    consumer.disconnect();
+    scheduler.runFor(LEASE_NS);
+    healers.forEach(Runnable::run);
+    scheduler.runFor(LEASE_NS / 2);
+
+    assertThat(streams.readToEnd(createResumeRequest(consumer.getToken())).error.getCode())
+        .isNotEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
   void laterConsumersDoNotEvictASnapshotThatWasSentCompletely() {
     List<String> tokens = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
