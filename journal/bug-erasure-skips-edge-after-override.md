@@ -7,5 +7,7 @@
 - Fix: While the repair between two shards is pending, a step also deletes an older or absent out half. Writes after an override have
   higher versions than lost ones, so they survive. The repair waits for the running deletes of a mismatched edge's endpoints.
   A first version changed the step's message but not the probe that shares its type; the simulator showed that.
-- Limit, by reading only: A delete that starts between a repair's check of an edge and its rewrite can still miss that edge.
+- Open, with expected failures: Edges return if the source loses steps that had run ([the repair](bug-repair-recreates-erased-vertex.md)).
+  An erasure that starts just after the override can also miss an edge whose update was lost. The likely cause, not confirmed,
+  is that it starts between the repair's check of that edge and its rewrite.
 - Test: `DeletionOverrideTest`. A delete that never ends was suspected too, but did not show.

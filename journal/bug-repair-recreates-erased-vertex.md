@@ -1,16 +1,15 @@
-# The repair of half edges recreated an erased vertex
+# The repair of half edges can recreate an erased vertex (open)
 
 - Found by: a review of the code (model), and confirmed in the simulator.
 - Showed as: An erased vertex and its edge returned after `force-leader`, in two ways. The source's shard had lost the delete of the
   out half; or the vertex's shard had lost the in half, and the vertex was erased before the repair.
 - Cause: The repair always copied the out half.
-- Fix: If the target's shard has lost nothing since the last repair, only a `delete_vertex` can have removed the target, so the source deletes the edge.
-  It may have been an erasure, so it is logged as one. A put that changes nothing must survive that, and so gets a new version while the repair is pending.
-  An overridden shard starts no delete of in edges while a source answers that its repair is pending.
-- Limits: If both shards were overridden, a lost put and a lost delete leave the same halves, and the edge returns. A source that is down
-  does not block the delete, as with undelivered mirrors, and restores its edge later.
-  An edge also returns if its target exists, as after `delete_edges` or a new put of the vertex.
-- Wrong guess: The first fix took every absent in half for a client's delete. An independent erasure tester (model) showed that it erased saved
-  edges: an earlier repair removes in halves too, and repeating only the deletes of a lost request gave a state of neither history.
-- Test: `DeletionOverrideTest`.
-- Cost: Those deletes wait for one scan of the other shards.
+- Fix: Open. Three attempts were built and removed. An independent erasure tester (model) broke the first and the third on a running cluster.
+
+| Attempt | Why it was removed |
+|---|---|
+| Delete an out half whose in half is absent in an intact shard (e2556c5a) | It erased saved edges. An earlier repair removes in halves too, and 0.2.0 acknowledged new puts of such edges as `UNCHANGED` |
+| The same, only if the target vertex is absent (2d992e98) | By reading, such a put of 0.2.0 would still be lost. Losing a saved edge is worse than this bug |
+| An overridden shard starts no delete of in edges until its sources have repaired it (e2556c5a) | A repair can wait for a third shard, which then blocked unrelated deletes |
+
+- Test: `DeletionOverrideTest` has both cases as expected failures.

@@ -27,21 +27,18 @@ public final class InboundFlush {
 
   private final EngineLoop loop;
   private final int shard;
-  private final int epoch;
 
   /** By source shard: the last wait that began before an answered call. */
   private final long[] flushedNumbers;
 
   private final BitSet callingSources = new BitSet();
   private final BitSet backloggedSources = new BitSet();
-  private final BitSet repairingSources = new BitSet();
   private final SequencedSet<Wait> waits = new LinkedHashSet<>();
   private long lastNumber;
 
   InboundFlush(Replica leader) {
     loop = leader.getLoop();
     shard = leader.getShard();
-    epoch = leader.getEvaluator().getOverrideState().getEpoch();
     flushedNumbers = new long[leader.getState().getShardCount()];
     flushedNumbers[shard] = Long.MAX_VALUE;
   }
@@ -60,14 +57,6 @@ public final class InboundFlush {
     }
   }
 
-  /**
-   * Returns whether a source has answered that it may still restore in halves that an override
-   * lost.
-   */
-  public boolean hasRepairingSource() {
-    return !repairingSources.isEmpty();
-  }
-
   private void callSource(int source) {
     long number = lastNumber;
     if (waits.isEmpty() || callingSources.get(source) || flushedNumbers[source] >= number) {
@@ -83,18 +72,13 @@ public final class InboundFlush {
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
             reply -> {
-              boolean isFlushed = reply.readBoolean();
-              repairingSources.set(source, reply.readVarint32() < epoch);
-              if (isFlushed) {
+              if (reply.readBoolean()) {
                 onCallEnded(source, number);
               } else {
                 sendCall(source, number, true);
               }
             },
-            _ -> {
-              repairingSources.clear(source);
-              loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
-            });
+            _ -> loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source])));
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
     loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
   }

@@ -27,7 +27,7 @@ public final class Mirrors {
 
   /**
    * Request: a target shard, and whether to wait for it. Reply: whether it has saved the present
-   * outbox, and its last epoch whose lost in halves are restored or in that outbox.
+   * outbox.
    */
   static final MessageType FLUSH_MIRRORS = new MessageType(64);
 
@@ -79,12 +79,8 @@ public final class Mirrors {
   private void answerFlush(Replica replica, Caller caller, int targetShard, boolean awaitsBacklog) {
     if (!replica.isLeader()) {
       caller.redirect();
-      return;
-    }
-    int repairedEpoch = replica.getEvaluator().getOverrideState().getRepairedEpoch(targetShard);
-    if (replica.getState().findLink(targetShard) == null) {
-      // This shard has never had an edge to the target shard.
-      caller.reply().writeBoolean(true).writeVarint(Integer.MAX_VALUE);
+    } else if (replica.getState().findLink(targetShard) == null) {
+      caller.reply().writeBoolean(true);
     } else if (awaitsBacklog) {
       BitSet targets = new BitSet();
       targets.set(targetShard);
@@ -92,14 +88,9 @@ public final class Mirrors {
           .awaitSaved(
               targets,
               replica.getLoop().getNowNs() + InboundFlush.BACKLOG_TIMEOUT_NS,
-              Waiter.of(
-                  () -> caller.reply().writeBoolean(true).writeVarint(repairedEpoch),
-                  caller::redirect));
+              Waiter.of(() -> caller.reply().writeBoolean(true), caller::redirect));
     } else {
-      caller
-          .reply()
-          .writeBoolean(getSender(replica).getBacklogBytes(targetShard) == 0)
-          .writeVarint(repairedEpoch);
+      caller.reply().writeBoolean(getSender(replica).getBacklogBytes(targetShard) == 0);
     }
   }
 }

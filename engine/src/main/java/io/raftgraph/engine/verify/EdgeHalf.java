@@ -3,7 +3,6 @@ package io.raftgraph.engine.verify;
 import io.raftgraph.graph.mutation.MutationView;
 import io.raftgraph.graph.store.EdgeCursor;
 import io.raftgraph.graph.store.EdgeDirection;
-import io.raftgraph.graph.store.GraphStore;
 import io.raftgraph.graph.store.GraphView;
 import io.raftgraph.graph.store.RowCursor;
 import io.raftgraph.graph.store.Slice;
@@ -17,16 +16,9 @@ import java.util.List;
  * The identity of an edge, and a hash of one half's version, timestamp and properties.
  *
  * @param direction which half was read
- * @param isDeleteLost whether this is an out half whose target vertex has been deleted
  */
 record EdgeHalf(
-    EdgeDirection direction,
-    Slice source,
-    Slice label,
-    Slice target,
-    Slice key,
-    long contentHash,
-    boolean isDeleteLost) {
+    EdgeDirection direction, Slice source, Slice label, Slice target, Slice key, long contentHash) {
   static EdgeHalf copyOf(RowCursor row) {
     return new EdgeHalf(
         row.direction(),
@@ -34,8 +26,7 @@ record EdgeHalf(
         row.label().copy(),
         row.target().copy(),
         row.key().copy(),
-        hashContent(row.version(), row.timestampMs(), row.properties()),
-        false);
+        hashContent(row.version(), row.timestampMs(), row.properties()));
   }
 
   static EdgeHalf decode(WireReader input) {
@@ -45,20 +36,13 @@ record EdgeHalf(
         Slice.of(input.readBytes()),
         Slice.of(input.readBytes()),
         Slice.of(input.readBytes()),
-        input.readLong(),
-        input.readBoolean());
+        input.readLong());
   }
 
   void encode(WireWriter output) {
     output.writeBoolean(direction == EdgeDirection.OUT);
     List.of(source, label, target, key).forEach(part -> part.writeDelimited(output));
-    output.writeLong(contentHash).writeBoolean(isDeleteLost);
-  }
-
-  /** Returns this half, marked if it is an out half and {@code targetGraph} lacks its target. */
-  EdgeHalf markIfTargetIsAbsent(GraphStore targetGraph) {
-    boolean isAbsent = direction == EdgeDirection.OUT && targetGraph.getVertexVersion(target) == 0;
-    return new EdgeHalf(direction, source, label, target, key, contentHash, isAbsent);
+    output.writeLong(contentHash);
   }
 
   /** Returns whether {@code graph} has an equal half of this edge in {@code halfDirection}. */

@@ -44,12 +44,15 @@ import java.util.stream.Collectors;
  * </ol>
  */
 final class EdgePageCheck {
-  /** Carries {@link VerifyEdgesRequest} and {@link VerifyEdgesResponse}. */
+  /**
+   * Request: {@link VerifyEdgesRequest}, and optionally {@link #isAutomatic}. Reply: {@link
+   * VerifyEdgesResponse}.
+   */
   static final MessageType CHECK_PAGE = new MessageType(72);
 
   /**
-   * Request: the asking shard, the last epoch of the receiver that it has repaired, whether it
-   * repairs, then halves. Reply: those without an equal other half.
+   * Request: the asking shard, {@link #isAutomatic}, then halves. Reply: those without an equal
+   * other half.
    */
   private static final MessageType FIND_UNMATCHED = new MessageType(73);
 
@@ -66,16 +69,23 @@ final class EdgePageCheck {
   private final Mirrors mirrors;
   private final VerifyEdgesResponse.Builder response = VerifyEdgesResponse.newBuilder();
   private final SortedMap<Integer, List<EdgeHalf>> halvesByPeer = new TreeMap<>();
-  private final Map<Integer, Integer> repairedEpochs = new TreeMap<>();
   private final List<EdgeHalf> unmatchedHalves = new ArrayList<>();
 
   /** Empty selects all shards. */
   private final BitSet selectedPeers = new BitSet();
 
+  /** Set by {@link HalfEdgeRepair}, which repeats a page that fails. */
+  private final boolean isAutomatic;
+
   private int pendingCallCount;
 
   private EdgePageCheck(
-      Replica leader, Caller caller, VerifyEdgesRequest request, Mirrors mirrors) {
+      Replica leader,
+      Caller caller,
+      VerifyEdgesRequest request,
+      boolean isAutomatic,
+      Mirrors mirrors) {
+    this.isAutomatic = isAutomatic;
     this.mirrors = mirrors;
     this.leader = leader;
     this.caller = caller;
@@ -89,7 +99,11 @@ final class EdgePageCheck {
         (replica, caller, input) -> {
           var check =
               new EdgePageCheck(
-                  replica, caller, input.readMessage(VerifyEdgesRequest.parser()), mirrors);
+                  replica,
+                  caller,
+                  input.readMessage(VerifyEdgesRequest.parser()),
+                  input.hasRemaining() && input.readBoolean(),
+                  mirrors);
           awaitLeaderRead(replica, caller, check::startCheck);
         });
     replicas.registerCallHandler(
@@ -99,11 +113,8 @@ final class EdgePageCheck {
         REWRITE_EDGES,
         (leader, caller, input) -> {
           for (EdgeHalf half : decodeHalves(input)) {
-            if (half.isDeleteLost()) {
-              leader.getEvaluator().repeatLostDelete(half.toMutation());
-            } else {
-              leader.getEvaluator().rewriteEdge(half.toMutation());
-            }
+
+            leader.getEvaluator().rewriteEdge(half.toMutation());
             LeaderCalls.proposeLargeEntry(leader);
           }
           LeaderCalls.awaitCommit(leader, caller, caller::reply);
@@ -116,9 +127,6 @@ final class EdgePageCheck {
     } catch (MalformedDataException _) {
       caller.fail(ErrorCode.INVALID_ARGUMENT, "position must be the next_position of a response");
       return;
-    }
-    for (int shard : halvesByPeer.keySet()) {
-      repairedEpochs.put(shard, leader.getEvaluator().getOverrideState().getRepairedEpoch(shard));
     }
     awaitMirrors(
         mirrors,
@@ -158,8 +166,7 @@ final class EdgePageCheck {
   private static void findUnmatched(
       Mirrors mirrors, Replica replica, Caller caller, WireReader input) {
     int askingShard = input.readVarint32();
-    int repairedEpoch = input.readVarint32();
-    boolean isRepair = input.readBoolean();
+    boolean isAutomatic = input.readBoolean();
     List<EdgeHalf> halves = decodeHalves(input);
     awaitLeaderRead(
         replica,
@@ -169,12 +176,8 @@ final class EdgePageCheck {
           halves.removeIf(
               half ->
                   half.existsIn(replica.getState().getGraph(), half.direction().reverse(), cursor));
-          if (isRepair && failIfBeingDeleted(replica, caller, halves)) {
+          if (isAutomatic && failIfBeingDeleted(replica, caller, halves)) {
             return;
-          }
-          // Without lost writes, only a delete_vertex, which covers all edges, removes a vertex.
-          if (replica.getEvaluator().getOverrideState().getEpoch() <= repairedEpoch) {
-            halves.replaceAll(half -> half.markIfTargetIsAbsent(replica.getState().getGraph()));
           }
           awaitMirrors(
               mirrors,
@@ -210,7 +213,7 @@ final class EdgePageCheck {
     EdgeCursor cursor = new EdgeCursor();
     unmatchedHalves.removeIf(
         half -> !half.existsIn(leader.getState().getGraph(), half.direction(), cursor));
-    if (request.getRepair() && failIfBeingDeleted(leader, caller, unmatchedHalves)) {
+    if (isAutomatic && failIfBeingDeleted(leader, caller, unmatchedHalves)) {
       return;
     }
     for (EdgeHalf half : unmatchedHalves) {
@@ -242,16 +245,12 @@ final class EdgePageCheck {
     EngineLoop loop = leader.getLoop();
     halvesByShard.forEach(
         (shard, halves) -> {
-          int repairedEpoch = repairedEpochs.getOrDefault(shard, 0);
           Consumer<WireWriter> writeRequest =
               output ->
                   encodeHalves(
                       halves,
                       type.equals(FIND_UNMATCHED)
-                          ? output
-                              .writeVarint(leader.getShard())
-                              .writeVarint(repairedEpoch)
-                              .writeBoolean(request.getRepair())
+                          ? output.writeVarint(leader.getShard()).writeBoolean(isAutomatic)
                           : output);
           loop.getCalls()
               .callLeader(

@@ -93,7 +93,7 @@ final class HalfEdgeRepair {
     }
     ShardCall call =
         ShardCall.of(
-            output -> output.writeMessage(request.build()),
+            output -> output.writeMessage(request.build()).writeBoolean(true),
             reply -> onPageChecked(reply.readMessage(VerifyEdgesResponse.parser())),
             _ -> loop.schedule(POLL_INTERVAL_NS, () -> checkPage(position)));
     loop.getCalls()

@@ -119,9 +119,7 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
-      // An in half that is restored after the deletion would recreate its vertex.
-      boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
-      outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
+      outcome = evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
       caller.reply();

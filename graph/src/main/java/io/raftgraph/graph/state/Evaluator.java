@@ -71,7 +71,9 @@ public final class Evaluator {
     graph = new PendingGraph(state.getGraph(), entry, changes, overrides.getVersionOffset());
     mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
-    mutations = new MutationEvaluator(state, entry, graph, deletions, overrides, results);
+    mutations =
+        new MutationEvaluator(
+            state, entry, graph, deletions, results, overrides.getVersionOffset());
   }
 
   public OverrideState getOverrideState() {
@@ -283,15 +285,6 @@ public final class Evaluator {
   public void rewriteEdge(MutationView edge) {
     openEntry();
     mutations.rewriteEdge(edge);
-  }
-
-  /**
-   * Deletes the out half of {@code edge}, whose target a write has deleted, unless it was put after
-   * the override. That write may have been an erasure, so this is one too.
-   */
-  public void repeatLostDelete(MutationView edge) {
-    openEntry();
-    mutations.repeatLostDelete(edge);
   }
 
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */

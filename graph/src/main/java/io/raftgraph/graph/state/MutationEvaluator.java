@@ -25,8 +25,8 @@ final class MutationEvaluator {
   private final EntryWriter entry;
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
-  private final OverrideState overrides;
   private final ResultWriter results;
+  private final long versionOffset;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
   private @Nullable CompiledFilter lastFilter;
@@ -36,14 +36,14 @@ final class MutationEvaluator {
       EntryWriter entry,
       PendingGraph graph,
       DeletionEvaluator deletions,
-      OverrideState overrides,
-      ResultWriter results) {
+      ResultWriter results,
+      long versionOffset) {
     this.state = state;
     this.entry = entry;
     this.graph = graph;
     this.deletions = deletions;
-    this.overrides = overrides;
     this.results = results;
+    this.versionOffset = versionOffset;
   }
 
   /**
@@ -71,16 +71,6 @@ final class MutationEvaluator {
         ? version <= delete.expectedVersion
         : edge != null && version == delete.expectedVersion) {
       appendEdgeChange(delete, edge, null, edge == null ? 0 : edge.timestampMs);
-    }
-  }
-
-  void repeatLostDelete(MutationView identity) {
-    Element edge = findEdge(identity);
-    if (edge != null && overrides.isUnverified(edge.version)) {
-      identity.cause = Cause.ERASURE;
-      appendEdgeChange(identity, edge, null, edge.timestampMs);
-    } else {
-      rewriteEdge(identity);
     }
   }
 
@@ -132,10 +122,7 @@ final class MutationEvaluator {
             || put.keepsTimestamp
             || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
-    // Without a new version, repeatLostDelete could delete the edge after this put.
-    boolean needsMirror =
-        overrides.isUnverified(edge.version) && state.getShardOf(put.target) != state.getShard();
-    if (timestampMs == edge.timestampMs && after.equals(edge.properties) && !needsMirror) {
+    if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
@@ -160,7 +147,7 @@ final class MutationEvaluator {
     edgeChange.target.wrap(mutation.target);
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
-    edgeChange.edgeVersion = entry.nextSequence() + overrides.getVersionOffset();
+    edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
     boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);

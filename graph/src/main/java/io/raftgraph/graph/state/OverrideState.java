@@ -61,11 +61,4 @@ public final class OverrideState {
   long getVersionOffset() {
     return (long) epoch << VERSION_EPOCH_SHIFT;
   }
-
-  /**
-   * Returns whether a lost write may have deleted the in half of an out half with {@code version}.
-   */
-  boolean isUnverified(long version) {
-    return version <= getVersionOffset() && isRepairPending();
-  }
 }
