@@ -18,6 +18,8 @@ groups, no removal or replacement of nodes, no changes of the retention, and no 
 - **A second disk is damaged once the first node's replicas are current.** The former rule read the peers' witness generations and the
   committed log, which no operator can. A node with a stale witness is current until a peer refuses it, so a rare seed may lose a write.
   See [the review](test-changes-review.md).
+- **The time for a scrub follows the number of segments.** A fixed 3 s failed a seed with 8 ms disks and 1 KiB segments. Its trace showed a
+  pass that was still advancing by one segment per 40 ms, which is the simulated delay of a background task.
 - **After a delete or a first join with an unknown outcome, the run uses a new group name.** A late copy may take effect at any time.
 
 ## Reverted fixes

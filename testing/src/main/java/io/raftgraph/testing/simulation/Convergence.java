@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,10 +58,10 @@ final class Convergence {
 
   /** Runs until each node that may have a damaged file has had the time to scrub its files. */
   static void awaitScrub(SimulatedCluster cluster) {
-    long durationNs = cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos() + SCRUB_PASS_NS;
     for (Machine machine : List.copyOf(cluster.getMachines())) {
       if (machine.hasFlippedBit) {
         SimulatedProcess process = machine.process;
+        long durationNs = computeScrubTimeoutNs(cluster, machine);
         // A crash that awaits a file operation may follow the healing, and restarts the interval.
         if (cluster.scheduler.runUntil(
             () -> !Objects.equals(machine.process, process), durationNs)) {
@@ -71,6 +72,18 @@ final class Convergence {
         }
       }
     }
+  }
+
+  /** A pass runs one background task per segment, with a mean of five disk delays. */
+  private static long computeScrubTimeoutNs(SimulatedCluster cluster, Machine machine) {
+    LongAdder segmentCount = new LongAdder();
+    if (machine.process != null) {
+      machine.process.forEachReplica(
+          replica -> segmentCount.add(replica.getLog().getSegmentRanges().size()));
+    }
+    return cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos()
+        + SCRUB_PASS_NS
+        + segmentCount.sum() * 5 * cluster.profile.diskDelayNs();
   }
 
   static double sumCounters(SimulatedCluster cluster, String name) {

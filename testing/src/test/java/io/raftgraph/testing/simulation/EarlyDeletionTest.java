@@ -99,6 +99,25 @@ final class EarlyDeletionTest {
 
   @Test
   void writesThatUsedUpTheSpareSpaceExpireChangesOnceTheShortageHasLasted() {
+    writeUntilDiskIsBelowItsReserve();
+    cluster.runFor(Duration.ofMinutes(5));
+    assertNothingIsDeleted();
+    cluster.runFor(Duration.ofMinutes(6));
+
+    assertThat(getFloorSequence()).isBetween(50L, 110L);
+  }
+
+  @Test
+  @ExpectedFailure("a new leader does not shrink a log that has brought a disk to its reserve")
+  void writesThatUsedUpTheSpareSpaceAlsoCountAfterAFailover() {
+    writeUntilDiskIsBelowItsReserve();
+    cluster.crashNode(cluster.findLeader(0).orElseThrow(), Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofMinutes(12));
+
+    assertThat(getFloorSequence()).isGreaterThan(1);
+  }
+
+  private void writeUntilDiskIsBelowItsReserve() {
     for (int index = 0; index < 300; index++) {
       if (index >= 250) {
         setFreeBytes(3, RESERVE_BYTES + (4 << 20));
@@ -110,11 +129,6 @@ final class EarlyDeletionTest {
       cluster.runFor(Duration.ofMillis(500));
     }
     setFreeBytes(3, RESERVE_BYTES / 2);
-    cluster.runFor(Duration.ofMinutes(5));
-    assertNothingIsDeleted();
-    cluster.runFor(Duration.ofMinutes(6));
-
-    assertThat(getFloorSequence()).isBetween(50L, 110L);
   }
 
   @Test
