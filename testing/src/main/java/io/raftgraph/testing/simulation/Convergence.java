@@ -74,16 +74,19 @@ final class Convergence {
     }
   }
 
-  /** A pass runs one background task per segment, with a mean of five disk delays. */
+  /**
+   * A pass runs one background task per segment, with a mean of five disk delays. The timeout grows
+   * only if those delays exceed half of {@link #SCRUB_PASS_NS}.
+   */
   private static long computeScrubTimeoutNs(SimulatedCluster cluster, Machine machine) {
     LongAdder segmentCount = new LongAdder();
     if (machine.process != null) {
       machine.process.forEachReplica(
           replica -> segmentCount.add(replica.getLog().getSegmentRanges().size()));
     }
+    long meanPassNs = segmentCount.sum() * 5 * cluster.profile.diskDelayNs();
     return cluster.settings.get(RepairSettings.SCRUB_INTERVAL).toNanos()
-        + SCRUB_PASS_NS
-        + segmentCount.sum() * 5 * cluster.profile.diskDelayNs();
+        + Math.clamp(2 * meanPassNs, SCRUB_PASS_NS, SCRUB_PASS_NS + meanPassNs);
   }
 
   static double sumCounters(SimulatedCluster cluster, String name) {
