@@ -1,6 +1,6 @@
 # Review of the changes to tests since release 0.2.0
 
-Reviewed by: independent test reviewer (model), through commit `e9e3d810`.
+Reviewed by: independent test reviewer (model), through commit `e9e3d810`. [Later changes](#later-changes) follow below.
 
 | Test or checker | Verdict |
 |---|---|
@@ -19,3 +19,24 @@ Reviewed by: independent test reviewer (model), through commit `e9e3d810`.
 | `OverrideChecker` | As strict for mutations: it exempts only changes with equal images, which no mutation logs |
 | `AutoSizeLimitTest`, `ClusterClockTest`, `RequestIdReuseTest`, `MirrorOverrideTest`, `MirrorFailureIT`, `PathSearchModel`, `SecurityIT` | The intended behaviour changed; as strict for the new one |
 | The 23 `@ExpectedFailure` tests | Each fails for its stated reason, after its setup. Any refused peer could have made `CertificatesIT` pass; the refusal must now name node 99 |
+
+## Later changes
+
+Reviewed by: second independent test reviewer (model), from commit `e9e3d810` through `8187edd5`. This reviewer wrote the corrections below.
+
+| Test or checker | Verdict |
+|---|---|
+| `RepairIT`, resumed transfer | Stricter. Every fault, assertion and timeout remains, and it adds a kill and a resume after newer snapshots. The larger snapshot puts the last fault inside the transfer, which the test still asserts |
+| `Convergence.awaitScrub`, restart | A correct replacement: a restart begins the scrub's interval again. Only one machine can have a flipped bit, so a run without that restart gets no more time |
+| `Convergence.awaitScrub`, segments | The fixed 3 s was wrong, since the simulator's own delays can exceed it. But the replacement was weaker: it gave every run more time. The 3 s are back unless the mean delays of a pass exceed 1.5 s. No seeds were run with this correction |
+| `CertificatesIT`, restarted replacement | Was weaker: it repeated `replace-node` after any failure. It now waits only for `DescribeNode`, and runs the command once. Without the server's part of `7f6c0c70`, both forms failed with `UNAVAILABLE`, in one run each |
+| `ConsumerGroupIT`, handler failure | Was weaker: a delayed exception had replaced the immediate one on a direct executor. Both cases now run |
+| `StoredDataImportIT` | Was weaker: the change from an inferred type to `--type` was gone. Restored. `--equal-values` changed the intended behaviour; the edge counts remain, and the refusal is asserted. The case of `1.1` and `1.10` is open again |
+| `ImportRolesIT` | The intended behaviour changed. Its removed expected failure is in `StoredDataImportIT` again. It would not notice a snapshot request whose refusal is silently ignored |
+| `MirrorOverrideTest` | As strict. It disables the automatic repair after the override, which would otherwise read the test's artificial epoch. The assertions are the same |
+| `DeletionOverrideTest` | The faults, workloads and assertions are the same. Four cases became expected failures when their fix was undone. Each fails because the erased vertex exists |
+| `ErasureCoverageTest` | As strict. 2,001 is the exact count for its new case, whose last edge has only one half in the shard |
+| `BadDiskIT` | Stricter: it adds a command that fails after shard 0, and keeps all assertions |
+| `DiskDamage`, `Simulation`, `GroupExpiryTest`, `ErasureDeadlineTest`, `ClusterLifecycleIT`, `SnapshotRestartTest` | Stricter |
+| All other changed lines | As strict: extracted methods, new parameters, and faults that are off by default |
+| The 33 `@ExpectedFailure` tests | Each has a row in the README's known issues. Each row has such a test, except the one on latency near capacity, which benchmarks show |

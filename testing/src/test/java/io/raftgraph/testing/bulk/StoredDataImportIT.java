@@ -248,14 +248,15 @@ class StoredDataImportIT {
 
   @Test
   void keyOfAJsonDecimalDoesNotDependOnTheOptions() throws IOException {
+    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":12.50}";
+    importEdges("retyped", row).requireSuccess();
     for (String option :
         List.of(
             "--ignore=amount",
             "--type=amount:string",
             "--type=amount:double",
             "--type=amount:string")) {
-      importEdges("retyped", "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":12.50}", option)
-          .requireSuccess();
+      importEdges("retyped", row, option).requireSuccess();
       assertThat(readEdges("retyped")).hasSize(1);
     }
   }

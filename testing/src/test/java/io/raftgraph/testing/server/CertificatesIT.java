@@ -1,12 +1,14 @@
 package io.raftgraph.testing.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.raftgraph.cli.cluster.ClusterInitializer;
 import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.common.ClientCredentials;
@@ -214,25 +216,30 @@ class CertificatesIT {
                         == expectedLineCount);
       }
 
-      Runnable replaceNode =
-          () ->
-              CommandResult.run(
-                      "admin",
-                      "replace-node",
-                      "--node=3",
-                      "--with=" + newAddress,
-                      "--wait=60s",
-                      "--timeout=60s",
-                      "--address=" + cluster.getLauncher().getNode(1).grpcAddress(),
-                      "--ca-certificate=" + secrets.resolve("ca.pem"),
-                      "--token-file=" + tokenFile)
-                  .requireSuccess();
-      if (startCount == 1) {
-        replaceNode.run();
-      } else {
+      if (startCount > 1) {
         // A node with a stored map can serve before a seed has answered.
-        await().atMost(TestCluster.TIMEOUT).untilAsserted(replaceNode::run);
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(
+                () ->
+                    assertThatCode(
+                            () ->
+                                ClusterInitializer.describeNode(
+                                    cluster.getLauncher().createClientBuilder(), newAddress))
+                        .doesNotThrowAnyException());
       }
+
+      CommandResult.run(
+              "admin",
+              "replace-node",
+              "--node=3",
+              "--with=" + newAddress,
+              "--wait=60s",
+              "--timeout=60s",
+              "--address=" + cluster.getLauncher().getNode(1).grpcAddress(),
+              "--ca-certificate=" + secrets.resolve("ca.pem"),
+              "--token-file=" + tokenFile)
+          .requireSuccess();
     }
   }
 

@@ -131,36 +131,44 @@ class ConsumerGroupIT {
     assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
   }
 
-  @Test
-  void unflushedChangesAreDeliveredAgainAfterAHandlerFailure() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unflushedChangesAreDeliveredAgainAfterAHandlerFailure(boolean isExceptionDelayed)
+      throws InterruptedException {
     AtomicInteger changeCount = new AtomicInteger();
     CompletableFuture<Void> flush = new CompletableFuture<>();
+    String groupName = "rollback_" + isExceptionDelayed;
+    ConsumerBuilder member = createMember(groupName);
+    if (!isExceptionDelayed) {
+      member.setHandlerExecutor(Runnable::run);
+    }
     ChangeConsumer failing =
-        createMember("rollback")
-            .start(
-                new ChangeHandler() {
-                  @Override
-                  public void onChange(ChangeEvent event) throws InterruptedException {
-                    if (changeCount.incrementAndGet() > 20) {
-                      flush.complete(null);
-                      // The exception follows the rollback by two acknowledgement intervals.
-                      Thread.sleep(1000);
-                      throw new IllegalStateException("rolled back");
-                    }
+        member.start(
+            new ChangeHandler() {
+              @Override
+              public void onChange(ChangeEvent event) throws InterruptedException {
+                if (changeCount.incrementAndGet() > 20) {
+                  flush.complete(null);
+                  if (isExceptionDelayed) {
+                    // The exception follows the rollback by two acknowledgement intervals.
+                    Thread.sleep(1000);
                   }
+                  throw new IllegalStateException("rolled back");
+                }
+              }
 
-                  @Override
-                  public CompletionStage<?> flushOutput() {
-                    return flush;
-                  }
-                });
-    List<String> keys = new ArrayList<>(writeVertices(cluster, "rollback", 0, 20));
+              @Override
+              public CompletionStage<?> flushOutput() {
+                return flush;
+              }
+            });
+    List<String> keys = new ArrayList<>(writeVertices(cluster, groupName, 0, 20));
     waitUntilAsserted(() -> assertThat(changeCount).hasValue(20));
-    keys.addAll(writeVertices(cluster, "rollback", 20, 21));
+    keys.addAll(writeVertices(cluster, groupName, 20, 21));
     assertThatThrownBy(failing::awaitCompletion).hasMessage("rolled back");
 
     RecordingHandler handler = new RecordingHandler();
-    createMember("rollback").setFollow(false).start(handler).awaitCompletion();
+    createMember(groupName).setFollow(false).start(handler).awaitCompletion();
     assertThat(handler.getVertexKeys()).containsExactlyInAnyOrderElementsOf(keys);
   }
 
