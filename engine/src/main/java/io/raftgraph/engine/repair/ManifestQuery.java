@@ -16,6 +16,7 @@ final class ManifestQuery {
 
   private final List<Manifest> manifests = new ArrayList<>();
   private final Consumer<List<Manifest>> onResult;
+  private Consumer<Manifest> onLateManifest = _ -> {};
   private int pendingCount;
   private boolean isFinished;
 
@@ -24,7 +25,7 @@ final class ManifestQuery {
     this.onResult = onResult;
   }
 
-  static void start(
+  static ManifestQuery start(
       Receiver receiver, List<Integer> peers, long index, Consumer<List<Manifest>> onResult) {
     EngineLoop loop = receiver.loop();
     ManifestQuery query = new ManifestQuery(peers.size(), onResult);
@@ -42,13 +43,21 @@ final class ManifestQuery {
                   request -> request.writeVarint(receiver.epoch()).writeVarint(index),
                   reply -> {
                     query.manifests.add(Manifest.read(reply));
-                    if (query.manifests.getLast().isLeader()) {
+                    if (query.isFinished) {
+                      query.onLateManifest.accept(query.manifests.getLast());
+                    } else if (query.manifests.getLast().isLeader()) {
                       loop.schedule(LATE_REPLY_TIMEOUT_NS, query::deliverManifests);
                     }
                     query.countAnswer();
                   },
                   _ -> query.countAnswer()));
     }
+    return query;
+  }
+
+  /** Passes each manifest that arrives after the result to {@code listener}. */
+  void setLateManifestListener(Consumer<Manifest> listener) {
+    onLateManifest = listener;
   }
 
   private void countAnswer() {

@@ -85,7 +85,8 @@ final class RepairSession {
   }
 
   private void startRound() {
-    ManifestQuery.start(Receiver.of(replica), peers, replica.getAppliedIndex(), this::executePlan);
+    ManifestQuery.start(Receiver.of(replica), peers, replica.getAppliedIndex(), this::executePlan)
+        .setLateManifestListener(manifest -> sources.addSource(manifest));
   }
 
   private void syncAndStartRound() {

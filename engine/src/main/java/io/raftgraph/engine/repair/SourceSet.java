@@ -76,7 +76,8 @@ final class SourceSet {
   private final Receiver receiver;
   private final EngineLoop loop;
   private final BackgroundQueue queue;
-  private final List<Source> sources;
+  private final List<Source> sources = new ArrayList<>();
+  private final IntFunction<SourceWindow> getWindow;
   private final Set<Integer> hostNodeIds;
   private int requestsSinceLeaderRequest;
 
@@ -89,10 +90,14 @@ final class SourceSet {
     this.loop = receiver.loop();
     this.queue = queue;
     this.hostNodeIds = loop.getTopology().listNodesOnHostOf(loop.getNodeId());
-    this.sources =
-        manifests.stream()
-            .map(manifest -> new Source(manifest, getWindow.apply(manifest.nodeId())))
-            .toList();
+    this.getWindow = getWindow;
+    manifests.forEach(this::addSource);
+  }
+
+  void addSource(Manifest manifest) {
+    if (sources.stream().noneMatch(source -> source.nodeId == manifest.nodeId())) {
+      sources.add(new Source(manifest, getWindow.apply(manifest.nodeId())));
+    }
   }
 
   long getReceivedBytes() {

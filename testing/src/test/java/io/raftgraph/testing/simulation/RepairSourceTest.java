@@ -7,6 +7,7 @@ import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.storage.SnapshotId;
 import io.raftgraph.storage.segment.LogPosition;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +46,30 @@ class RepairSourceTest {
       assertThat((double) receiver.disk.captureImage().files().get(path).length)
           .isLessThan(LOG_BYTE_COST * (position.offset() - receiverEnd.offset()));
     }
+    assertThat(getCounter(leader, "sent.bytes"))
+        .isLessThan(getCounter(receiver, "received.bytes") / 2);
+    shard.healAndCheck();
+  }
+
+  @Test
+  void followerWhoseManifestIsLateStillSendsMostOfTheCopy() {
+    ScriptedShard shard =
+        new ScriptedShard(
+            Map.of(
+                "repair.chunk.size", "1KiB", "repair.compression", "none", "repair.rate", "64KiB"));
+    Machine leader = shard.findLeader();
+    Machine follower = shard.cluster.getOtherMachines(leader).getFirst();
+    Machine receiver = shard.cluster.getOtherMachines(leader).getLast();
+    shard.stopNode(receiver);
+    shard.scheduler.runFor(SECOND_NS);
+    shard.simulation.clients.stopLoad();
+    follower.stallsBackgroundTasks = true;
+    shard.startNode(receiver);
+    shard.runUntil(() -> getCounter(receiver, "received.bytes") > 0);
+    follower.stallsBackgroundTasks = false;
+
+    shard.runUntil(() -> !shard.getReplica(receiver).getRaft().isRepairing());
+
     assertThat(getCounter(leader, "sent.bytes"))
         .isLessThan(getCounter(receiver, "received.bytes") / 2);
     shard.healAndCheck();
