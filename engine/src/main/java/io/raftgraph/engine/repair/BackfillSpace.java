@@ -51,6 +51,10 @@ final class BackfillSpace {
     return true;
   }
 
+  synchronized boolean isPaused() {
+    return isPaused;
+  }
+
   synchronized void release(long byteCount) {
     releasedBytes += byteCount;
   }

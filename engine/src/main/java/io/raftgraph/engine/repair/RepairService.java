@@ -55,6 +55,7 @@ public final class RepairService implements ReplicaListener {
         new BackfillSpace(
             diskSpace::measureSpareBytes,
             2 * node.getConfig().settings().get(ShardSettings.SEGMENT_SIZE));
+    diskSpace.setBackfillPauseSource(space::isPaused);
     List<RepairSource> sourcesByLoop = new ArrayList<>();
     RepairBudgets budgets = new RepairBudgets(node.getConfig().settings(), scheduler);
     node.getPlatform()

@@ -9,6 +9,7 @@ import io.raftgraph.storage.file.FileSystem;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ public final class DiskSpace {
   private volatile long spareBytes;
   private volatile boolean isFull;
   private volatile boolean isExhausted;
+  private volatile BooleanSupplier isBackfillPaused = () -> false;
 
   /** Confined to the control loop. */
   private boolean isSampling;
@@ -53,6 +55,15 @@ public final class DiskSpace {
   /** Returns whether the reserve is used up too, so that the WAL has stalled or soon may. */
   boolean isExhausted() {
     return isExhausted;
+  }
+
+  public void setBackfillPauseSource(BooleanSupplier isBackfillPaused) {
+    this.isBackfillPaused = isBackfillPaused;
+  }
+
+  /** Returns whether the node's backfills wait for free space. */
+  boolean isBackfillPaused() {
+    return isBackfillPaused.getAsBoolean();
   }
 
   /** Returns the free space above the reserve. */

@@ -24,6 +24,9 @@ final class FloorAdvancer {
   /** A pin's value starts with the first index that it needs and its expiry in cluster time. */
   private static final String PIN_PREFIX = "pin/";
 
+  /** These pins hold until a leader deletes them, because an outage prevents their renewal. */
+  private static final String SNAPSHOT_PIN_PREFIX = PIN_PREFIX + "snapshot/";
+
   /** Holds a deletion time that follows all entries whose logged time may be too early. */
   private static final String UNRELIABLE_TIMES_KEY = "retention/unreliable-times";
 
@@ -106,10 +109,10 @@ final class FloorAdvancer {
         replica.isWritable()
             ? replica.getEvaluator().listSystemValues(PIN_PREFIX)
             : replica.getState().listSystemValues(PIN_PREFIX);
-    for (SystemValue pin : pins.values()) {
-      WireReader input = new WireReader(pin.bytes());
+    for (Map.Entry<String, SystemValue> pin : pins.entrySet()) {
+      WireReader input = new WireReader(pin.getValue().bytes());
       long index = input.readLong();
-      if (input.readLong() > timeMs) {
+      if (input.readLong() > timeMs || pin.getKey().startsWith(SNAPSHOT_PIN_PREFIX)) {
         pinnedIndex = Math.min(pinnedIndex, index);
       }
     }

@@ -155,7 +155,7 @@ public final class RetentionService implements ReplicaListener {
    * would otherwise look like a large one that another program has just filled.
    *
    * <p>The log of a follower, or of a leader that still copies its history, also grows by old
-   * changes. A leader whose own disk has a lasting shortage would never finish that copy.
+   * changes. A leader whose copy waits during a lasting shortage would never finish it.
    */
   private long updateAutoSize(
       ReplicaRetention retention, long logBytes, Map<Integer, Long> spareBytesByNode) {
@@ -175,7 +175,9 @@ public final class RetentionService implements ReplicaListener {
         limit.skipSample();
       } else if (replica.isLeader()
           && (!needsBackfill
-              || (entry.getKey() == loop.getNodeId() && limit.hasLastingShortage(nowNs)))) {
+              || (entry.getKey() == loop.getNodeId()
+                  && limit.hasLastingShortage(nowNs)
+                  && diskSpace.isBackfillPaused()))) {
         // Without spare space the log grows only by deletes, which must not lower the limit.
         long diskLimitBytes =
             limit.updateLimit(nowNs, logBytes, spareBytes, spareBytes > 0 ? writtenBytes : 0);

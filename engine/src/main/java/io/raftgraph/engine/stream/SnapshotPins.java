@@ -28,7 +28,7 @@ final class SnapshotPins {
 
   private static final long EXPIRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Leadership(long term, long startNs) {}
+  private record Leadership(long term, long startNs, long lastCheckNs) {}
 
   private final Map<Integer, Leadership> leadershipsByShard = new HashMap<>();
   private final ClusterClock clock;
@@ -160,15 +160,21 @@ final class SnapshotPins {
     }
   }
 
-  /** No renewal succeeds without a leader, so a new one first leaves a lease for renewals. */
+  /**
+   * No renewal succeeds without a leader, so a new or resumed one first leaves a lease for
+   * renewals.
+   */
   private void deleteExpiredPins(Replica leader) {
     long nowNs = leader.getLoop().getNowNs();
     Leadership leadership = leadershipsByShard.get(leader.getShard());
-    if (leadership == null || leadership.term() != leader.getTerm()) {
-      leadership = new Leadership(leader.getTerm(), nowNs);
-      leadershipsByShard.put(leader.getShard(), leadership);
-    }
-    boolean isNewLeader = nowNs - leadership.startNs() < TimeUnit.MILLISECONDS.toNanos(leaseMs);
+    long startNs =
+        leadership != null
+                && leadership.term() == leader.getTerm()
+                && nowNs - leadership.lastCheckNs() < 3 * EXPIRY_INTERVAL_NS
+            ? leadership.startNs()
+            : nowNs;
+    leadershipsByShard.put(leader.getShard(), new Leadership(leader.getTerm(), startNs, nowNs));
+    boolean isNewLeader = nowNs - startNs < TimeUnit.MILLISECONDS.toNanos(leaseMs);
     deletePins(
         leader,
         pin ->

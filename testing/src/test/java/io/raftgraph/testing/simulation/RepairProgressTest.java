@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.retention.RetentionFloor;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.Problem;
 import io.raftgraph.protocol.v1.RetentionPolicy;
 import io.raftgraph.protocol.v1.StatusRequest;
@@ -187,6 +189,34 @@ class RepairProgressTest {
 
     writeGradually(300);
     runUntil(this::hasConverged, 10);
+  }
+
+  @Test
+  void leaderWhoseBackfillIsSlowButFitsExpiresNoChange() {
+    startCluster(
+        Map.of(
+            "log.segment.size", "64KiB",
+            "disk.reserve", "256KiB",
+            "log.retention.size", "auto",
+            "repair.backfill.rate", "1KiB"));
+    stopReceiver();
+    writeVertices(300, 1, VALUE_BYTES);
+    checkpointSources();
+    startReceiver();
+    scheduler.runFor(5 * SECOND_NS);
+    writeVertices(300, 1, VALUE_BYTES);
+    MembershipChange.Builder change = MembershipChange.newBuilder();
+    change.getPreferLeaderBuilder().setShard(0).setNode(3);
+    ScriptedShard.callSuccessfully(cluster, receiver, change.build());
+    runUntil(() -> getReplica(3).isLeader(), 30);
+    receiver.disk.setCapacityBytes(receiver.disk.getUsedBytes() + (7 << 20));
+    scheduler.runFor(660 * SECOND_NS);
+    assertThat(RetentionFloor.needsBackfill(getReplica(3))).isTrue();
+
+    writeVertices(1, 1, 10);
+    scheduler.runFor(5 * SECOND_NS);
+
+    assertThat(RetentionFloor.read(getReplica(3).getState()).sequence()).isEqualTo(1);
   }
 
   @Test

@@ -30,7 +30,17 @@ final class ScriptedStreams implements AutoCloseable {
 
   ScriptedStreams(int nodeCount, Map<String, String> settings) {
     Profile profile =
-        new Profile(nodeCount, 1, 3, 1, 0, DELAY_NS, DELAY_NS, SECOND_NS, List.of(), settings);
+        new Profile(
+            nodeCount,
+            1,
+            Math.min(nodeCount, 3),
+            1,
+            0,
+            DELAY_NS,
+            DELAY_NS,
+            SECOND_NS,
+            List.of(),
+            settings);
     cluster = new SimulatedCluster(scheduler, profile, new Coverage());
     scheduler.runFor(2 * SECOND_NS);
   }

@@ -188,10 +188,25 @@ class StreamPinTest {
   }
 
   @Test
+  void snapshotLastsForALeaseAfterAPauseWithinOneTerm() {
+    try (ScriptedStreams single = new ScriptedStreams(1, Map.of("stream.snapshot.lease", "12s"))) {
+      single.putVertex("row");
+      String token = single.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
+      single.scheduler.runFor(2 * SECOND_NS);
+      single.findLeader(0).process.pause(2 * LEASE_NS);
+      single.scheduler.runFor(2 * LEASE_NS + LEASE_NS / 2);
+
+      assertThat(single.readToEnd(createResumeRequest(token)).error.getCode())
+          .isNotEqualTo(ErrorCode.TOKEN_EXPIRED);
+    }
+  }
+
+  @Test
   void snapshotLastsForALeaseAfterAnOutageOfItsShard() {
     writeChanges(5);
     RecordingSubscriber consumer =
         subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
+    writeChanges(5);
     List<Runnable> healers =
         streams.cluster.getMachines().stream()
             .map(streams.cluster.network::isolateMachine)
@@ -200,8 +215,9 @@ class StreamPinTest {
     consumer.disconnect();
     scheduler.runFor(LEASE_NS);
     healers.forEach(Runnable::run);
-    scheduler.runFor(LEASE_NS / 2);
+    scheduler.runFor(LEASE_NS * 11 / 12);
 
+    assertThat(getFloorSequence()).as("the changes after the snapshot").isLessThanOrEqualTo(6);
     assertThat(streams.readToEnd(createResumeRequest(consumer.getToken())).error.getCode())
         .isNotEqualTo(ErrorCode.TOKEN_EXPIRED);
   }
