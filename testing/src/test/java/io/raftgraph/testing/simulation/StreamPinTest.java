@@ -206,14 +206,13 @@ class StreamPinTest {
     writeChanges(5);
     RecordingSubscriber consumer =
         subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
-    writeChanges(5);
+    consumer.disconnect();
+    writeChanges(10);
     List<Runnable> healers =
         streams.cluster.getMachines().stream()
             .map(streams.cluster.network::isolateMachine)
             .toList();
-    scheduler.runFor(3 * LEASE_NS);
-    consumer.disconnect();
-    scheduler.runFor(LEASE_NS);
+    scheduler.runFor(4 * LEASE_NS);
     healers.forEach(Runnable::run);
     scheduler.runFor(LEASE_NS * 11 / 12);
 
