@@ -9,10 +9,10 @@ deleted 100 live edges and skipped 301 changes.
 stored version, then checks that its client still waits, and then compares that version.
 
 A request that the network delays, without its client's disconnect following it, has the same bytes as a new one, so no node can tell them apart.
-The Java client and the command line therefore send `raftgraph-deadline-time-ms`, from the cluster time that the node has just reported. Open for other clients that omit it.
+Both clients and the command line therefore send `raftgraph-deadline-time-ms`, from the cluster time that the node has just reported. Open for other clients that omit it.
 
 **Tests.** `EarlyDeletionTest.abandonedCallOfAPausedNodeDoesNotReplaceALaterTtl`; `delayedCallDoesNotReplaceALaterTtl` is an expected failure.
-For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `ClientRoutingTest.unaryCallNamesItsDeadlineInClusterTime`.
+For the header: `ApiIT.adminCallRunsOnlyBeforeItsDeadline`, `test_liveness.py`, `ClientRoutingTest.unaryCallNamesItsDeadlineInClusterTime`.
 
 **Cost.** Admin calls to a node need a retry for 3 s after a pause. The Java client and the command line retry by themselves
 (`ClientRoutingTest.unaryCallThatAStalledNodeRefusesIsRepeated`); without that, commands failed on an overloaded machine.

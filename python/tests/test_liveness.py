@@ -48,6 +48,13 @@ def test_consumer_refreshes_the_routing_table_without_a_failure(client, monkeypa
         wait_until(lambda: reported_times)
 
 
+def test_admin_call_that_arrives_after_its_timeout_is_refused(client, monkeypatch):
+    wait_until(lambda: client.get_routing()["cluster_time_ms"])
+    monkeypatch.setattr(_clock.ClusterClock, "get_time_ms", lambda _: 1)
+    with pytest.raises(RaftGraphError, match="raftgraph-deadline-time-ms"):
+        client.set_edge_ttl(label="unused", ttl_ms=0)
+
+
 def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):
     now_ms = 0
     monkeypatch.setattr(_clock, "_read_clocks", lambda: (now_ms, now_ms))

@@ -23,8 +23,7 @@ class FakeChannels:
 def test_older_map_of_a_seed_that_has_left_the_cluster_is_ignored():
     async def fetch_twice():
         router = Router("seed:1", FakeChannels([2, 1, 2]), timeout_s=60)
-        for _ in range(2):
-            await router.find_responsive_address("seed:1")
-        return router.table
+        addresses = [await router.find_responsive_address("seed:1") for _ in range(2)]
+        return addresses, router.table.cluster_map.version
 
-    assert asyncio.run(fetch_twice()).cluster_map.version == 2
+    assert asyncio.run(fetch_twice()) == (["seed:1", "member:1"], 2)

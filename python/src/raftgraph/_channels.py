@@ -78,6 +78,7 @@ class Channels:
         method_name: str,
         *request: Any,
         response_class: Any = None,
+        deadline_time_ms: int = 0,
         **options: Any,
     ) -> Any:
         """Starts a unary call with `request`, or a bidirectional stream without."""
@@ -88,10 +89,13 @@ class Channels:
             message_factory.GetMessageClass(method.input_type).SerializeToString,
             (response_class or message_factory.GetMessageClass(method.output_type)).FromString,
         )
-        return stub(*request, metadata=tuple(self._metadata), **options)
+        metadata = list(self._metadata)
+        if deadline_time_ms:
+            metadata.append(("raftgraph-deadline-time-ms", str(deadline_time_ms)))
+        return stub(*request, metadata=tuple(metadata), **options)
 
     async def call_unary(
-        self, address: str, method_name: str, request: Any, timeout_s: float
+        self, address: str, method_name: str, request: Any, timeout_s: float, **options: Any
     ) -> Any:
         """Makes one attempt."""
         if address not in self._pool:
@@ -100,7 +104,9 @@ class Channels:
         self._call_counts[channel] += 1
         has_answered = False
         try:
-            response = await self.start_call(channel, method_name, request, timeout=timeout_s)
+            response = await self.start_call(
+                channel, method_name, request, timeout=timeout_s, **options
+            )
             has_answered = True
             return response
         except grpc.aio.AioRpcError as failure:

@@ -73,8 +73,13 @@ class Dispatcher:
 
     async def _send_unary(self, method_name: str, request: Any) -> Any:
         address = await self.router.find_responsive_address(self.router.seed_addresses[0])
+        # Lets the node refuse a command that the network delivers after its timeout.
+        time_ms = self.router.clock.get_time_ms()
+        deadline_time_ms = round(time_ms + 1000 * self.timeout_s) if time_ms else 0
         try:
-            return await self.channels.call_unary(address, method_name, request, self.timeout_s)
+            return await self.channels.call_unary(
+                address, method_name, request, self.timeout_s, deadline_time_ms=deadline_time_ms
+            )
         except TransportError as error:
             if method_name.startswith("ClusterService/"):
                 raise

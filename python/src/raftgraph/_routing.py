@@ -122,14 +122,14 @@ class Router:
         )
         # The calls of the first search carry no cluster id, and several of them may be answered.
         self._channels.bind_to_cluster(table.cluster_map.cluster_id)
-        self.search_error = None
         if (
             self.table is not None
             and table.cluster_map.version < self.table.cluster_map.version
             and address not in self.addresses_by_node.values()
         ):
             # A seed may have missed its own removal.
-            return address
+            raise RaftGraphError("UNAVAILABLE", f"{address} has an outdated cluster map")
+        self.search_error = None
         if (
             self.table is None
             or table.routing_version >= self.table.routing_version

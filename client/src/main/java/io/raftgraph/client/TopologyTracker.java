@@ -123,12 +123,12 @@ final class TopologyTracker {
   private void acceptRouting(RoutingResponse routing, String address) {
     // The calls of the first search carry no cluster id, and several of them may be answered.
     channels.bindToCluster(routing.getClusterMap().getClusterId());
-    searchError = null;
     if (routing.getClusterMap().getVersion() < topology.routing().getClusterMap().getVersion()
         && topology.getNodes().stream().noneMatch(node -> node.getGrpcAddress().equals(address))) {
       // A seed may have missed its own removal.
-      return;
+      throw new RaftGraphException(ErrorCode.UNAVAILABLE, address + " has an outdated cluster map");
     }
+    searchError = null;
     long nowMs = ClusterClock.getMonotonicMs();
     if (Long.compareUnsigned(routing.getRoutingVersion(), topology.routing().getRoutingVersion())
             >= 0

@@ -63,8 +63,12 @@ class ClientRoutingTest {
       current.getClusterMapBuilder().setVersion(1);
       seedRouting.set(current.build());
 
-      assertThat(seededClient.refreshTopology().join().routing().getClusterMap().getVersion())
-          .isEqualTo(2);
+      assertThatThrownBy(
+              () ->
+                  seededClient.call(
+                      ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance()))
+          .hasMessageStartingWith("UNAVAILABLE");
+      assertThat(seededClient.getTopology().routing().getClusterMap().getVersion()).isEqualTo(2);
     } finally {
       seed.crash();
     }
