@@ -165,6 +165,7 @@ final class SnapshotPins {
    * renewals.
    */
   private void deleteExpiredPins(Replica leader) {
+    shortenFutureLeases(leader);
     long nowNs = leader.getLoop().getNowNs();
     Leadership leadership = leadershipsByShard.get(leader.getShard());
     long startNs =
@@ -179,6 +180,24 @@ final class SnapshotPins {
         leader,
         pin ->
             (isNewLeader ? pin.createdMs() + maxTimeMs : pin.expiryMs()) < clock.getExpiryTimeMs());
+  }
+
+  /** A lease that was granted while cluster time was ahead would last as long as that error. */
+  private void shortenFutureLeases(Replica leader) {
+    long expiryMs = clock.getTimeMs() + leaseMs;
+    listPins(leader)
+        .forEach(
+            (key, pin) -> {
+              if (clock.isConfirmed()
+                  && pin.expiryMs() > expiryMs + 2 * ClusterClock.TOLERANCE_MS) {
+                leader
+                    .getEvaluator()
+                    .setSystemValue(
+                        key,
+                        new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, pin.isActive())
+                            .encode());
+              }
+            });
   }
 
   private static void deletePins(Replica replica, Predicate<SnapshotPin> filter) {

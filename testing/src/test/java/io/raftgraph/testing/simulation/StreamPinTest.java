@@ -222,6 +222,19 @@ class StreamPinTest {
   }
 
   @Test
+  void leaseFromClocksThatWereAheadEndsAfterTheirCorrection() {
+    streams.putVertex("row");
+    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = 86_400_000);
+    scheduler.runFor(70 * SECOND_NS);
+    String token = streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
+    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = 0);
+    scheduler.runFor(70 * SECOND_NS + 3 * LEASE_NS);
+
+    assertThat(streams.readToEnd(createResumeRequest(token)).error.getCode())
+        .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
   void laterConsumersDoNotEvictASnapshotThatWasSentCompletely() {
     List<String> tokens = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
