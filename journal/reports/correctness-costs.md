@@ -1,20 +1,23 @@
 # What the correctness fixes cost
 
-`af1f1dd0` (0.2.0) and `ef2b7078` alternated on one 32-vCPU AMD EPYC VM, in the order of the columns. Each run loses a rack and gets it back. No run had a violation.
+`af1f1dd0` (0.2.0) and `a62c4b0d` (a late build of 0.3.0) alternated on one 32-vCPU AMD EPYC VM, in the order of the columns. Each run loses a rack and gets it back.
+No run had a violation.
 
 ```sh
 bin/raftgraph admin archive-classes
 bin/raftgraph bench payments --profile box --rate 30000 --scale 0.005 --warm-up 20s --duration 45s --format json
 ```
 
-| Field | `af1f1dd0` | `ef2b7078` | `af1f1dd0` | `ef2b7078` | `af1f1dd0` | `ef2b7078` |
+| Field | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 |
 |---|--:|--:|--:|--:|--:|--:|
-| `passed` | false | true | true | true | true | true |
-| `server_cpu_us_per_payment` | 536 | 529 | 523 | 521 | 501 | 520 |
-| Write p99, ms | 30.3 | 20.7 | 18.6 | 17.7 | 18.7 | 17.9 |
-| Check p99, ms | 23.3 | 16.9 | 15.3 | 14.7 | 14.4 | 14.8 |
-| `timely_check_percent` | 99.979 | 99.976 | 99.987 | 99.983 | 99.992 | 99.977 |
-| Wait for the host's CPUs, s | 86 | 56 | 26 | 14 | 29 | 8 |
+| `passed` | true | true | true | true | false | false |
+| `server_cpu_us_per_payment` | 523 | 486 | 456 | 467 | 538 | 572 |
+| `generator_cpu_us_per_payment` | 100 | 101 | 94 | 100 | 95 | 102 |
+| Write p99, ms | 24.7 | 16.5 | 14.3 | 14.7 | 58.9 | 92.2 |
+| Check p99, ms | 19.3 | 14.3 | 12.0 | 12.6 | 50.7 | 111.6 |
+| `timely_check_percent` | 99.972 | 99.962 | 99.998 | 99.989 | 98.972 | 92.662 |
+| Wait for the host's CPUs, s | 80 | 1 | 1 | 1 | 229 | 354 |
 
-CPU and latency do not differ beyond the spread of the runs. The first run missed its write p99 limit on a busy host. The fixed build had slightly more late checks in each pair.
-This run does not measure deletes, imports, single replicas, HTTPS or caller-chosen request ids.
+The last two runs missed their latency limits on a busy host. In the three runs on a quiet host, 0.3.0 used 2 to 7% more server CPU and 7 to 8% more
+client CPU than the one run of 0.2.0. It had more late checks in each pair, as did `ef2b7078` in three earlier pairs (520-529 µs against 501-536).
+These runs do not measure deletes, imports, single replicas, HTTPS or caller-chosen request ids.
