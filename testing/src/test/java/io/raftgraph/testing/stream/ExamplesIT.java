@@ -41,6 +41,8 @@ class ExamplesIT {
             directory,
             options ->
                 options
+                    // A snapshot holds the log for one lease, which by default equals the timeout.
+                    .putSetting("stream.snapshot.lease", "15s")
                     .putSetting("log.retention.size", "256KiB")
                     .putSetting("log.segment.size", "64KiB"));
   }
