@@ -8,7 +8,7 @@ Reviewed by: independent test reviewer (model), through commit `e9e3d810`. [Late
 | `Convergence` | The 60 s cover backfills again, and corrupt segments are no longer excused. The wait for the scrub gave the final reads up to 33 s more; they now end before it. That wait starts again if the damaged node restarts, as the scrub's interval does |
 | `Simulation` | Was weaker: a reported loss of expirable history passed without disk damage. Restored |
 | `RepairSourceTest` | Covers outages of 1 to 6 s, but would have passed if all copied a snapshot. The outage of 1 s must copy segments again. The former demand for that at 3 s was wrong |
-| `ExamplesIT` | Not reviewed. It waited 60 s for a lease of 60 s, and failed once pins lasted 1 to 2 s longer. Its lease is now 15 s |
+| `ExamplesIT`, `test_examples.py` | Not reviewed. Each waited 60 s for a lease of 60 s, and failed once pins lasted 1 to 2 s longer. Their lease is now 15 s |
 | `RepairIT`, sources | As strict, unless a node was measured as slow, as in 1 of 3 runs. `RepairSourceTest` has no such exception |
 | `RepairIT`, resumed transfer | Was as strict as before, but wrong: its snapshot could have only 2 MB, and in 2 of 6 runs the copy ended before the last fault. It now copies a larger one, and also resumes after both sources have a newer snapshot. The reviewer wrote this change |
 | `GroupExpiryTest` | Was weaker: it allowed one generation per second of joins. The members now expire together and cost exactly one |

@@ -39,6 +39,8 @@ def test_scoring_service_counts_a_repeated_transfer_once(cluster):
 def test_search_index_recovers_from_an_expired_token_and_drops_deleted_vertices(tmp_path):
     database_file = tmp_path / "index.db"
     options = ["--nodes=1", "--set=log.retention.size=256KiB", "--set=log.segment.size=64KiB"]
+    # A snapshot holds the log for one lease, which by default equals TIMEOUT_MS.
+    options.append("--set=stream.snapshot.lease=15s")
     with (
         run_cluster(tmp_path / "cluster", *options) as cluster,
         Client(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
