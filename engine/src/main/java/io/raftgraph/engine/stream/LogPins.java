@@ -110,8 +110,16 @@ final class LogPins {
         .listSystemValues(KEY_PREFIX)
         .forEach(
             (key, value) -> {
-              if (LogPin.decode(value).expiryMs() + leaseMs < clock.getExpiryTimeMs()) {
+              LogPin pin = LogPin.decode(value);
+              long nowMs = clock.getTimeMs();
+              if (pin.expiryMs() + leaseMs < clock.getExpiryTimeMs()) {
                 deletePin(replica, key);
+              } else if (clock.isConfirmed()
+                  && pin.expiryMs() > nowMs + leaseMs + 2 * ClusterClock.TOLERANCE_MS) {
+                // A pin from a cluster time that was ahead would last as long as that error.
+                replica
+                    .getEvaluator()
+                    .setSystemValue(key, new LogPin(pin.index(), nowMs + leaseMs, nowMs).encode());
               }
             });
   }

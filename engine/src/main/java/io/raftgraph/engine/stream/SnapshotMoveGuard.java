@@ -1,6 +1,5 @@
 package io.raftgraph.engine.stream;
 
-import io.raftgraph.engine.clock.ClusterClock;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
@@ -26,17 +25,18 @@ public final class SnapshotMoveGuard {
   private final BitSet waitingShards = new BitSet();
 
   /** The consumers of a snapshot that was not renewed for half a lease count as having left. */
-  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock, SnapshotViews views) {
+  static void install(
+      EngineLoop loop, Replicas replicas, SnapshotViews views, SnapshotPinAges ages) {
     long leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     replicas.registerCallHandler(
         StreamCalls.HOLDS_RENEWED_SNAPSHOT,
         (replica, caller, request) -> {
           long index = request.readVarint();
           boolean isRenewed =
-              listPins(replica)
-                  .anyMatch(
-                      pin ->
-                          pin.index() == index && pin.expiryMs() - clock.getTimeMs() > leaseMs / 2);
+              replica.getState().listSystemValues(SnapshotPin.KEY_PREFIX).entrySet().stream()
+                  .filter(pin -> SnapshotPin.decode(pin.getValue()).index() == index)
+                  .map(pin -> ages.getAge(replica, pin.getKey(), pin.getValue()))
+                  .anyMatch(age -> age.sinceRenewalMs() < leaseMs / 2);
           caller.reply().writeBoolean(isRenewed && views.getViews(replica).containsKey(index));
         });
   }

@@ -7,11 +7,11 @@ import io.raftgraph.protocol.wire.WireWriter;
 
 /**
  * The replicated record of one bootstrap. Its encoding starts with the index and the expiry time
- * that retention reads from every system value under {@code pin/}.
+ * that every system value under {@code pin/} has. {@link SnapshotPinAges} decides when its lease
+ * ends.
  *
  * @param index the entry after which each replica freezes the bootstrap's {@link SnapshotView}
- * @param isActive whether its rows are still needed; the floor is held until {@code expiryMs}
- *     either way
+ * @param isActive whether its rows are still needed; the floor is held for the lease either way
  */
 record SnapshotPin(long index, long createdMs, long expiryMs, boolean isActive) {
   static final String KEY_PREFIX = "pin/snapshot/";

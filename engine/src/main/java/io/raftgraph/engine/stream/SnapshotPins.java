@@ -33,18 +33,26 @@ final class SnapshotPins {
   private final Map<Integer, Leadership> leadershipsByShard = new HashMap<>();
   private final ClusterClock clock;
   private final SnapshotViews views;
+  private final SnapshotPinAges ages;
   private final long leaseMs;
   private final long maxTimeMs;
 
-  private SnapshotPins(EngineLoop loop, ClusterClock clock, SnapshotViews views) {
+  private SnapshotPins(
+      EngineLoop loop, ClusterClock clock, SnapshotViews views, SnapshotPinAges ages) {
     this.clock = clock;
     this.views = views;
+    this.ages = ages;
     this.leaseMs = loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis();
     this.maxTimeMs = loop.getSettings().get(StreamSettings.SNAPSHOT_MAX_TIME).toMillis();
   }
 
-  static void install(EngineLoop loop, Replicas replicas, ClusterClock clock, SnapshotViews views) {
-    SnapshotPins pins = new SnapshotPins(loop, clock, views);
+  static void install(
+      EngineLoop loop,
+      Replicas replicas,
+      ClusterClock clock,
+      SnapshotViews views,
+      SnapshotPinAges ages) {
+    SnapshotPins pins = new SnapshotPins(loop, clock, views, ages);
     replicas.addListener(views);
     LeaderCommand.register(
         replicas,
@@ -87,7 +95,7 @@ final class SnapshotPins {
             .orElse(null);
     SnapshotPin pin;
     if (current != null) {
-      pin = new SnapshotPin(current.index(), nowMs, nowMs + leaseMs, true);
+      pin = new SnapshotPin(current.index(), getCreationTimeMs(), nowMs + leaseMs, true);
     } else if (recent != null && !mustBeCurrent) {
       // With its own creation time, a chain of bootstraps could hold one index indefinitely.
       pin = new SnapshotPin(recent.index(), recent.createdMs(), nowMs + leaseMs, true);
@@ -95,9 +103,16 @@ final class SnapshotPins {
       evictViewIfFull(replica, pins);
       // The freeze adds a delta layer that every read visits until a checkpoint merges it.
       replica.requestCheckpoint();
-      pin = new SnapshotPin(replica.getLastEvaluatedIndex(), nowMs, nowMs + leaseMs, true);
+      pin =
+          new SnapshotPin(
+              replica.getLastEvaluatedIndex(), getCreationTimeMs(), nowMs + leaseMs, true);
     }
     replica.getEvaluator().setSystemValue(key, pin.encode());
+  }
+
+  /** The deletion limit does not follow clocks that are behind, which would end a pin early. */
+  private long getCreationTimeMs() {
+    return Math.max(clock.getTimeMs(), clock.getDeletionLimitMs());
   }
 
   /** Returns the number of changes after the view of {@code pin}; the maximum if it has no view. */
@@ -112,7 +127,7 @@ final class SnapshotPins {
     long retainedChangeCount =
         replica.getState().getNextSequence() - RetentionFloor.read(replica.getState()).sequence();
     return countLaterChanges(replica, pin) <= retainedChangeCount
-        && clock.getTimeMs() - pin.createdMs() < maxTimeMs / MAX_VIEW_COUNT;
+        && Math.abs(getCreationTimeMs() - pin.createdMs()) < maxTimeMs / MAX_VIEW_COUNT;
   }
 
   /** Deletes the pins of the oldest view whose bootstraps have all finished. */
@@ -165,7 +180,6 @@ final class SnapshotPins {
    * renewals.
    */
   private void deleteExpiredPins(Replica leader) {
-    shortenFutureLeases(leader);
     long nowNs = leader.getLoop().getNowNs();
     Leadership leadership = leadershipsByShard.get(leader.getShard());
     long startNs =
@@ -176,26 +190,16 @@ final class SnapshotPins {
             : nowNs;
     leadershipsByShard.put(leader.getShard(), new Leadership(leader.getTerm(), startNs, nowNs));
     boolean isNewLeader = nowNs - startNs < TimeUnit.MILLISECONDS.toNanos(leaseMs);
-    deletePins(
-        leader,
-        pin ->
-            (isNewLeader ? pin.createdMs() + maxTimeMs : pin.expiryMs()) < clock.getExpiryTimeMs());
-  }
-
-  /** A lease that was granted while cluster time was ahead would last as long as that error. */
-  private void shortenFutureLeases(Replica leader) {
-    long expiryMs = clock.getTimeMs() + leaseMs;
-    listPins(leader)
+    leader
+        .getEvaluator()
+        .listSystemValues(SnapshotPin.KEY_PREFIX)
         .forEach(
-            (key, pin) -> {
-              if (clock.isConfirmed()
-                  && pin.expiryMs() > expiryMs + 2 * ClusterClock.TOLERANCE_MS) {
-                leader
-                    .getEvaluator()
-                    .setSystemValue(
-                        key,
-                        new SnapshotPin(pin.index(), pin.createdMs(), expiryMs, pin.isActive())
-                            .encode());
+            (key, value) -> {
+              SnapshotPinAges.Age age = ages.getAge(leader, key, value);
+              if ((!isNewLeader && age.sinceRenewalMs() >= leaseMs)
+                  || age.sinceCreationMs() >= maxTimeMs
+                  || SnapshotPin.decode(value).createdMs() + maxTimeMs < clock.getExpiryTimeMs()) {
+                leader.getEvaluator().setSystemValue(key, null);
               }
             });
   }

@@ -97,8 +97,9 @@ public final class StreamService {
             loop, replicas, sharedState, new HistoryReader(loop, scheduler), views);
     PositionFinder.install(replicas, clock, fetches);
     LostSnapshotCheck.install(replicas, views);
-    SnapshotPins.install(loop, replicas, clock, views);
-    SnapshotMoveGuard.install(loop, replicas, clock, views);
+    SnapshotPinAges pinAges = SnapshotPinAges.install(loop, replicas);
+    SnapshotPins.install(loop, replicas, clock, views, pinAges);
+    SnapshotMoveGuard.install(loop, replicas, views, pinAges);
     LogPins.install(loop, replicas, clock);
     GroupPositions.install(replicas);
     if (loop.equals(loop.getNode().getControlLoop())) {

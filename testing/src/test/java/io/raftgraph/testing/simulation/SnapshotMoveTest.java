@@ -5,6 +5,7 @@ import static io.raftgraph.testing.simulation.ScriptedStreams.getKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.RenewSnapshotRequest;
 import io.raftgraph.protocol.v1.SubscribeRequest;
 import java.util.Collections;
 import java.util.List;
@@ -25,8 +26,35 @@ class SnapshotMoveTest {
 
   @Test
   void lastHolderOfASnapshotMovesOnlyAfterItsBootstrap() {
-    streams.putVertex("row");
     List<Integer> holders = getMembers();
+    RecordingSubscriber bootstrap = drainNodesDuringBootstrap(holders);
+
+    assertThat(getMembers()).contains(holders.getLast()).doesNotContain(holders.getFirst());
+    assertThat(readKeys(bootstrap.getToken())).hasSize(40);
+
+    bootstrap.disconnect();
+    streams.scheduler.runFor(30 * SECOND_NS);
+    assertThat(Collections.disjoint(getMembers(), holders)).isTrue();
+  }
+
+  @Test
+  void lastHolderOfASnapshotWaitsForItsConsumerAfterAnOutage() {
+    RecordingSubscriber bootstrap = drainNodesDuringBootstrap(getMembers());
+    streams.requireSuccess(
+        RenewSnapshotRequest.newBuilder().setToken(bootstrap.getToken()).build());
+    bootstrap.disconnect();
+    streams.cluster.getMachines().forEach(machine -> machine.process.pause(20 * SECOND_NS));
+    streams.scheduler.runFor(23 * SECOND_NS);
+
+    assertThat(readKeys(bootstrap.getToken())).hasSize(40);
+  }
+
+  private List<String> readKeys(String token) {
+    return getKeys(streams.readToEnd(SubscribeRequest.newBuilder().setToken(token)));
+  }
+
+  private RecordingSubscriber drainNodesDuringBootstrap(List<Integer> holders) {
+    streams.putVertex("row");
     RecordingSubscriber bootstrap =
         new RecordingSubscriber(
             streams.findLeader(0),
@@ -41,16 +69,7 @@ class SnapshotMoveTest {
       streams.requireSuccess(MembershipChange.newBuilder().setDrainNode(nodeId).build());
       streams.scheduler.runFor(20 * SECOND_NS);
     }
-
-    assertThat(getMembers()).contains(holders.getLast()).doesNotContain(holders.getFirst());
-    assertThat(
-            getKeys(
-                streams.readToEnd(SubscribeRequest.newBuilder().setToken(bootstrap.getToken()))))
-        .hasSize(40);
-
-    bootstrap.disconnect();
-    streams.scheduler.runFor(30 * SECOND_NS);
-    assertThat(Collections.disjoint(getMembers(), holders)).isTrue();
+    return bootstrap;
   }
 
   private List<Integer> getMembers() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What retention keeps for a consumer that is starting, and when it stops keeping it. */
 class StreamPinTest {
   private static final long LEASE_NS = 12 * SECOND_NS;
+  private static final long MAX_TIME_NS = 180 * SECOND_NS;
 
   @AutoClose
   private final ScriptedStreams streams =
@@ -31,6 +32,7 @@ class StreamPinTest {
               "log.retention.time", "4s",
               "log.segment.size", "1KiB",
               "stream.batch.size", "1KiB",
+              "stream.snapshot.time.max", "180s",
               "stream.snapshot.lease", "12s"));
 
   private final Scheduler scheduler = streams.scheduler;
@@ -224,14 +226,60 @@ class StreamPinTest {
   @Test
   void leaseFromClocksThatWereAheadEndsAfterTheirCorrection() {
     streams.putVertex("row");
-    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = 86_400_000);
+    setClockOffsets(86_400_000);
     scheduler.runFor(70 * SECOND_NS);
     String token = streams.readToEnd(createRequest(From.SNAPSHOT)).batches.getFirst().getToken();
-    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = 0);
+    setClockOffsets(0);
     scheduler.runFor(70 * SECOND_NS + 3 * LEASE_NS);
 
     assertThat(streams.readToEnd(createResumeRequest(token)).error.getCode())
         .isEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
+  void logPinFromClocksThatWereAheadEndsAfterTheirCorrection() {
+    setClockOffsets(86_400_000);
+    scheduler.runFor(70 * SECOND_NS);
+    writeChanges(20);
+    subscribeUntil(createRequest(From.EARLIEST), StreamBatch.Type.HEARTBEAT).disconnect();
+    setClockOffsets(0);
+    scheduler.runFor(70 * SECOND_NS + 3 * LEASE_NS);
+
+    assertThat(getFloorSequence()).isEqualTo(21);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatMissedABackwardClockStepEndsNoLease(boolean startsBeforeTheStep) {
+    Machine pausedMachine = streams.findFollower();
+    streams.putVertex("row");
+    RecordingSubscriber consumer = startsBeforeTheStep ? startSnapshotAtLeader() : null;
+    pausedMachine.process.pause(80 * SECOND_NS);
+    setClockOffsets(-86_400_000);
+    scheduler.runFor(68 * SECOND_NS);
+    if (consumer == null) {
+      consumer = startSnapshotAtLeader();
+    }
+    setClockOffsets(0);
+    scheduler.runFor(30 * SECOND_NS);
+
+    assertThat(streams.readToEnd(createResumeRequest(consumer.getToken())).error.getCode())
+        .isNotEqualTo(ErrorCode.TOKEN_EXPIRED);
+  }
+
+  @Test
+  void maximumTimeAppliesToASnapshotFromClocksThatWereAhead() {
+    setClockOffsets(86_400_000);
+    scheduler.runFor(70 * SECOND_NS);
+    streams.putVertex("row");
+    startSnapshotAtLeader();
+    streams.putVertex("change");
+    setClockOffsets(0);
+    scheduler.runFor(MAX_TIME_NS - LEASE_NS);
+    assertThat(getFloorSequence()).isEqualTo(2);
+
+    scheduler.runFor(2 * LEASE_NS);
+    assertThat(getFloorSequence()).isEqualTo(3);
   }
 
   @Test
@@ -261,6 +309,18 @@ class StreamPinTest {
         };
     streams.runUntil(() -> subscriber.batches.stream().anyMatch(batch -> batch.getType() == type));
     return subscriber;
+  }
+
+  private RecordingSubscriber startSnapshotAtLeader() {
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(streams.findLeader(0), createRequest(From.SNAPSHOT));
+    subscriber.afterBatch = () -> subscriber.setStalled(true);
+    streams.runUntil(() -> !subscriber.batches.isEmpty());
+    return subscriber;
+  }
+
+  private void setClockOffsets(long offsetMs) {
+    streams.cluster.getMachines().forEach(machine -> machine.wallClockOffsetMs = offsetMs);
   }
 
   private void writeChanges(int count) {
