@@ -61,6 +61,15 @@ final class ClusterStartCommand implements Runnable {
 
   @Override
   public void run() {
+    if (selection.nodeIds.isEmpty()) {
+      ClusterLock.runStartCommand(selection.directory, this::startCluster);
+    } else {
+      // Such a command creates no cluster, and may wait for a node that another command starts.
+      startCluster();
+    }
+  }
+
+  private void startCluster() {
     LocalCluster cluster =
         LocalCluster.exists(selection.directory) || !selection.nodeIds.isEmpty()
             ? restartCluster()

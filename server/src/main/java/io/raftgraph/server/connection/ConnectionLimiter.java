@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -100,6 +101,14 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   public synchronized @Nullable TrackedConnection findConnection(
       SocketAddress local, SocketAddress remote) {
     return connectionsByAddresses.get(new Addresses(local, remote));
+  }
+
+  /** Returns the open connections that have an event loop. */
+  public synchronized List<Channel> listChannels() {
+    return evictionOrder.stream()
+        .map(connection -> connection.channel)
+        .filter(Channel::isRegistered)
+        .toList();
   }
 
   @Override

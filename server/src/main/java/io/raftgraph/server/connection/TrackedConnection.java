@@ -18,8 +18,8 @@ public final class TrackedConnection extends ChannelInboundHandlerAdapter {
 
   final SocketAddress localAddress;
   final SocketAddress remoteAddress;
+  final Channel channel;
   private final ConnectionLimiter limiter;
-  private final Channel channel;
   private final ToIntFunction<Channel> requestCounter;
 
   /**

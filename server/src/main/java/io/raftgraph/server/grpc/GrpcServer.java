@@ -29,6 +29,7 @@ import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.ApiMethods;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.ConnectionLimiter;
+import io.raftgraph.server.connection.LingeringClose;
 import io.raftgraph.server.loop.Sockets;
 import io.raftgraph.server.security.TlsContexts;
 import java.io.IOException;
@@ -91,6 +92,9 @@ public final class GrpcServer {
   private final HealthStatusManager health = new HealthStatusManager();
   private final Server server;
   private final Set<BatchListener> batchStreams = ConcurrentHashMap.newKeySet();
+  private final ConnectionLimiter limiter =
+      ConnectionLimiter.createForClients(GrpcConnection::countStreams);
+  private List<LingeringClose> closingConnections = List.of();
   private volatile boolean acceptsBatches;
 
   /**
@@ -120,7 +124,7 @@ public final class GrpcServer {
                             DeadlineHeader.parseTimeMs(headers.get(DeadlineHeader.KEY)))));
       }
     }
-    NettyServerBuilder builder = createBuilder(api);
+    NettyServerBuilder builder = createBuilder(api, limiter);
     ApiMethods.SERVICES.forEach(service -> builder.addService(bindService(service, handlers)));
     server =
         builder
@@ -184,18 +188,32 @@ public final class GrpcServer {
 
   /** Refuses new connections and calls. Open calls continue until the loops stop. */
   public void stopAccepting() {
+    closingConnections = limiter.listChannels().stream().map(LingeringClose::install).toList();
     server.shutdown();
   }
 
   /**
-   * Ends all batch streams. The result completes once their responses are written to the sockets.
+   * Ends all connections after {@link #stopAccepting}. The result completes once their clients have
+   * closed them.
+   */
+  private CompletableFuture<Void> closeConnections() {
+    return CompletableFuture.allOf(
+        closingConnections.stream()
+            .map(LingeringClose::closeConnection)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Ends all batch streams, and then all connections. The result completes once the clients have
+   * read their responses.
    */
   public CompletableFuture<?> closeBatchStreams() {
     batchStreams.forEach(BatchListener::closeStream);
     return CompletableFuture.allOf(
-        batchStreams.stream()
-            .map(BatchListener::getCompletion)
-            .toArray(CompletableFuture<?>[]::new));
+            batchStreams.stream()
+                .map(BatchListener::getCompletion)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> closeConnections());
   }
 
   /** Python's reflection client and older tools know only v1alpha. */
@@ -204,9 +222,8 @@ public final class GrpcServer {
     return ProtoReflectionService.newInstance();
   }
 
-  private static NettyServerBuilder createBuilder(ApiContext api) {
+  private static NettyServerBuilder createBuilder(ApiContext api, ConnectionLimiter limiter) {
     TlsContexts tls = api.tls();
-    ConnectionLimiter limiter = ConnectionLimiter.createForClients(GrpcConnection::countStreams);
     return NettyServerBuilder.forAddress(
             api.settings().get(ServerSettings.GRPC.listenAddress()).resolve())
         .channelFactory(() -> Sockets.createServerChannel(limiter))

@@ -15,20 +15,26 @@ import io.raftgraph.protocol.v1.TraverseRequest;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShutdownIT {
   private static final int EDGE_COUNT = 200;
+  private static final int CHUNK_BYTES = 32 << 10;
 
   /** Fits the default size limit of a batch response. */
   private static final int BATCH_EDGE_COUNT = 70;
@@ -110,6 +116,66 @@ class ShutdownIT {
         channel.shutdownNow();
       }
     }
+  }
+
+  @Test
+  void stoppingNodeSendsAllOfAGrpcResponseOverASlowLink(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1));
+        ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket nodeSocket = new Socket()) {
+      writeEdges(cluster);
+      URI uri = URI.create("//" + cluster.getLauncher().getNode(1).grpcAddress());
+      nodeSocket.setReceiveBufferSize(CHUNK_BYTES);
+      nodeSocket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
+      TraverseRequest.Builder request =
+          TraverseRequest.newBuilder()
+              .addStart(HUB)
+              .setResult(TraverseRequest.Result.EDGES)
+              .addEdgeProperties("note");
+      request.addStepsBuilder().setLimit(BATCH_EDGE_COUNT);
+      ManagedChannel channel =
+          NettyChannelBuilder.forAddress(proxy.getLocalSocketAddress())
+              .usePlaintext()
+              .flowControlWindow(5 << 20)
+              .build();
+      var response =
+          GraphServiceGrpc.newFutureStub(channel)
+              .withDeadlineAfter(TestCluster.TIMEOUT)
+              .traverse(request.build());
+      try (Socket clientSocket = proxy.accept()) {
+        AtomicLong responseBytes = new AtomicLong();
+        startSlowCopy(clientSocket, nodeSocket, new AtomicLong());
+        startSlowCopy(nodeSocket, clientSocket, responseBytes);
+        await().atMost(TestCluster.TIMEOUT).until(() -> responseBytes.get() > CHUNK_BYTES);
+
+        cluster.stopNodes(1);
+
+        assertThat(response.get().getEdgesCount()).isEqualTo(BATCH_EDGE_COUNT);
+      } finally {
+        channel.shutdownNow();
+      }
+    }
+  }
+
+  /** Copies at most 1.6 MB/s, and closes {@code target} once {@code source} has ended. */
+  private static void startSlowCopy(Socket source, Socket target, AtomicLong copiedBytes) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(
+                () -> {
+                  try (target) {
+                    byte[] chunk = new byte[CHUNK_BYTES];
+                    int length;
+                    while ((length = source.getInputStream().read(chunk)) >= 0) {
+                      target.getOutputStream().write(chunk, 0, length);
+                      copiedBytes.addAndGet(length);
+                      Thread.sleep(
+                          Duration.ofMillis(20).multipliedBy(length).dividedBy(CHUNK_BYTES));
+                    }
+                    return null;
+                  }
+                }));
   }
 
   private static void writeEdges(TestCluster cluster) {
