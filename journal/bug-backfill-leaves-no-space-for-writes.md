@@ -11,5 +11,7 @@
 
 - A leader that cannot finish its own backfill applies its disk's limit after those 10 minutes. It would otherwise never raise the floor.
 - Not chosen: a limit from the disk's total size, which other programs change on pooled file systems.
-- Cost: a replica that deletes segments keeps backfilling until the floor reaches it. The count of puts is in the leader's memory, so after a change of
-  leader at the reserve, an operator must still free space or lower the retention. That is open, with an expected failure in `EarlyDeletionTest`.
+- Cost: a replica that deletes segments keeps backfilling until the floor reaches it. The count of puts was
+  [at first only in the leader's memory](bug-failover-at-reserve-refuses-puts.md).
+- That deletion ignores transfer pins, which is safe. A majority of the voters holds the segment, so a transfer has other sources. Their logs
+  must also start earlier, so two replicas cannot rely on each other. `RepairProgressTest.replicaOnALowDiskKeepsTheSegmentsThatARepairingPeerLacks` checks a voter's repair.

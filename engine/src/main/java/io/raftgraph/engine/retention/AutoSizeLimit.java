@@ -23,6 +23,10 @@ final class AutoSizeLimit {
   private boolean isLimiting;
   private long lastSufficientNs;
   private boolean hasSample;
+  private long sampledLogBytes;
+
+  /** The value of {@link #isLimiting} at the last sample with spare space. */
+  private boolean wasLimitingAboveReserve;
 
   /** The bytes that were written during the current shortage and have expired nothing. */
   private long deferredBytes;
@@ -42,10 +46,12 @@ final class AutoSizeLimit {
     long targetBytes = (logBytes + spareBytes) / AVAILABLE_BYTES_PER_LOG_BYTE;
     if (targetBytes >= logBytes || !hasSample) {
       lastSufficientNs = nowNs;
-      deferredBytes = 0;
-    } else if (!isLimiting) {
+    }
+    if (!isLimiting) {
       deferredBytes += writtenBytes;
     }
+    long growthBytes = Math.max(0, logBytes - sampledLogBytes);
+    sampledLogBytes = logBytes;
     hasSample = true;
     if (spareBytes >= logBytes / 2) {
       // A log at its limit exceeds the target by the expired segments that await deletion.
@@ -63,10 +69,20 @@ final class AutoSizeLimit {
       if (spareBytes == 0) {
         baseBytes -= SHRINK_FACTOR * deferredBytes;
         deferredBytes = 0;
+        if (isLimiting && !wasLimitingAboveReserve) {
+          // Only the deferred bytes expire changes, not the deletes that follow them.
+          baseBytes += growthBytes;
+        }
       }
     }
     limitBytes = Math.max(targetBytes, baseBytes - SHRINK_FACTOR * writtenBytes);
     isLimiting = limitBytes < logBytes;
+    if (spareBytes > 0) {
+      wasLimitingAboveReserve = isLimiting;
+    }
+    if (limitBytes == targetBytes || targetBytes >= logBytes) {
+      deferredBytes = 0;
+    }
     return limitBytes;
   }
 
@@ -81,6 +97,14 @@ final class AutoSizeLimit {
     isLimiting = false;
     hasSample = false;
     maxUnlimitedBytes = Long.MAX_VALUE;
+  }
+
+  long getDeferredBytes() {
+    return deferredBytes;
+  }
+
+  void setDeferredBytes(long deferredBytes) {
+    this.deferredBytes = deferredBytes;
   }
 
   boolean hasLastingShortage(long nowNs) {

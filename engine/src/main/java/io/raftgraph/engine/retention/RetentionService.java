@@ -171,6 +171,8 @@ public final class RetentionService implements ReplicaListener {
     for (Map.Entry<Integer, AutoSizeLimit> entry : limitsByNode.entrySet()) {
       AutoSizeLimit limit = entry.getValue();
       Long spareBytes = spareBytesByNode.get(entry.getKey());
+      // A count that cannot be stored afterwards would be applied twice.
+      limit.setDeferredBytes(0);
       if (spareBytes == null) {
         limit.skipSample();
       } else if (replica.isLeader()
@@ -178,9 +180,16 @@ public final class RetentionService implements ReplicaListener {
               || (entry.getKey() == loop.getNodeId()
                   && limit.hasLastingShortage(nowNs)
                   && diskSpace.isBackfillPaused()))) {
+        boolean isWritable = replica.isWritable();
+        if (isWritable) {
+          limit.setDeferredBytes(DeferredBytes.readCount(replica, entry.getKey()));
+        }
         // Without spare space the log grows only by deletes, which must not lower the limit.
         long diskLimitBytes =
             limit.updateLimit(nowNs, logBytes, spareBytes, spareBytes > 0 ? writtenBytes : 0);
+        if (isWritable) {
+          DeferredBytes.storeCount(replica, entry.getKey(), limit.getDeferredBytes());
+        }
         if (diskLimitBytes < logBytes) {
           limitBytes = Math.min(limitBytes, diskLimitBytes);
         }

@@ -32,6 +32,23 @@ class AutoSizeLimitTest {
   }
 
   @Test
+  void oneSampleOfAFullDiskDoesNotShrinkALogThatHasReturnedToItsTarget() {
+    long diskBytes = 30_000;
+    long expiredBytes = 500;
+    long retainedBytes = 10_000;
+    long nowNs = 0;
+    for (; nowNs < 2 * AutoSizeLimit.SHORTAGE_DELAY_NS; nowNs += 1_000_000_000) {
+      retainedBytes += 100;
+      long logBytes = retainedBytes + expiredBytes;
+      retainedBytes =
+          Math.min(retainedBytes, limit.updateLimit(nowNs, logBytes, diskBytes - logBytes, 100));
+    }
+    assertThat(retainedBytes).isEqualTo(10_000);
+
+    assertThat(limit.updateLimit(nowNs, retainedBytes + expiredBytes, 0, 0)).isEqualTo(10_000);
+  }
+
+  @Test
   void diskFilledByAnotherProgramExpiresNothing() {
     limit.updateLimit(0, 5000, 100_000, 100);
 

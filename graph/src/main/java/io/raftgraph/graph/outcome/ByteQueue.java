@@ -18,6 +18,15 @@ final class ByteQueue implements AutoCloseable {
   /** Views the last block. Appending through it avoids four dependent cache misses. */
   private final UnsafeBuffer tailBuffer = new UnsafeBuffer();
 
+  ByteQueue() {}
+
+  /** {@code startPosition} must be a multiple of the block size. */
+  ByteQueue(long startPosition) {
+    firstBlockPosition = startPosition;
+    head = startPosition;
+    tail = startPosition;
+  }
+
   /** Returns the position of the first byte that is not discarded. Positions are never reused. */
   long getHead() {
     return head;

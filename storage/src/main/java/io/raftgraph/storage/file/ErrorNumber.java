@@ -13,15 +13,21 @@ enum ErrorNumber {
   EIO(5),
   ENFILE(23),
   EMFILE(24),
+  ENOSPC(28),
   /** Linux file systems report a checksum mismatch in their metadata with this. */
   EBADMSG(74),
   /** Linux file systems report inconsistent metadata with this. */
-  EUCLEAN(117);
+  EUCLEAN(117),
+  EDQUOT(122);
 
   private final String description;
 
   ErrorNumber(int number) {
     description = describeError(number);
+  }
+
+  String getDescription() {
+    return description;
   }
 
   boolean isCauseOf(IOException failure) {

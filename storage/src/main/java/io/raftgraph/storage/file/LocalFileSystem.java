@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class LocalFileSystem implements FileSystem {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFileSystem.class);
 
-  /** Java reports ENOSPC only as localized text, so a failure with less space is taken for it. */
+  /** With less free space, any failure to allocate is taken for one of {@link #SPACE_ERRORS}. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
   private static final long DESCRIPTOR_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -46,6 +46,13 @@ public final class LocalFileSystem implements FileSystem {
 
   private static final List<ErrorNumber> DEVICE_ERRORS =
       List.of(ErrorNumber.EIO, ErrorNumber.EBADMSG, ErrorNumber.EUCLEAN);
+
+  private static final List<ErrorNumber> METADATA_ERRORS =
+      List.of(ErrorNumber.EBADMSG, ErrorNumber.EUCLEAN);
+
+  /** These also occur while bytes are free, if the inodes or a quota are used up. */
+  private static final List<ErrorNumber> SPACE_ERRORS =
+      List.of(ErrorNumber.ENOSPC, ErrorNumber.EDQUOT);
 
   final LargeWrites largeWrites = new LargeWrites();
 
@@ -225,7 +232,9 @@ public final class LocalFileSystem implements FileSystem {
         return operation.run();
       } catch (IOException e) {
         if (!isCausedBy(e, DESCRIPTOR_ERRORS)) {
-          throw new UncheckedIOException("I/O failed on " + root.resolve(path) + ": " + e, e);
+          IOException cause = addRemedy(e);
+          throw new UncheckedIOException(
+              "I/O failed on " + root.resolve(path) + ": " + cause, cause);
         }
         if (retryCount % RETRIES_PER_LOG_MESSAGE == 0) {
           LOG.error("Waiting for a free file descriptor; raise 'ulimit -n': {}", e.getMessage());
@@ -233,6 +242,16 @@ public final class LocalFileSystem implements FileSystem {
         LockSupport.parkNanos(DESCRIPTOR_RETRY_NS);
       }
     }
+  }
+
+  /** The C library's text for a damaged inode, such as "Bad message", explains nothing. */
+  private static IOException addRemedy(IOException failure) {
+    return isCausedBy(failure, METADATA_ERRORS)
+        ? new IOException(
+            failure.getMessage()
+                + " (the file system is damaged; unmount it and run fsck, or replace the disk)",
+            failure)
+        : failure;
   }
 
   /** Executes an operation that only reads, for which a device error means a damaged file. */
@@ -257,8 +276,11 @@ public final class LocalFileSystem implements FileSystem {
     try {
       return execute(path, operation);
     } catch (UncheckedIOException e) {
-      boolean full = getTotalBytes() > 0 && getFreeBytes() < FULL_THRESHOLD_BYTES;
-      throw full ? new StorageFullException(path, requireNonNull(e.getCause())) : e;
+      IOException cause = requireNonNull(e.getCause());
+      boolean full =
+          isCausedBy(cause, SPACE_ERRORS)
+              || (getTotalBytes() > 0 && getFreeBytes() < FULL_THRESHOLD_BYTES);
+      throw full ? new StorageFullException(path, cause) : e;
     }
   }
 }

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LocalFileSystemTest {
   @Test
@@ -22,5 +24,30 @@ class LocalFileSystemTest {
     assertThatThrownBy(() -> fileSystem.list("wal")).isInstanceOf(UncheckedIOException.class);
     assertThat(fileSystem.exists("shards/0")).isFalse();
     assertThat(fileSystem.list("shards")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENOSPC", "EDQUOT"})
+  void lackOfInodesOrQuotaIsAFullDiskAlthoughBytesAreFree(
+      ErrorNumber error, @TempDir Path directory) {
+    assertThatThrownBy(() -> failAllocation(directory, error))
+        .isInstanceOf(StorageFullException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EBADMSG", "EUCLEAN"})
+  void damagedInodeIsReportedWithItsPathAndTheRemedy(ErrorNumber error, @TempDir Path directory) {
+    assertThatThrownBy(() -> failAllocation(directory, error))
+        .isExactlyInstanceOf(UncheckedIOException.class)
+        .hasMessageContainingAll(directory.resolve("wal").toString(), "run fsck");
+  }
+
+  private static void failAllocation(Path directory, ErrorNumber error) {
+    new LocalFileSystem(directory)
+        .allocate(
+            "wal",
+            () -> {
+              throw new IOException(error.getDescription());
+            });
   }
 }

@@ -52,7 +52,7 @@ final class EarlyDeletionTest {
     writeFor(15);
     setClockErrors(Duration.ofDays(60));
     if (restartsAllNodes) {
-      IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.crashNode(nodeId, Duration.ZERO));
+      restartAllNodes();
     }
     cluster.runFor(Duration.ofMinutes(14));
 
@@ -108,13 +108,57 @@ final class EarlyDeletionTest {
   }
 
   @Test
-  @ExpectedFailure("a new leader does not shrink a log that has brought a disk to its reserve")
   void writesThatUsedUpTheSpareSpaceAlsoCountAfterAFailover() {
     writeUntilDiskIsBelowItsReserve();
     cluster.crashNode(cluster.findLeader(0).orElseThrow(), Duration.ofSeconds(5));
     cluster.runFor(Duration.ofMinutes(12));
 
     assertThat(getFloorSequence()).isGreaterThan(1);
+  }
+
+  @Test
+  void writesThatUsedUpTheSpareSpaceCountOnceAcrossRestartsOfAllNodes() {
+    writeUntilDiskIsBelowItsReserve();
+    cluster.runFor(Duration.ofSeconds(2));
+    restartAllNodes();
+    cluster.runFor(Duration.ofMinutes(9));
+    assertNothingIsDeleted();
+    cluster.runFor(Duration.ofMinutes(2));
+    long floorSequence = getFloorSequence();
+    assertThat(floorSequence).isBetween(50L, 110L);
+
+    setFreeBytes(3, RESERVE_BYTES / 2);
+    restartAllNodes();
+    cluster.runFor(Duration.ofMinutes(11));
+    assertThat(getFloorSequence()).isEqualTo(floorSequence);
+  }
+
+  @Test
+  void deletesAfterALastingShortageOnAFullDiskExpireNoChange() {
+    for (int index = 0; index < 40; index++) {
+      if (index == 39) {
+        setFreeBytes(3, RESERVE_BYTES + (512 << 10));
+        cluster.runFor(Duration.ofSeconds(2));
+      }
+      cluster.call(
+          Mutations.createRequest(
+              Mutations.putEdge(
+                  PAYER, "paid", PAYER, "k" + index, Map.of("memo", "m".repeat(16_000)))),
+          WriteResponse.parser());
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    setFreeBytes(3, RESERVE_BYTES / 2);
+    cluster.runFor(Duration.ofMinutes(11));
+    long floorSequence = getFloorSequence();
+    cluster.call(createTtl(Duration.ofSeconds(1)), EdgeTtl.parser());
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getChanges(0)).anyMatch(change -> change.getCause() == Change.Cause.EXPIRY);
+    assertThat(getFloorSequence()).isEqualTo(floorSequence);
+  }
+
+  private void restartAllNodes() {
+    IntStream.rangeClosed(1, 3).forEach(nodeId -> cluster.crashNode(nodeId, Duration.ZERO));
   }
 
   private void writeUntilDiskIsBelowItsReserve() {

@@ -192,6 +192,35 @@ class RepairProgressTest {
   }
 
   @Test
+  void replicaOnALowDiskKeepsTheSegmentsThatARepairingPeerLacks() {
+    startCluster(
+        Map.of(
+            "log.segment.size", "64KiB",
+            "disk.reserve", "256KiB",
+            "log.retention.size", "1GiB",
+            "repair.rate", "256KiB"));
+    stopReceiver();
+    writeVertices(200, 20, VALUE_BYTES);
+    checkpointSources();
+    receiver.disk.setCapacityBytes(receiver.disk.getUsedBytes() + (3 << 20));
+    startReceiver();
+    scheduler.runFor(30 * SECOND_NS);
+    long firstIndex = getReplica(3).getLog().getFirstIndex();
+    Machine peer = cluster.getMachine(2);
+    cluster.crashNode(peer, SECOND_NS);
+    List.copyOf(peer.disk.getFilePaths()).stream()
+        .filter(path -> path.startsWith("shards/0/"))
+        .forEach(peer.disk::delete);
+    receiver.disk.setCapacityBytes(receiver.disk.getUsedBytes() + (256 << 10));
+
+    runUntil(() -> getReplica(3).getLog().getFirstIndex() > firstIndex, 90);
+
+    assertThat(getReplica(2).getLog().getFirstIndex()).isLessThan(firstIndex);
+    assertThat(getReplica(2).getLog().getLastIndex())
+        .isGreaterThanOrEqualTo(getReplica(3).getLog().getFirstIndex() - 1);
+  }
+
+  @Test
   void leaderWhoseBackfillIsSlowButFitsExpiresNoChange() {
     startCluster(
         Map.of(
