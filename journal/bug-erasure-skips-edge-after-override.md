@@ -7,7 +7,8 @@
 - Fix: While the repair between two shards is pending, a step also deletes an older or absent out half. Writes after an override have
   higher versions than lost ones, so they survive. The repair waits for the running deletes of a mismatched edge's endpoints.
   A first version changed the step's message but not the probe that shares its type; the simulator showed that.
-- Open, with expected failures: Edges return if the source loses steps that had run ([the repair](bug-repair-recreates-erased-vertex.md)).
-  An erasure that starts just after the override can also miss an edge whose update was lost. The likely cause, not confirmed,
-  is that it starts between the repair's check of that edge and its rewrite.
+- Second cause: An erasure could start between the repair's check for running deletes and its rewrite. The target's shard now
+  makes that check, requests the rewrite, and defers deletes of the vertex until it has the mirror (`EdgeRewrites`). The source checks again when it rewrites.
+- Limit, by reading: The deferral is in the leader's memory. A rewrite request that is delayed beyond an election in the target's shard, or beyond its
+  8 s timeout, can still meet a new erasure. See also [the repair](bug-repair-recreates-erased-vertex.md).
 - Test: `DeletionOverrideTest`. A delete that never ends was suspected too, but did not show.

@@ -7,6 +7,7 @@
   and keeps its log. A shard refuses the mirrors of an epoch that it knows to be replaced.
 - Test: `ReplacedHistoryTest`.
 - Cost: The shard waits for the survivor or another override. Each node sends one message per second to each replica of an overridden shard.
-- Open: The other nodes hold the epoch in memory. If no reachable node that has learned it is still running, the old replicas resume
-  (an expected failure in the same test). Storing it in the metadata group would narrow this, and was not tried.
-  If the old replicas and the survivor are the whole cluster, nothing can inform them.
+- Second fix: The other nodes held the epoch only in memory, so the old replicas resumed once all of those had restarted. Each node now stores it
+  (`EpochFile`). The metadata group cannot, because it often loses its majority together with the shard.
+- No fix exists if the old replicas reach no node that has learned of the override (an expected failure in the same test). They have the same disks
+  and receive the same messages as without the override, and a majority must then elect a leader.

@@ -57,6 +57,7 @@ final class ErasureBounds {
         .getInboundFlush(leader)
         .awaitMirrors(
             InboundFlush.TIMEOUT_NS,
+            leader.getLoop().getNowNs() + InboundFlush.BACKLOG_TIMEOUT_NS,
             unflushedShards ->
                 leader.awaitWritable(
                     Waiter.of(

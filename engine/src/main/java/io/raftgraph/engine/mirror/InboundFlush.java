@@ -18,43 +18,54 @@ public final class InboundFlush {
   public static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** The wait for an outbox whose shard has answered. Outlasts the retransmission of a batch. */
-  static final long BACKLOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
+  public static final long BACKLOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
 
   /** A call to a shard that has long lacked a leader fails at once. */
   private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private record Wait(long number, Consumer<BitSet> onEnded) {}
+  private record Wait(long number, long deadlineNs, Consumer<BitSet> onEnded) {}
 
   private final EngineLoop loop;
   private final int shard;
+  private final int epoch;
 
   /** By source shard: the last wait that began before an answered call. */
   private final long[] flushedNumbers;
 
   private final BitSet callingSources = new BitSet();
   private final BitSet backloggedSources = new BitSet();
+  private final BitSet repairingSources = new BitSet();
   private final SequencedSet<Wait> waits = new LinkedHashSet<>();
   private long lastNumber;
 
-  InboundFlush(Replica leader) {
+  public InboundFlush(Replica leader) {
     loop = leader.getLoop();
     shard = leader.getShard();
+    epoch = leader.getEvaluator().getOverrideState().getEpoch();
     flushedNumbers = new long[leader.getState().getShardCount()];
     flushedNumbers[shard] = Long.MAX_VALUE;
   }
 
   /**
    * Passes to {@code onEnded} the source shards that did not confirm that the mirrors of all their
-   * saved changes are saved here. A source must answer within {@code timeoutNs}. The term may have
-   * ended by then.
+   * saved changes are saved here. A source must answer within {@code timeoutNs}. The wait for its
+   * backlog ends at the first check after {@code deadlineNs}. The term may have ended by then.
    */
-  public void awaitMirrors(long timeoutNs, Consumer<BitSet> onEnded) {
-    Wait wait = new Wait(++lastNumber, onEnded);
+  public void awaitMirrors(long timeoutNs, long deadlineNs, Consumer<BitSet> onEnded) {
+    Wait wait = new Wait(++lastNumber, deadlineNs, onEnded);
     waits.add(wait);
     loop.schedule(flushedNumbers.length == 1 ? 0 : timeoutNs, () -> expireWait(wait));
     for (int source = 0; source < flushedNumbers.length; source++) {
       callSource(source);
     }
+  }
+
+  /**
+   * Returns whether a source has answered that it may still restore in halves that an override
+   * lost.
+   */
+  public boolean hasRepairingSource() {
+    return !repairingSources.isEmpty();
   }
 
   private void callSource(int source) {
@@ -72,13 +83,17 @@ public final class InboundFlush {
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
             reply -> {
+              repairingSources.set(source, reply.readVarint32() < epoch);
               if (reply.readBoolean()) {
                 onCallEnded(source, number);
               } else {
                 sendCall(source, number, true);
               }
             },
-            _ -> loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source])));
+            _ -> {
+              repairingSources.clear(source);
+              loop.schedule(RETRY_DELAY_NS, () -> onCallEnded(source, flushedNumbers[source]));
+            });
     long deadlineNs = loop.getNowNs() + (awaitsBacklog ? BACKLOG_TIMEOUT_NS : TIMEOUT_NS);
     loop.getCalls().callLeader(source, Mirrors.FLUSH_MIRRORS, deadlineNs, call);
   }
@@ -94,7 +109,9 @@ public final class InboundFlush {
   }
 
   private void expireWait(Wait wait) {
-    if (waits.contains(wait) && findUnflushedSources(wait).intersects(backloggedSources)) {
+    if (waits.contains(wait)
+        && loop.getNowNs() - wait.deadlineNs <= 0
+        && findUnflushedSources(wait).intersects(backloggedSources)) {
       loop.schedule(TIMEOUT_NS, () -> expireWait(wait));
     } else {
       endWait(wait);

@@ -26,8 +26,8 @@ public final class Mirrors {
   static final MessageType MIRROR_BATCH = new MessageType(60);
 
   /**
-   * Request: a target shard, and whether to wait for it. Reply: whether it has saved the present
-   * outbox.
+   * Request: a target shard, and whether to wait for it. Reply: its last epoch whose lost in halves
+   * the source has restored, and whether it has saved the present outbox.
    */
   static final MessageType FLUSH_MIRRORS = new MessageType(64);
 
@@ -79,8 +79,11 @@ public final class Mirrors {
   private void answerFlush(Replica replica, Caller caller, int targetShard, boolean awaitsBacklog) {
     if (!replica.isLeader()) {
       caller.redirect();
-    } else if (replica.getState().findLink(targetShard) == null) {
-      caller.reply().writeBoolean(true);
+      return;
+    }
+    int repairedEpoch = replica.getEvaluator().getOverrideState().getRepairedEpoch(targetShard);
+    if (replica.getState().findLink(targetShard) == null) {
+      caller.reply().writeVarint(repairedEpoch).writeBoolean(true);
     } else if (awaitsBacklog) {
       BitSet targets = new BitSet();
       targets.set(targetShard);
@@ -88,9 +91,14 @@ public final class Mirrors {
           .awaitSaved(
               targets,
               replica.getLoop().getNowNs() + InboundFlush.BACKLOG_TIMEOUT_NS,
-              Waiter.of(() -> caller.reply().writeBoolean(true), caller::redirect));
+              Waiter.of(
+                  () -> caller.reply().writeVarint(repairedEpoch).writeBoolean(true),
+                  caller::redirect));
     } else {
-      caller.reply().writeBoolean(getSender(replica).getBacklogBytes(targetShard) == 0);
+      caller
+          .reply()
+          .writeVarint(repairedEpoch)
+          .writeBoolean(getSender(replica).getBacklogBytes(targetShard) == 0);
     }
   }
 }

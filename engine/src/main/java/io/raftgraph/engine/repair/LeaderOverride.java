@@ -17,7 +17,6 @@ import io.raftgraph.protocol.v1.ForceLeaderRequest;
 import io.raftgraph.protocol.v1.ForceLeaderResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
-import io.raftgraph.raft.Configuration;
 import io.raftgraph.raft.HistoryEpochs;
 import io.raftgraph.raft.RaftNode;
 import java.util.concurrent.TimeUnit;
@@ -81,7 +80,7 @@ public final class LeaderOverride {
         request.getShard(),
         request.getNode(),
         survey -> {
-          if (survey.leaderId != Configuration.NO_NODE) {
+          if (survey.hasBlockingLeader(request.getNode())) {
             context.fail(createLeaderError(survey.leaderId, request.getShard()));
           } else if (context.isCancelled() || loop.hasRecentStall()) {
             context.fail(ErrorCode.UNAVAILABLE, "the request may have been abandoned; repeat it");
@@ -157,6 +156,17 @@ public final class LeaderOverride {
     }
   }
 
+  /** Without this record the override still holds, but its repair repeats no lost delete. */
+  private static void recordOverride(Replica replica, long overrideTerm, int previousEpoch) {
+    Runnable logRecord =
+        () -> {
+          if (!replica.isMetadataGroup() && replica.getTerm() == overrideTerm) {
+            replica.getEvaluator().getOverrideState().recordOverride(previousEpoch);
+          }
+        };
+    replica.awaitWritable(Waiter.of(logRecord, () -> {}));
+  }
+
   private static void forceLeadership(Replica replica, Caller caller, long surveyedTerm) {
     EngineLoop loop = replica.getLoop();
     RaftNode raft = replica.getRaft();
@@ -167,7 +177,9 @@ public final class LeaderOverride {
             Math.max(
                 loop.getTopology().getLeaderTerm(replica.getShard()), raft.getHighestSeenTerm()));
     long lastIndex = raft.lastIndex();
-    if (raft.leaderId() != Configuration.NO_NODE) {
+    int previousEpoch = HistoryEpochs.getEpoch(raft.term());
+    if (OverrideSurvey.isBlockingLeader(
+        raft.leaderId(), raft.term(), loop.getNodeId(), knownTerm)) {
       caller.fail(createLeaderError(raft.leaderId(), replica.getShard()));
     } else if (!HistoryEpochs.hasNextEpoch(knownTerm)) {
       caller.fail(
@@ -179,12 +191,16 @@ public final class LeaderOverride {
           "An operator made this replica the only voter of shard {}; entries after {} are lost",
           replica.getShard(),
           lastIndex);
+      long overrideTerm = raft.term();
       // Until its entry is applied, a crash can undo the override.
       replica.awaitApplied(
           lastIndex + 1,
           loop.getNowNs() + TIMEOUT_NS,
           Waiter.of(
-              () -> caller.reply().writeVarint(lastIndex),
+              () -> {
+                loop.runNextCycle(() -> recordOverride(replica, overrideTerm, previousEpoch));
+                caller.reply().writeVarint(lastIndex);
+              },
               () ->
                   caller.fail(
                       ErrorCode.OUTCOME_UNKNOWN,

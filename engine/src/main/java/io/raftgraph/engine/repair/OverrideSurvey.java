@@ -30,6 +30,9 @@ final class OverrideSurvey {
   /** A live leader that some replica knows, or {@link Configuration#NO_NODE}. */
   int leaderId = Configuration.NO_NODE;
 
+  /** The highest term of a replica that knows a live leader. */
+  private long leaderTerm;
+
   /** The version of the newest metadata cache, and a node that has it. */
   long metadataVersion;
 
@@ -60,11 +63,12 @@ final class OverrideSurvey {
                       replica == null || caller.getShard() != overriddenShard
                           ? Configuration.NO_NODE
                           : replica.getRaft().leaderId())
+                  .writeVarint(replica == null ? 0 : replica.getTerm())
                   .writeLong(metadata.getVersion());
             });
   }
 
-  /** Routing forgets an override at a restart, but the other shards have stored its epoch. */
+  /** A node's routing may lack an override whose epoch its other shards have stored. */
   private static long getKnownTerm(Replica replica, int overriddenShard) {
     if (replica.getShard() == overriddenShard) {
       return replica.getRaft().getHighestSeenTerm();
@@ -122,13 +126,34 @@ final class OverrideSurvey {
     }
   }
 
+  /** Returns whether a live leader rules out an override on {@code targetId}. */
+  boolean hasBlockingLeader(int targetId) {
+    return isBlockingLeader(leaderId, leaderTerm, targetId, highestTerm);
+  }
+
+  /**
+   * A leader may itself be overridden if a higher history is known, because shards that have stored
+   * that history refuse the leader's mirrors.
+   */
+  static boolean isBlockingLeader(int leaderId, long leaderTerm, int targetId, long highestTerm) {
+    return leaderId != Configuration.NO_NODE
+        && (leaderId != targetId
+            || HistoryEpochs.getHistoryNumber(leaderTerm)
+                >= HistoryEpochs.getHistoryNumber(highestTerm));
+  }
+
   private void addReply(int nodeId, boolean isTarget, WireReader reply) {
     long timeNs = reply.readLong();
     if (isTarget) {
       targetTimeNs = OptionalLong.of(timeNs);
     }
     highestTerm = Math.max(highestTerm, reply.readVarint());
-    leaderId = Math.max(leaderId, (int) reply.readLong());
+    int knownLeaderId = (int) reply.readLong();
+    long replicaTerm = reply.readVarint();
+    if (knownLeaderId != Configuration.NO_NODE && replicaTerm >= leaderTerm) {
+      leaderId = knownLeaderId;
+      leaderTerm = replicaTerm;
+    }
     long version = reply.readLong();
     if (version > metadataVersion) {
       metadataVersion = version;

@@ -57,6 +57,7 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
             storage.getPeerGenerations(),
             () -> node.broadcast(loop -> get(loop).onGenerationsSaved()));
     generationFile.start();
+    EpochFile.install(node.getControlLoop());
     LeadershipRamp ramp = new LeadershipRamp(node.getLoops().size());
     for (EngineLoop loop : node.getLoops()) {
       Replicas replicas =

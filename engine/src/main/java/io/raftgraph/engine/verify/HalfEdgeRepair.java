@@ -1,5 +1,7 @@
 package io.raftgraph.engine.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
@@ -11,6 +13,8 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.raft.HistoryEpochs;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -31,9 +35,10 @@ final class HalfEdgeRepair {
   private final Replica leader;
   private final EngineLoop loop;
 
-  /** The epochs of the overridden shards that the running pass covers, or empty. */
+  /** The epochs of the overridden shards that the running passes cover. */
   private final Map<Integer, Integer> passEpochs = new TreeMap<>();
 
+  private int passCount;
   private long mismatchCount;
   private boolean isClosed;
 
@@ -67,35 +72,34 @@ final class HalfEdgeRepair {
   }
 
   private void startPassIfDue(Map<Integer, Integer> epochs) {
-    if (!passEpochs.isEmpty()) {
-      return;
-    }
+    List<Integer> shards = new ArrayList<>();
     epochs.forEach(
         (shard, epoch) -> {
-          if (leader.getEvaluator().getOverrideState().getRepairedEpoch(shard) < epoch) {
-            passEpochs.put(shard, epoch);
+          if (leader.getEvaluator().getOverrideState().getRepairedEpoch(shard) < epoch
+              && passEpochs.putIfAbsent(shard, epoch) == null) {
+            shards.add(shard);
           }
         });
-    if (!passEpochs.isEmpty()) {
-      mismatchCount = 0;
-      checkPage(ByteString.EMPTY);
+    if (!shards.isEmpty()) {
+      passCount++;
+      checkPage(shards, ByteString.EMPTY);
     }
   }
 
-  private void checkPage(ByteString position) {
+  private void checkPage(List<Integer> shards, ByteString position) {
     if (isClosed) {
       return;
     }
     VerifyEdgesRequest.Builder request =
         VerifyEdgesRequest.newBuilder().setRepair(true).setPosition(position);
-    if (!passEpochs.containsKey(leader.getShard())) {
-      request.addAllPeerShards(passEpochs.keySet());
+    if (!shards.contains(leader.getShard())) {
+      request.addAllPeerShards(shards);
     }
     ShardCall call =
         ShardCall.of(
             output -> output.writeMessage(request.build()).writeBoolean(true),
-            reply -> onPageChecked(reply.readMessage(VerifyEdgesResponse.parser())),
-            _ -> loop.schedule(POLL_INTERVAL_NS, () -> checkPage(position)));
+            reply -> onPageChecked(shards, reply.readMessage(VerifyEdgesResponse.parser())),
+            _ -> loop.schedule(POLL_INTERVAL_NS, () -> retryPage(shards, position)));
     loop.getCalls()
         .callNode(
             loop.getNodeId(),
@@ -105,22 +109,46 @@ final class HalfEdgeRepair {
             call);
   }
 
-  private void onPageChecked(VerifyEdgesResponse page) {
+  /**
+   * Bisects the pass. The deletions of an overridden shard wait for its repair, which an
+   * unavailable third shard must not delay.
+   */
+  private void retryPage(List<Integer> shards, ByteString position) {
+    int middle = shards.size() / 2;
+    if (middle > 0) {
+      passCount++;
+      checkPage(shards.subList(0, middle), position);
+    }
+    checkPage(shards.subList(middle, shards.size()), position);
+  }
+
+  private void onPageChecked(List<Integer> shards, VerifyEdgesResponse page) {
     mismatchCount += page.getMismatchesCount();
     if (page.getNextPosition().isEmpty()) {
-      leader.awaitWritable(Waiter.of(this::finishPass, passEpochs::clear));
+      leader.awaitWritable(Waiter.of(() -> finishPass(shards), () -> removePass(shards)));
     } else {
-      loop.schedule(PAGE_INTERVAL_NS, () -> checkPage(page.getNextPosition()));
+      loop.schedule(passCount * PAGE_INTERVAL_NS, () -> checkPage(shards, page.getNextPosition()));
     }
   }
 
-  private void finishPass() {
+  private void finishPass(List<Integer> shards) {
     LOG.warn(
         "Shard {} has repaired {} edges after the override of the shards {}",
         leader.getShard(),
         mismatchCount,
-        passEpochs.keySet());
-    passEpochs.forEach(leader.getEvaluator().getOverrideState()::setRepairedEpoch);
-    passEpochs.clear();
+        shards);
+    mismatchCount = 0;
+    for (int shard : shards) {
+      leader
+          .getEvaluator()
+          .getOverrideState()
+          .setRepairedEpoch(shard, requireNonNull(passEpochs.get(shard)));
+    }
+    removePass(shards);
+  }
+
+  private void removePass(List<Integer> shards) {
+    passCount--;
+    shards.forEach(passEpochs::remove);
   }
 }

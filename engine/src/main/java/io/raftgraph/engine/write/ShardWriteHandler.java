@@ -68,6 +68,7 @@ final class ShardWriteHandler {
         .getInboundFlush(leader)
         .awaitMirrors(
             Math.min(InboundFlush.TIMEOUT_NS, (deadlineNs - loop.getNowNs()) / 2),
+            deadlineNs,
             unflushedShards ->
                 LeaderCalls.dispatchCall(
                     (_, _, copy) -> {
@@ -119,7 +120,9 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
-      outcome = evaluateRequest(leader, identity, request);
+      // An in half that is restored after the deletion would recreate its vertex.
+      boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
+      outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);
     }
     if (outcome == null) {
       caller.reply();

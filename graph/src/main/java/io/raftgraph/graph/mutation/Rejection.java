@@ -33,7 +33,9 @@ public enum Rejection {
           + " bytes; split the request"),
   /** The only transient rejection, so it is not logged as the request's outcome. */
   DELETION_IN_PROGRESS(
-      6, ErrorCode.UNAVAILABLE, "a delete_vertex of a named vertex is in progress; retry later"),
+      6,
+      ErrorCode.UNAVAILABLE,
+      "a delete_vertex of a named vertex, or a repair of its edges, is in progress; retry later"),
   ELEMENT_MISSING(
       7, ErrorCode.CONDITION_FAILED, "if_exists is set, and the element does not exist"),
   FILTER_MISMATCH(8, ErrorCode.CONDITION_FAILED, "the element's properties do not match if_match"),

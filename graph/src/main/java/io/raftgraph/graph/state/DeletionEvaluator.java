@@ -36,6 +36,9 @@ final class DeletionEvaluator {
   /** The running deletions with {@code erase}, by vertex and key. */
   private final Map<Slice, Map<String, Deletion>> erasures = new HashMap<>();
 
+  /** The number of running repairs of in edges, by vertex. */
+  private final Map<Slice, Integer> repairCounts = new HashMap<>();
+
   private BitSet unflushedShards = new BitSet();
   private int stagedBytes;
   private long runningBytes;
@@ -52,6 +55,15 @@ final class DeletionEvaluator {
   /** See {@link Evaluator#setUnflushedShards}. */
   void setUnflushedShards(BitSet shards) {
     unflushedShards = shards;
+  }
+
+  /** See {@link Evaluator#deferDeletions}. */
+  Runnable deferDeletions(List<Slice> vertices) {
+    vertices.forEach(vertex -> repairCounts.merge(vertex, 1, Integer::sum));
+    return () ->
+        vertices.forEach(
+            vertex ->
+                repairCounts.computeIfPresent(vertex, (_, count) -> count == 1 ? null : count - 1));
   }
 
   /** Returns whether a running erasure covers {@code edge}, whose source is in this shard. */
@@ -87,6 +99,9 @@ final class DeletionEvaluator {
    * Stages the deletion for {@code mutation} if it matches any edge, and returns whether it does.
    */
   boolean stage(MutationView mutation) {
+    if (repairCounts.containsKey(mutation.vertex)) {
+      throw new RejectedException(Rejection.DELETION_IN_PROGRESS);
+    }
     boolean includesVertex = mutation.kind == Mutation.KindCase.DELETE_VERTEX;
     DeleteEdges selector = mutation.parseSelector();
     if (!graph.hasEdges(selector)) {

@@ -19,6 +19,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,9 +72,7 @@ public final class Evaluator {
     graph = new PendingGraph(state.getGraph(), entry, changes, overrides.getVersionOffset());
     mirrors = new MirrorEvaluator(state, this, entry, graph);
     deletions = new DeletionEvaluator(state, this, graph);
-    mutations =
-        new MutationEvaluator(
-            state, entry, graph, deletions, results, overrides.getVersionOffset());
+    mutations = new MutationEvaluator(state, entry, graph, deletions, results, overrides);
   }
 
   public OverrideState getOverrideState() {
@@ -152,6 +151,7 @@ public final class Evaluator {
         }
       }
       deletions.startStaged(identity);
+      overrides.logStagedPuts();
     } catch (RejectedException e) {
       rollBack(startSize, startSequence);
       if (e.getRejection() == Rejection.DELETION_IN_PROGRESS) {
@@ -287,6 +287,25 @@ public final class Evaluator {
     mutations.rewriteEdge(edge);
   }
 
+  /**
+   * Repeats the delete of {@code edge} that an override has lost, or rewrites the edge if a put may
+   * have followed that delete.
+   */
+  public void repairEdgeToDeletedVertex(MutationView edge) {
+    openEntry();
+    mutations.repairEdgeToDeletedVertex(edge);
+  }
+
+  /** Returns whether {@code vertex} exists after all pending entries. */
+  public boolean hasVertex(Slice vertex) {
+    return graph.findVertex(vertex) != null;
+  }
+
+  /** Makes new deletions of {@code vertices} or their edges retry until the result is run. */
+  public Runnable deferDeletions(List<Slice> vertices) {
+    return deletions.deferDeletions(vertices);
+  }
+
   /** Logs that {@code peerShard} saved the mirrors through {@code version} by {@code peerIndex}. */
   public void recordMirrorProgress(int peerShard, long version, long peerIndex) {
     beginRecord(HiddenRecord.MIRROR_PROGRESS)
@@ -373,6 +392,7 @@ public final class Evaluator {
     entry.rollBack(entrySize, sequence);
     changes.rollBack(sequence);
     deletions.discardStaged();
+    overrides.discardStagedPuts();
   }
 
   private void logOutcomeExpiry(long timeMs) {

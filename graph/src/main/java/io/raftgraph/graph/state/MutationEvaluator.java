@@ -26,7 +26,7 @@ final class MutationEvaluator {
   private final PendingGraph graph;
   private final DeletionEvaluator deletions;
   private final ResultWriter results;
-  private final long versionOffset;
+  private final OverrideState overrides;
   private final PropertyMerger merger = new PropertyMerger();
   private final ChangeView edgeChange = new ChangeView();
   private @Nullable CompiledFilter lastFilter;
@@ -37,13 +37,13 @@ final class MutationEvaluator {
       PendingGraph graph,
       DeletionEvaluator deletions,
       ResultWriter results,
-      long versionOffset) {
+      OverrideState overrides) {
     this.state = state;
     this.entry = entry;
     this.graph = graph;
     this.deletions = deletions;
     this.results = results;
-    this.versionOffset = versionOffset;
+    this.overrides = overrides;
   }
 
   /**
@@ -78,6 +78,18 @@ final class MutationEvaluator {
     Element edge = findEdge(identity);
     appendEdgeChange(
         identity, edge, edge == null ? null : edge.properties, edge == null ? 0 : edge.timestampMs);
+  }
+
+  /** See {@link Evaluator#repairEdgeToDeletedVertex}. */
+  void repairEdgeToDeletedVertex(MutationView identity) {
+    Element edge = findEdge(identity);
+    if (edge != null && overrides.isLastPutBeforeOverride(edge.version)) {
+      // The cause of the lost delete is unknown, and only this one omits the before-image.
+      identity.cause = Cause.ERASURE;
+      appendEdgeChange(identity, edge, null, edge.timestampMs);
+    } else {
+      rewriteEdge(identity);
+    }
   }
 
   private void putVertex(MutationView put) {
@@ -123,6 +135,7 @@ final class MutationEvaluator {
             || (put.keepsLaterTimestamp && edge.timestampMs > put.timestampMs);
     long timestampMs = keepsTimestamp ? edge.timestampMs : put.timestampMs;
     if (timestampMs == edge.timestampMs && after.equals(edge.properties)) {
+      overrides.stageUnchangedPut(edge.version);
       results.addResult(Outcome.UNCHANGED, edge.version);
     } else {
       results.addResult(Outcome.UPDATED, appendEdgeChange(put, edge, after, timestampMs));
@@ -147,7 +160,7 @@ final class MutationEvaluator {
     edgeChange.target.wrap(mutation.target);
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
-    edgeChange.edgeVersion = entry.nextSequence() + versionOffset;
+    edgeChange.edgeVersion = entry.nextSequence() + overrides.getVersionOffset();
     boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);

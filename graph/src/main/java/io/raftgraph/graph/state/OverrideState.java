@@ -2,6 +2,7 @@ package io.raftgraph.graph.state;
 
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,21 @@ public final class OverrideState {
    */
   private static final String KEY_PREFIX = "repaired-epoch/";
 
+  /**
+   * Holds the epoch for which {@link #PUT_KEY_PREFIX} covers all puts since the last complete
+   * repair. Earlier releases recorded none.
+   */
+  private static final String TRACKED_EPOCH_KEY = "override/tracked-epoch";
+
+  /**
+   * Followed by an edge's version modulo {@link #PUT_BUCKET_COUNT}. Marks a put that left the edge
+   * unchanged after an override, and so is later than any lost delete. A collision keeps an edge.
+   */
+  private static final String PUT_KEY_PREFIX = "override/unchanged-put/";
+
+  private static final int PUT_BUCKET_COUNT = 4096;
+
+  private final BitSet stagedPutBuckets = new BitSet();
   private final Evaluator evaluator;
   private final int shard;
   private final int epoch;
@@ -48,8 +64,61 @@ public final class OverrideState {
   }
 
   public void setRepairedEpoch(int overriddenShard, int repairedEpoch) {
-    evaluator.setSystemValue(
-        KEY_PREFIX + overriddenShard, new WireWriter().writeVarint(repairedEpoch).toByteArray());
+    storeEpoch(KEY_PREFIX + overriddenShard, repairedEpoch);
+    if (overriddenShard == shard && !isRepairPending()) {
+      evaluator
+          .listSystemValues(PUT_KEY_PREFIX)
+          .keySet()
+          .forEach(key -> evaluator.setSystemValue(key, null));
+    }
+  }
+
+  /** Records that this release has run the override from {@code previousEpoch} to this epoch. */
+  public void recordOverride(int previousEpoch) {
+    if (getRepairedEpoch(shard) >= previousEpoch || getTrackedEpoch() == previousEpoch) {
+      storeEpoch(TRACKED_EPOCH_KEY, epoch);
+    }
+  }
+
+  /** Stages the record of a put that left an edge with {@code version} unchanged. */
+  void stageUnchangedPut(long version) {
+    if (isUnverified(version)) {
+      stagedPutBuckets.set(Math.floorMod(version, PUT_BUCKET_COUNT));
+    }
+  }
+
+  void logStagedPuts() {
+    if (!stagedPutBuckets.isEmpty()) {
+      stagedPutBuckets.stream()
+          .forEach(
+              bucket ->
+                  evaluator.compareAndSetSystemValue(PUT_KEY_PREFIX + bucket, 0, new byte[] {1}));
+      discardStagedPuts();
+    }
+  }
+
+  void discardStagedPuts() {
+    stagedPutBuckets.clear();
+  }
+
+  /** Returns true only if no put of the edge with {@code version} has followed the override. */
+  boolean isLastPutBeforeOverride(long version) {
+    return isUnverified(version)
+        && getTrackedEpoch() == epoch
+        && evaluator.getSystemValue(PUT_KEY_PREFIX + Math.floorMod(version, PUT_BUCKET_COUNT))
+            == null;
+  }
+
+  private boolean isUnverified(long version) {
+    return version <= getVersionOffset() && isRepairPending();
+  }
+
+  private int getTrackedEpoch() {
+    return decodeEpoch(evaluator.getSystemValue(TRACKED_EPOCH_KEY));
+  }
+
+  private void storeEpoch(String key, int value) {
+    evaluator.setSystemValue(key, new WireWriter().writeVarint(value).toByteArray());
   }
 
   /** Returns whether the repair after this shard's own override has yet to end. */

@@ -11,6 +11,7 @@ import io.raftgraph.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
 /** Indexes the edge deletes of one outbox on demand, and decodes each mirror at most once. */
 public final class UnsavedDeletes {
   private record Delete(Slice source, String label, long timestampMs, long version) {}
+
+  /** Not a valid label. Indexes a source's deletes of all labels. */
+  private static final String ANY_LABEL = "";
 
   private final MirrorLink link;
   private final ArrayDeque<Delete> deletes = new ArrayDeque<>();
@@ -43,7 +47,7 @@ public final class UnsavedDeletes {
       return false;
     }
     Collection<String> labels =
-        selector.getLabelsCount() == 0 ? byLabel.keySet() : selector.getLabelsList();
+        selector.getLabelsCount() == 0 ? List.of(ANY_LABEL) : selector.getLabelsList();
     return labels.stream()
         .filter(byLabel::containsKey)
         .map(
@@ -85,15 +89,18 @@ public final class UnsavedDeletes {
     while (input.hasRemaining()) {
       long version = input.readVarint();
       if (!change.decode(new Slice().readDelimited(input)).isPut()) {
-        Delete delete =
-            new Delete(
-                change.source.copy(), change.label.toUtf8String(), change.timestampMs, version);
-        deletes.add(delete);
-        versions
-            .computeIfAbsent(delete.source(), _ -> new HashMap<>())
-            .computeIfAbsent(delete.label(), _ -> new TreeMap<>())
-            .put(delete.timestampMs(), version);
+        Slice source = change.source.copy();
+        addDelete(new Delete(source, change.label.toUtf8String(), change.timestampMs, version));
+        addDelete(new Delete(source, ANY_LABEL, change.timestampMs, version));
       }
     }
+  }
+
+  private void addDelete(Delete delete) {
+    deletes.add(delete);
+    versions
+        .computeIfAbsent(delete.source(), _ -> new HashMap<>())
+        .computeIfAbsent(delete.label(), _ -> new TreeMap<>())
+        .put(delete.timestampMs(), delete.version());
   }
 }

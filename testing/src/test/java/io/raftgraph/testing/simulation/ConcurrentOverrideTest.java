@@ -1,14 +1,22 @@
 package io.raftgraph.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HistoryEpochs;
+import io.raftgraph.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -78,6 +86,118 @@ final class ConcurrentOverrideTest {
   @Test
   void waitingFetchDoesNotContinueInTheNewHistory() {
     Focus.OVERRIDES.runSeed(75, new Coverage());
+  }
+
+  @Test
+  @ExpectedFailure("a notice of two lost overrides stops the history of a later one")
+  void noticeOfTwoLostOverridesDoesNotStopTheShard() {
+    int survivorId = overrideShard();
+    announceSecondGeneration();
+
+    assertThatCode(() -> putVertex(survivorId)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void anotherOverrideRestartsAShardThatANoticeHasStopped() {
+    int survivorId = overrideShard();
+    putVertex(survivorId);
+    announceSecondGeneration();
+
+    cluster.forceLeader(survivorId, 0);
+
+    assertThat(cluster.getReplica(survivorId, 0).getState().getGraph().getVertexCount()).isOne();
+    putEdge(survivorId);
+  }
+
+  @Test
+  @ExpectedFailure("a shard that stored a lost override refuses the edges of a lower epoch")
+  void shardThatKnowsOnlyALostOverrideAcceptsEdges() {
+    int survivorId = overrideShard();
+    storeLostEpochInNeighbor();
+
+    assertThatCode(() -> putEdge(survivorId)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void overrideOfTheLeaderEndsTheRefusalOfItsEdges() {
+    overrideShard();
+    storeLostEpochInNeighbor();
+    int leaderId = cluster.findLeader(0).orElseThrow();
+    assertThatThrownBy(() -> putEdge(leaderId)).hasMessageStartingWith("OUTCOME_UNKNOWN");
+
+    cluster.forceLeader(leaderId, 0);
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(cluster.getChanges(1)).filteredOn(Change::hasEdge).hasSize(1);
+    assertThatThrownBy(() -> cluster.forceLeader(cluster.findLeader(0).orElseThrow(), 0))
+        .hasMessageStartingWith("CONDITION_FAILED");
+  }
+
+  @Test
+  void flushOfAnOutboxThatIsRefusedEndsAfterItsDeadline() {
+    int survivorId = overrideShard();
+    storeLostEpochInNeighbor();
+    assertThatThrownBy(() -> putEdge(survivorId)).hasMessageStartingWith("OUTCOME_UNKNOWN");
+    Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
+    EngineLoop loop = neighbor.getLoop();
+    BitSet unflushedShards = new BitSet();
+
+    loop.execute(
+        () ->
+            new InboundFlush(neighbor)
+                .awaitMirrors(
+                    InboundFlush.TIMEOUT_NS,
+                    loop.getNowNs() + PHASE_DURATION.toNanos(),
+                    unflushedShards::or));
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+
+    assertThat(unflushedShards.stream()).containsExactly(0);
+  }
+
+  /** Returns the survivor, after the other replicas have copied its history. */
+  private int overrideShard() {
+    int survivorId = cluster.findLeader(0).orElseThrow();
+    cluster.isolateNode(survivorId);
+    cluster.runFor(PHASE_DURATION);
+    cluster.forceLeader(survivorId, 0);
+    cluster.healNetwork();
+    cluster.runFor(PHASE_DURATION);
+    return survivorId;
+  }
+
+  private void announceSecondGeneration() {
+    long firstTerm = HistoryEpochs.selectOverrideTerm(1, List.of(), 0);
+    long secondTerm = HistoryEpochs.selectOverrideTerm(1, List.of(), firstTerm);
+    cluster
+        .getReplica(cluster.findLeader(1).orElseThrow(), 1)
+        .getLoop()
+        .getNode()
+        .broadcast(loop -> loop.getTopology().updateLeader(0, 1, secondTerm));
+    cluster.runFor(PHASE_DURATION);
+  }
+
+  private void storeLostEpochInNeighbor() {
+    Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
+    long lostTerm = HistoryEpochs.getFirstTerm(100);
+    MirrorBatchHeader header =
+        new MirrorBatchHeader(0, HistoryEpochs.getHistoryNumber(lostTerm), lostTerm, 0, 0, true);
+    Runnable acceptBatch =
+        () -> neighbor.getEvaluator().acceptMirrors(header, new WireReader(new byte[0]));
+    neighbor.getLoop().execute(() -> neighbor.awaitWritable(Waiter.of(acceptBatch, () -> {})));
+    cluster.runFor(PHASE_DURATION);
+  }
+
+  private void putEdge(int nodeId) {
+    cluster.call(
+        nodeId,
+        Mutations.createRequest(
+            Mutations.putEdge(
+                BlockingCluster.findVertex("account", 0),
+                "paid",
+                BlockingCluster.findVertex("account", 1),
+                "",
+                Map.of())),
+        WriteResponse.parser());
   }
 
   private void putVertex(int nodeId) {

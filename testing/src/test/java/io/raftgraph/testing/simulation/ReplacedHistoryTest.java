@@ -53,10 +53,17 @@ class ReplacedHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("replaced replicas resume if no running node has seen the override")
   void oldMajorityWaitsAfterAllOtherNodesRestarted() {
     cluster.crashNode(cluster.getMachine(4), 0);
     shard.scheduler.runFor(2 * SECOND_NS);
+
+    assertOldMajorityElectsNoLeader();
+  }
+
+  @Test
+  @ExpectedFailure("replaced replicas resume if they reach no node that has seen the override")
+  void oldMajorityWaitsWhileAllOtherNodesAreDown() {
+    shard.stopNode(cluster.getMachine(4));
 
     assertOldMajorityElectsNoLeader();
   }

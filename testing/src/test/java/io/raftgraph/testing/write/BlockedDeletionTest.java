@@ -17,6 +17,7 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -115,6 +116,30 @@ final class BlockedDeletionTest {
             });
 
     assertThat(measureDeletionsNs()).isLessThan(5 * baselineNs + 1_000_000_000);
+  }
+
+  @Test
+  void costOfASelectorDoesNotGrowWithTheLabelsOfUnsavedDeletes() {
+    List<String> labels = IntStream.range(0, 20_000).mapToObj(index -> "l" + index).toList();
+    labels.stream()
+        .map(label -> Mutations.putEdge(localVertex, label, remoteVertex, "", 100, Map.of()))
+        .gather(Gatherers.windowFixed(5000))
+        .forEach(this::write);
+    cluster.isolateNode(cluster.findLeader(failedShard).orElseThrow());
+    labels.stream()
+        .map(label -> Mutations.deleteEdge(localVertex, label, remoteVertex, ""))
+        .gather(Gatherers.windowFixed(5000))
+        .forEach(
+            mutations -> {
+              var _ = cluster.send(nodeId, createRequest(mutations));
+              cluster.runFor(Duration.ofMillis(200));
+            });
+
+    long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    write(Collections.nCopies(5000, deleteEdges(DeleteEdges.newBuilder().setToMs(100))));
+
+    assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs)
+        .isLessThan(1_000_000_000);
   }
 
   private long measureDeletionsNs() {

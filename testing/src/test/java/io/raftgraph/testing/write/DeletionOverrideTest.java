@@ -4,12 +4,14 @@ import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
+import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
@@ -33,7 +35,6 @@ final class DeletionOverrideTest {
   @AutoClose private final BlockingCluster cluster = new BlockingCluster(1, Map.of());
 
   @Test
-  @ExpectedFailure("the repair restores an erased edge whose source has lost the delete")
   void repairRepeatsALostDeleteOfAnOutHalf() {
     loseDeleteOfOutHalf();
 
@@ -55,7 +56,6 @@ final class DeletionOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("an erasure that starts together with the repair can miss a repaired edge")
   void erasureDeletesAnInHalfWhoseUpdateTheSourceHasLost() {
     checkErasureAfterLostPut(true);
   }
@@ -73,7 +73,6 @@ final class DeletionOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("the repair restores a lost in half after its vertex is erased")
   void erasureIncludesAnEdgeWhoseInHalfIsLost() {
     writeMutation(1, Mutations.putVertex(TARGET, Map.of()));
     isolateSurvivor();
@@ -90,7 +89,6 @@ final class DeletionOverrideTest {
   }
 
   @Test
-  @ExpectedFailure("the repair restores an erased edge whose source has lost the delete")
   void erasureThatSpansAnOverrideOfTheSourceLeavesNoEdge() {
     checkErasureAcrossOverride(SOURCE_SHARD);
   }
@@ -142,6 +140,103 @@ final class DeletionOverrideTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertEdgeCount(1);
+  }
+
+  @Test
+  @ExpectedFailure("the repair restores an erased edge if its target vertex exists")
+  void repairRepeatsALostDeleteOfAnEdgeWhoseTargetIsPutAgain() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, ERASE_TARGET);
+    writeMutation(1, Mutations.putVertex(TARGET, Map.of()));
+    overrideShard(SOURCE_SHARD);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(0);
+  }
+
+  /** Such a release may have acknowledged a put of the edge without recording it. */
+  @Test
+  void repairDeletesNoEdgeAfterAnOverrideByAnEarlierRelease() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, ERASE_TARGET);
+    Replica survivor = cluster.getReplica(SURVIVOR_ID, SOURCE_SHARD);
+    survivor.getLoop().execute(() -> survivor.getRaft().forceLeadership(0));
+    cluster.runUntil(survivor::isLeader);
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(1);
+  }
+
+  @Test
+  void repairKeepsAnEdgeWhoseTargetVertexAnOverrideHasLost() {
+    isolateSurvivor();
+    putEdge(1, 1);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.isolateNode(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.forceLeader(1, SOURCE_SHARD);
+    overrideShard(TARGET_SHARD);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(1);
+  }
+
+  @Test
+  void erasureDoesNotWaitForTheRepairOfAThirdShard() {
+    int thirdShard = 2;
+    writeMutation(
+        1, Mutations.putEdge(SOURCE, "paid", findVertex("account", thirdShard), "", Map.of()));
+    putEdge(1, 1);
+    isolateSurvivor();
+    cluster.isolateNode(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.forceLeader(1, TARGET_SHARD);
+    cluster.forceLeader(SURVIVOR_ID, thirdShard);
+    long thirdTerm = cluster.getReplica(SURVIVOR_ID, thirdShard).getTerm();
+    cluster.crashNode(SURVIVOR_ID, Duration.ofHours(1));
+    cluster
+        .getReplica(1, thirdShard)
+        .getLoop()
+        .getNode()
+        .broadcast(loop -> loop.getTopology().updateLeader(thirdShard, SURVIVOR_ID, thirdTerm));
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    writeMutation(1, ERASE_TARGET);
+
+    assertThat(cluster.findLeader(thirdShard)).isEmpty();
+    assertThat(getState(TARGET_SHARD).getGraph().getVertexCount()).isZero();
+  }
+
+  /** Each vertex has its own erasure, so that some start between a check and its rewrites. */
+  @Test
+  void erasuresThatRunDuringTheRepairLeaveNoEdge() {
+    List<VertexId> targets =
+        IntStream.range(0, 1000).mapToObj(index -> findVertex("t" + index, TARGET_SHARD)).toList();
+    putEdges(targets, 1);
+    isolateSurvivor();
+    putEdges(targets, 2);
+    overrideShard(SOURCE_SHARD);
+    for (VertexId target : targets) {
+      var _ =
+          cluster.send(
+              1, Mutations.createRequest(Mutations.withErasure(Mutations.deleteVertex(target))));
+      cluster.runFor(Duration.ofMillis(2));
+    }
+
+    assertTargetIsErased();
+  }
+
+  private void putEdges(List<VertexId> targets, int amount) {
+    WriteRequest.Builder request = WriteRequest.newBuilder();
+    targets.forEach(
+        target ->
+            request.addMutations(
+                Mutations.putEdge(SOURCE, "paid", target, "", Map.of("amount", amount))));
+    cluster.call(1, request.build(), WriteResponse.parser());
   }
 
   private void loseDeleteOfOutHalf() {
