@@ -124,6 +124,11 @@ public final class Main {
             .setAllowOptionsAsOptionParameters(
                 Arrays.stream(arguments)
                     .anyMatch(argument -> argument.matches("(?s)--[\\w-]+=-.*")))
+            .setExecutionStrategy(
+                parseResult -> {
+                  requireOptionValues(parseResult.asCommandLineList().getLast(), arguments);
+                  return new CommandLine.RunLast().execute(parseResult);
+                })
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, createConverter(Setting::parseDuration))
             .registerConverter(HostPort.class, createConverter(HostPort::parse))
@@ -138,6 +143,22 @@ public final class Main {
     }
     errorOutput.flush();
     return exitCode;
+  }
+
+  /** Replaces the check that {@code setAllowOptionsAsOptionParameters} disables for all options. */
+  private static void requireOptionValues(CommandLine command, String[] arguments) {
+    var optionsByName = command.getCommandSpec().optionsMap();
+    for (int index = 0; index + 1 < arguments.length && !arguments[index].equals("--"); index++) {
+      var option = optionsByName.get(arguments[index]);
+      if (option != null
+          && option.arity().min() > 0
+          && optionsByName.containsKey(arguments[index + 1].split("=", 2)[0])) {
+        throw new ParameterException(
+            command,
+            "Expected parameter for option '%s' but found '%s'"
+                .formatted(arguments[index], arguments[index + 1]));
+      }
+    }
   }
 
   /** Returns only the named subcommand if there is one, because picocli inspects each at start. */

@@ -71,6 +71,14 @@ class MainTest {
     assertThat(errorOutput.toString()).contains("--erase does not apply");
   }
 
+  @ParameterizedTest
+  @CsvSource({"--delete", "--label=used"})
+  void attachedValueDoesNotHideAMissingValue(String nextOption) {
+    assertThat(execute("write", "--key=-h1", "--vertex=a:1", "--request-id", nextOption))
+        .isEqualTo(2);
+    assertThat(errorOutput.toString()).contains("Expected parameter for option '--request-id'");
+  }
+
   @Test
   void missingOrUnknownCommandIsAUsageError() {
     assertThat(execute()).isEqualTo(2);
