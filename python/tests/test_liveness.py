@@ -55,6 +55,16 @@ def test_admin_call_that_arrives_after_its_timeout_is_refused(client, monkeypatc
         client.set_edge_ttl(label="unused", ttl_ms=0)
 
 
+def test_admin_call_that_a_paused_node_refuses_is_repeated(cluster, client):
+    client.get_routing()
+    with cluster.interrupt_nodes(signal.SIGSTOP, *cluster.nodes):
+        # A node counts a pause of more than 2 s as a stall.
+        time.sleep(3)
+    # A node validates the request only after its stall check.
+    with pytest.raises(RaftGraphError, match="INVALID_ARGUMENT"):
+        client.delete_group(group="")
+
+
 def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):
     now_ms = 0
     monkeypatch.setattr(_clock, "_read_clocks", lambda: (now_ms, now_ms))

@@ -28,6 +28,11 @@ _MAX_READ_COUNT = 256
 _RECONNECT_INTERVAL_S = 0.1
 # Retries end before the server's default deduplication window of 5 minutes does.
 _MAX_RETRY_PERIOD_S = 240
+_STALL_REFUSAL = (
+    "UNAVAILABLE",
+    "this node was paused or stalled, so the request may be outdated and was not applied; retry",
+)
+_STALL_RETRY_DELAY_S = 0.25
 
 
 class Dispatcher:
@@ -72,13 +77,28 @@ class Dispatcher:
         await self.channels.close()
 
     async def _send_unary(self, method_name: str, request: Any) -> Any:
+        """Repeats only a call that a node refuses to run after its own pause."""
+        timeout_s = self.timeout_s
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                return await self._send_unary_attempt(method_name, request, timeout_s)
+            except RaftGraphError as error:
+                if (error.code, error.message) != _STALL_REFUSAL:
+                    raise
+                await asyncio.sleep(min(_STALL_RETRY_DELAY_S, deadline - time.monotonic()))
+                timeout_s = deadline - time.monotonic()
+                if timeout_s < _STALL_RETRY_DELAY_S or self._is_closed:
+                    raise
+
+    async def _send_unary_attempt(self, method_name: str, request: Any, timeout_s: float) -> Any:
         address = await self.router.find_responsive_address(self.router.seed_addresses[0])
         # Lets the node refuse a command that the network delivers after its timeout.
         time_ms = self.router.clock.get_time_ms()
-        deadline_time_ms = round(time_ms + 1000 * self.timeout_s) if time_ms else 0
+        deadline_time_ms = round(time_ms + 1000 * timeout_s) if time_ms else 0
         try:
             return await self.channels.call_unary(
-                address, method_name, request, self.timeout_s, deadline_time_ms=deadline_time_ms
+                address, method_name, request, timeout_s, deadline_time_ms=deadline_time_ms
             )
         except TransportError as error:
             if method_name.startswith("ClusterService/"):
