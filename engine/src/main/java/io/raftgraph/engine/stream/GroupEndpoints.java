@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Handles the requests of the {@code ConsumerGroups} service on the loop that received them. */
@@ -176,13 +177,24 @@ final class GroupEndpoints {
         request.getShardsCount() == 0
             ? listAllShards()
             : List.copyOf(new TreeSet<>(request.getShardsList()));
+    fenceGroup(
+        request.getGroup(),
+        epoch -> resetShards(request.getGroup(), epoch, shards, start, context),
+        context);
+  }
+
+  /**
+   * Passes a new epoch to {@code onFenced} if the client still waits. A command that is sent after
+   * the client has given up thus gets a higher epoch, however late the fence arrives.
+   */
+  private void fenceGroup(String group, LongConsumer onFenced, RequestContext context) {
     callCoordinator(
         loop,
         StreamCalls.FENCE_GROUP,
-        request.getGroup(),
+        group,
         definition ->
-            resetShards(
-                request.getGroup(), definition.state().getGeneration(), shards, start, context),
+            Endpoints.deferCommand(
+                loop, context, () -> onFenced.accept(definition.state().getGeneration())),
         context::fail);
   }
 
@@ -246,21 +258,17 @@ final class GroupEndpoints {
   /** Deletes the group before its positions, so that a refused delete changes no token. */
   private void deleteGroup(DeleteGroupRequest request, RequestContext context) {
     String group = request.getGroup();
-    callCoordinator(
-        loop,
-        StreamCalls.FENCE_GROUP,
+    fenceGroup(
         group,
-        definition -> {
-          long epoch = definition.state().getGeneration();
-          StreamCalls.callLeader(
-              loop,
-              loop.getTopology().getMetadataShard(),
-              StreamCalls.DELETE_GROUP,
-              output -> output.writeString(group).writeVarint(epoch),
-              _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
-              context::fail);
-        },
-        context::fail);
+        epoch ->
+            StreamCalls.callLeader(
+                loop,
+                loop.getTopology().getMetadataShard(),
+                StreamCalls.DELETE_GROUP,
+                output -> output.writeString(group).writeVarint(epoch),
+                _ -> deletePositions(group, epoch, () -> context.respond(EMPTY_RESPONSE, 0, 0)),
+                context::fail),
+        context);
   }
 
   /** Ignores failures, because no later group uses a position that remains. */
