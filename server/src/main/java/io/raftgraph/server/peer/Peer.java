@@ -1,7 +1,10 @@
 package io.raftgraph.server.peer;
 
+import io.netty.channel.Channel;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.server.loop.ServerLoops;
+import io.raftgraph.server.security.CertificateHosts;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +20,9 @@ final class Peer {
   private final PeerLink[] links;
   private volatile HostPort address;
   private volatile boolean isClosed;
+
+  /** Null while the cluster map's entry is the one against which the handshakes were checked. */
+  private volatile @Nullable String certificateHost;
 
   private int connectedLinkCount;
 
@@ -60,6 +66,19 @@ final class Peer {
     for (PeerLink link : links) {
       link.requestDial();
     }
+  }
+
+  /** Closes the open and the future connections whose certificate does not name {@code host}. */
+  void requireCertificateHost(String host) {
+    certificateHost = host;
+    for (PeerLink link : links) {
+      link.closeMismatchedChannels();
+    }
+  }
+
+  boolean matchesCertificate(Channel channel) {
+    String host = certificateHost;
+    return host == null || CertificateHosts.matchesPeer(channel, host);
   }
 
   boolean isClosed() {

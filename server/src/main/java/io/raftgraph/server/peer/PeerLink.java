@@ -104,6 +104,16 @@ final class PeerLink {
                         }));
   }
 
+  /** Thread-safe. */
+  void closeMismatchedChannels() {
+    loop.execute(
+        () ->
+            channels.stream()
+                .filter(channel -> !peer.matchesCertificate(channel))
+                .toList()
+                .forEach(Channel::close));
+  }
+
   private void dialIfDisconnected() {
     if (hasOutboundChannel || !channels.isEmpty() || peer.isClosed()) {
       return;
@@ -135,7 +145,8 @@ final class PeerLink {
   }
 
   private void addChannel(Channel channel, boolean isPreferred) {
-    if (!channel.isActive()) {
+    if (!channel.isActive() || !peer.matchesCertificate(channel)) {
+      channel.close();
       return;
     }
     FrameCodec.finishHandshake(

@@ -1,7 +1,6 @@
 package io.raftgraph.server.peer;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.HostPort;
@@ -109,7 +108,12 @@ public final class PeerTransport {
       return;
     }
     try {
-      connectPeer(node.getId(), HostPort.parse(node.getPeerAddress()));
+      HostPort address = HostPort.parse(node.getPeerAddress());
+      Peer existingPeer = peers.get(node.getId());
+      if (existingPeer != null) {
+        existingPeer.requireCertificateHost(address.host());
+      }
+      connectPeer(node.getId(), address);
     } catch (IllegalArgumentException e) {
       LOG.error("node {} has an invalid peer address: {}", node.getId(), e.getMessage());
     }
@@ -156,9 +160,7 @@ public final class PeerTransport {
   }
 
   private boolean hasMatchingCertificate(Channel channel, PeerHello hello) {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls == null
-        || CertificateHosts.matchesPeer(tls, HostPort.parse(findPeerAddress(hello)).host());
+    return CertificateHosts.matchesPeer(channel, HostPort.parse(findPeerAddress(hello)).host());
   }
 
   /** A sender that the map lacks may have joined since, or may have to learn of its removal. */

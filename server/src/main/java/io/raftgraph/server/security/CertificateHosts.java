@@ -1,5 +1,6 @@
 package io.raftgraph.server.security;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.security.cert.CertificateParsingException;
@@ -20,11 +21,16 @@ import org.bouncycastle.asn1.x509.GeneralName;
 public final class CertificateHosts {
   private CertificateHosts() {}
 
-  /** Returns whether the peer of the completed handshake of {@code tls} may act as {@code host}. */
-  public static boolean matchesPeer(SslHandler tls, String host) {
+  /**
+   * Returns whether the peer of {@code channel}, whose handshake is complete, may act as {@code
+   * host}.
+   */
+  public static boolean matchesPeer(Channel channel, String host) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
     try {
-      return matchesHost(
-          (X509Certificate) tls.engine().getSession().getPeerCertificates()[0], host);
+      return tls == null
+          || matchesHost(
+              (X509Certificate) tls.engine().getSession().getPeerCertificates()[0], host);
     } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
       return false;
     }

@@ -13,6 +13,7 @@ import io.raftgraph.cli.cluster.ClusterOptions;
 import io.raftgraph.cli.cluster.LocalNode;
 import io.raftgraph.cli.common.ClientCredentials;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.server.config.ConfigFile;
 import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
@@ -165,6 +166,40 @@ class CertificatesIT {
     }
   }
 
+  @Test
+  void connectionEndsOnceTheMapGivesItsNodeIdAnotherHost() throws IOException {
+    try (TestCluster cluster = startCluster(installCertificates("730d").getParent());
+        ServerLoops loops = new ServerLoops(1, new Pacer(Duration.ZERO))) {
+      ServerConfig config =
+          ServerConfig.create(
+              ConfigFile.read(cluster.getLauncher().getConfigFile(2)), directory, false);
+      ClusterMap.Builder map =
+          cluster.getClient().getTopology().routing().getClusterMap().toBuilder();
+      NodeInfo firstNode = map.getNodes(0);
+      cluster.killNodes(2);
+      IdleListener listener = new IdleListener();
+      PeerTransport transport =
+          new PeerTransport(
+              loops,
+              new PeerSockets(config, TlsContexts.load(config)),
+              map.removeNodes(0).build(),
+              listener);
+      transport.start();
+      await().atMost(TestCluster.TIMEOUT).until(() -> listener.isConnected);
+
+      transport.updateMap(
+          map.addNodes(
+                  firstNode.toBuilder()
+                      .setPeerAddress(firstNode.getPeerAddress().replace("127.0.0.1", "localhost")))
+              .build());
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .during(Duration.ofSeconds(2))
+          .until(() -> !listener.isConnected);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"true,1", "false,1", "true,2"})
   void replaceNodeMovesANodeIdToAnotherHost(boolean hasEmptyDisk, int startCount)
@@ -244,14 +279,20 @@ class CertificatesIT {
   }
 
   private static final class IdleListener implements PeerTransport.Listener {
+    volatile boolean isConnected;
+
     @Override
     public void onBatch(int loopIndex, int senderNode, byte[] batch, int length) {}
 
     @Override
-    public void onConnected(int nodeId) {}
+    public void onConnected(int nodeId) {
+      isConnected = true;
+    }
 
     @Override
-    public void onDisconnected(int nodeId) {}
+    public void onDisconnected(int nodeId) {
+      isConnected = false;
+    }
   }
 
   private TestCluster startCluster(Path secrets) {
