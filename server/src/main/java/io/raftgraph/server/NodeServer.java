@@ -100,7 +100,8 @@ public final class NodeServer {
                 .toList(),
             new Authenticator(
                 settings.get(ServerSettings.ROOT_TOKEN_HASH),
-                new CredentialLease(settings.get(ServerSettings.CREDENTIAL_TIMEOUT))),
+                new CredentialLease(settings.get(ServerSettings.CREDENTIAL_TIMEOUT)),
+                settings.get(ServerSettings.ALLOW_UNCONFIRMED_RECOVERY)),
             new ReceiveBudget(
                 Math.max(
                     MIN_RECEIVE_BUDGET_BYTES,

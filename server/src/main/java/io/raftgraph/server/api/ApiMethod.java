@@ -46,12 +46,10 @@ public record ApiMethod(
 
   /** Returns the error for a call by {@code principal}, or null if the call is allowed. */
   public @Nullable ErrorDetail findRefusal(Principal principal) {
-    // An override is the remedy for a lost majority, so it cannot wait for one.
     // Peers refuse a node on a new host until replace-node has described it.
-    return requestPrototype instanceof ForceLeaderRequest
-            || requestPrototype instanceof DescribeNodeRequest
+    return requestPrototype instanceof DescribeNodeRequest
         ? principal.findCachedRefusal(role)
-        : principal.findRefusal(role);
+        : principal.findRefusal(role, requestPrototype instanceof ForceLeaderRequest);
   }
 
   public boolean isUnary() {

@@ -132,6 +132,17 @@ public final class ServerSettings {
           "30s",
           "How long a node honors tokens without confirming that none was revoked.");
 
+  /**
+   * Lets a cluster without a majority be diagnosed and overridden. It is off because a node that is
+   * cut off then also accepts revoked tokens for those calls. See
+   * journal/bug-isolated-node-accepts-revoked-token.md.
+   */
+  public static final Setting<Boolean> ALLOW_UNCONFIRMED_RECOVERY =
+      Setting.ofBoolean(
+          "security.allow_unconfirmed_recovery",
+          false,
+          "Whether routing, status, metrics and force-leader ignore security.credential_timeout.");
+
   static final List<Setting<?>> REQUIRED = List.of(CLUSTER_NAME, NODE_ID, DATA_DIRECTORY);
   static final List<ListenerSettings> LISTENERS = List.of(GRPC, HTTP, PEER);
 
@@ -150,7 +161,7 @@ public final class ServerSettings {
     Collections.addAll(
         definitions, TLS_CERTIFICATE, TLS_PRIVATE_KEY, TLS_CA_CERTIFICATE, ROOT_TOKEN_HASH);
 
-    Collections.addAll(definitions, CREDENTIAL_TIMEOUT, ASYNC_TEARDOWN);
+    Collections.addAll(definitions, CREDENTIAL_TIMEOUT, ALLOW_UNCONFIRMED_RECOVERY, ASYNC_TEARDOWN);
     definitions.addAll(Engine.SETTINGS);
     return definitions;
   }

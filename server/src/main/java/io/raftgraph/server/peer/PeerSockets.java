@@ -52,7 +52,10 @@ public final class PeerSockets {
 
   /** Creates sockets that exchange no admin tokens with seeds or empty nodes. */
   public PeerSockets(ServerConfig config, @Nullable TlsContexts tls) {
-    this(config, tls, new Authenticator(Optional.empty(), new CredentialLease(Duration.ZERO)));
+    this(
+        config,
+        tls,
+        new Authenticator(Optional.empty(), new CredentialLease(Duration.ZERO), false));
   }
 
   public PeerSockets(ServerConfig config, @Nullable TlsContexts tls, Authenticator authenticator) {

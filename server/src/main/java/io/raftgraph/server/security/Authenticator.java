@@ -24,11 +24,14 @@ public final class Authenticator {
   private volatile List<Credential> credentials = List.of();
   private volatile Set<String> seedAdminDigests = Set.of();
   private final CredentialLease lease;
+  private final boolean allowsUnconfirmedRecovery;
   private volatile boolean isLoaded;
   private volatile boolean isBootstrapAllowed = true;
 
   /** Creates an authenticator that accepts every caller if {@code rootTokenHash} is empty. */
-  public Authenticator(Optional<String> rootTokenHash, CredentialLease lease) {
+  public Authenticator(
+      Optional<String> rootTokenHash, CredentialLease lease, boolean allowsUnconfirmedRecovery) {
+    this.allowsUnconfirmedRecovery = allowsUnconfirmedRecovery;
     this.lease = lease;
     root =
         rootTokenHash.map(
@@ -106,7 +109,7 @@ public final class Authenticator {
                 .map(AccessTokens::hashToken)
                 .filter(seedAdminDigests::contains)
                 .isPresent()
-        ? new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false)
+        ? new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> false, false)
         : authenticate(authorization, true);
   }
 
@@ -164,7 +167,8 @@ public final class Authenticator {
                     : new Principal(
                         credential.getName(),
                         credential.getRolesList(),
-                        () -> lease.isValid() || (!isLoaded && isBootstrapAllowed)));
+                        () -> lease.isValid() || (!isLoaded && isBootstrapAllowed),
+                        allowsUnconfirmedRecovery));
           }
         });
     principalsByHash = current;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Principal {
   /** The caller of health checks, and of every request while authentication is disabled. */
   public static final Principal ANONYMOUS =
-      new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> true);
+      new Principal("", List.of(AccessRole.ROLE_ADMIN), () -> true, false);
 
   static final ErrorDetail UNAUTHENTICATED =
       Errors.createDetail(
@@ -24,14 +24,20 @@ public final class Principal {
   private static final ErrorDetail UNCONFIRMED =
       Errors.createDetail(
           ErrorCode.UNAVAILABLE,
-          "this node cannot confirm that the access token is still valid, because it has reached neither the metadata group nor a majority of the nodes since its start or for security.credential_timeout; retry on another node");
+          "this node cannot confirm that the access token is still valid, because it has reached neither the metadata group nor a majority of the nodes since its start or for security.credential_timeout; retry on another node. If the majority is lost, restart this node with security.allow_unconfirmed_recovery=true to use status and force-leader");
 
   private final String name;
   private final BooleanSupplier isConfirmed;
+  private final boolean allowsUnconfirmedRecovery;
   private final Set<AccessRole> roles;
   private volatile boolean isRevoked;
 
-  Principal(String name, List<AccessRole> grantedRoles, BooleanSupplier isConfirmed) {
+  Principal(
+      String name,
+      List<AccessRole> grantedRoles,
+      BooleanSupplier isConfirmed,
+      boolean allowsUnconfirmedRecovery) {
+    this.allowsUnconfirmedRecovery = allowsUnconfirmedRecovery;
     this.isConfirmed = isConfirmed;
     this.name = name;
     this.roles =
@@ -47,11 +53,16 @@ public final class Principal {
 
   /** Returns the error for a call that needs {@code role}, or null if the call is allowed. */
   public @Nullable ErrorDetail findRefusal(AccessRole role) {
+    return findRefusal(role, false);
+  }
+
+  /**
+   * An override, and the calls that any token allows, are needed to recover from a lost majority.
+   */
+  public @Nullable ErrorDetail findRefusal(AccessRole role, boolean isOverride) {
     ErrorDetail refusal = findCachedRefusal(role);
-    // Routing, status and metrics hold no data, and are needed to diagnose a partition.
-    return refusal != null || role == AccessRole.ROLE_ANY || isConfirmed.getAsBoolean()
-        ? refusal
-        : UNCONFIRMED;
+    boolean isExempt = allowsUnconfirmedRecovery && (isOverride || role == AccessRole.ROLE_ANY);
+    return refusal != null || isExempt || isConfirmed.getAsBoolean() ? refusal : UNCONFIRMED;
   }
 
   /** Like {@link #findRefusal}, but relies on the cached credential whatever its age. */

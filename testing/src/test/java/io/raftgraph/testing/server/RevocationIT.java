@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,11 +56,11 @@ class RevocationIT {
 
       awaitAnswer(cluster, 3, "get", token, "security.credential_timeout");
       assertThat(callMethod(cluster, 3, "force_leader", "{\"shard\":99}", ROOT_TOKEN))
-          .contains("INVALID_ARGUMENT");
+          .contains("security.credential_timeout");
 
       cluster.killNodes(3);
       cluster.getLauncher().launchNodes(List.of(3));
-      awaitAnswer(cluster, 3, "get_routing", ROOT_TOKEN, "cluster_map");
+      awaitAnswer(cluster, 3, "get_routing", ROOT_TOKEN, "security.credential_timeout");
       assertThat(callMethod(cluster, 3, "get", "{}", token)).contains("UNAVAILABLE");
 
       cluster.getNetwork().heal();
@@ -152,8 +153,31 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure(
-      "A node that is cut off accepts revoked tokens for status, metrics and force-leader")
+  void survivorAcceptsAnOverrideButNoReadIfItsConfigurationAllowsRecovery() {
+    try (TestCluster cluster = startCluster(3)) {
+      cluster.awaitComplete();
+      awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+      cluster.killNodes(1, 2, 3);
+      cluster
+          .getLauncher()
+          .updateSettings(1, Map.of("security.allow_unconfirmed_recovery", "true"));
+      cluster.getLauncher().launchNodes(List.of(1));
+
+      awaitAnswer(cluster, 1, "get_routing", ROOT_TOKEN, "cluster_map");
+      assertThat(callMethod(cluster, 1, "get", "{}", ROOT_TOKEN))
+          .contains("security.credential_timeout");
+      String override = "{\"shard\":1,\"node\":1,\"accept_data_loss\":true}";
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(callMethod(cluster, 1, "force_leader", override, ROOT_TOKEN))
+                      .contains("last_index"));
+      awaitAnswer(cluster, 1, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
   void nodeThatMissedARevocationRefusesStatusCalls() {
     try (TestCluster cluster = startCluster(3)) {
       awaitAnswer(cluster, 3, "get", ROOT_TOKEN, "INVALID_ARGUMENT");
@@ -165,6 +189,15 @@ class RevocationIT {
 
       assertThat(callMethod(cluster, 3, "get_routing", "{}", ROOT_TOKEN))
           .containsAnyOf("UNAUTHENTICATED", "security.credential_timeout");
+      assertThat(callMethod(cluster, 3, "force_leader", "{\"shard\":99}", ROOT_TOKEN))
+          .contains("security.credential_timeout");
+      assertThat(
+              HttpResult.send(
+                      httpClient,
+                      HttpRequest.newBuilder(cluster.getHttpUri(3, "/metrics"))
+                          .header("Authorization", "Bearer " + ROOT_TOKEN))
+                  .body())
+          .contains("security.credential_timeout");
     }
   }
 
