@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class DerivedKeys implements AutoCloseable {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
   private static final int KEY_BYTES = 12;
-  private static final long OCCURRENCE_FLAG = 1L << 39;
+  static final long OCCURRENCE_FLAG = 1L << 39;
   private static final long NUMBER_MASK = (1L << 40) - 1;
   private static final long MAX_PLAUSIBLE_NUMBER = 1L << 28;
   private static final Pattern KEY_SYNTAX = Pattern.compile("[\\w-]{16}");
@@ -124,6 +124,10 @@ final class DerivedKeys implements AutoCloseable {
   void assignKey(long rowId, long rowHash, long number) {
     assignedHashesByRowId.getAndAdd(rowId, rowHash);
     assignedNumbersByRowId.getAndAdd(rowId, number + 1);
+  }
+
+  boolean hasAssignedKey(long rowId) {
+    return assignedNumbersByRowId.getValue(rowId) > 0;
   }
 
   String getKey(long rowHash, String label, long rowId) {

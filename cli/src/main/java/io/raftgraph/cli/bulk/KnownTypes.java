@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.raftgraph.client.Elements;
 import io.raftgraph.protocol.Limits;
 import io.raftgraph.protocol.v1.Direction;
+import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Filter;
 import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.Property;
@@ -16,9 +17,12 @@ import io.raftgraph.protocol.v1.Vertex;
 import io.raftgraph.protocol.v1.VertexId;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,19 +110,44 @@ final class KnownTypes {
                         Map.entry(edge.getSource(), Direction.OUT),
                         Map.entry(edge.getTarget(), Direction.IN)))
             .distinct();
-    readEdgeTypes(graph, label, properties, endpoints);
-    for (String sourceLabel :
-        sample.stream().map(edge -> edge.getSource().getLabel()).distinct().toList()) {
-      readEdgeTypes(
+    readEdgeTypes(graph, label, properties, endpoints, _ -> {});
+    List<String> sourceLabels =
+        sample.stream().map(edge -> edge.getSource().getLabel()).distinct().toList();
+    for (String sourceLabel : sourceLabels) {
+      searchSources(
+          graph,
+          label,
+          properties,
+          graph.streamVertices(createScan(sourceLabel, properties)).map(KnownTypes::getVertexId));
+    }
+    if (!findUnknownProperties(label, properties).isEmpty()) {
+      searchSources(
           graph,
           label,
           properties,
           graph
-              .streamVertices(createScan(sourceLabel, properties))
-              .map(
-                  vertex ->
-                      Map.entry(
-                          Elements.createVertexId(sourceLabel, vertex.getKey()), Direction.OUT)));
+              .streamVertices(createScan("", properties).setAllLabels(true))
+              .filter(vertex -> !sourceLabels.contains(vertex.getLabel()))
+              .map(KnownTypes::getVertexId));
+    }
+  }
+
+  private static VertexId getVertexId(Vertex vertex) {
+    return Elements.createVertexId(vertex.getLabel(), vertex.getKey());
+  }
+
+  /** Reads a source again after a match, because the edges with one property may fill the limit. */
+  private void searchSources(
+      StoredGraph graph, ElementLabel label, List<String> properties, Stream<VertexId> sources) {
+    Set<VertexId> matchedSources = new HashSet<>();
+    readEdgeTypes(
+        graph,
+        label,
+        properties,
+        sources.map(source -> Map.entry(source, Direction.OUT)),
+        edge -> matchedSources.add(edge.getSource()));
+    if (!matchedSources.isEmpty()) {
+      searchSources(graph, label, properties, matchedSources.stream());
     }
   }
 
@@ -127,10 +156,12 @@ final class KnownTypes {
       StoredGraph graph,
       ElementLabel label,
       List<String> properties,
-      Stream<Map.Entry<VertexId, Direction>> edgeLists) {
+      Stream<Map.Entry<VertexId, Direction>> edgeLists,
+      Consumer<Edge> onMatch) {
+    BooleanSupplier isIncomplete = () -> !findUnknownProperties(label, properties).isEmpty();
     Stream<TraverseRequest> reads =
         edgeLists
-            .takeWhile(_ -> !findUnknownProperties(label, properties).isEmpty())
+            .takeWhile(_ -> isIncomplete.getAsBoolean())
             .map(
                 list -> {
                   List<String> unknown = findUnknownProperties(label, properties);
@@ -143,7 +174,14 @@ final class KnownTypes {
                       .addAllEdgeProperties(unknown)
                       .build();
                 });
-    graph.streamEdges(reads).forEach(edge -> addTypes(label, edge.getPropertiesList()));
+    graph
+        .streamEdges(reads, isIncomplete)
+        .filter(edge -> edge.getPropertiesCount() > 0)
+        .forEach(
+            edge -> {
+              addTypes(label, edge.getPropertiesList());
+              onMatch.accept(edge);
+            });
   }
 
   private List<String> findUnknownProperties(ElementLabel label, List<String> properties) {

@@ -49,6 +49,13 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final MappedLongMap numbersByCandidate = new MappedLongMap();
   private long unassignedCount;
 
+  private final DecimalSpellings spellings = new DecimalSpellings();
+
+  /** The candidates that have the id of a row, but another spelling of one of its decimals. */
+  private final MappedLongMap conflictingIds = new MappedLongMap();
+
+  private boolean hasConflicts;
+
   /** What a row is if it has the values of a stored edge, but not the text of that edge's row. */
   enum EqualValues {
     MERGE,
@@ -69,11 +76,16 @@ final class StoredEdgeMatcher implements AutoCloseable {
     if (equalValues != EqualValues.SEPARATE) {
       tables.forEach(table -> assignCandidates(table, row -> takeByValues(table, row)));
     }
+    if (hasConflicts) {
+      tables.forEach(table -> assignCandidates(table, row -> resolveConflict(table, row)));
+    }
   }
 
   @Override
   public void close() {
+    spellings.close();
     List.of(
+            conflictingIds,
             rowEdgeIds,
             storedRowEdgeIds,
             visitedSources,
@@ -87,7 +99,10 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void addRow(EdgeRow row) {
     timestamps.accept(row.edge().getTimestampMs());
-    rowEdgeIds.getAndAdd(hashId(toEdge(row.edge())), 1);
+    long id = hashId(toEdge(row.edge()));
+    if (rowEdgeIds.getAndAdd(id, 1) == 0 && row.row().types().contains(FieldType.DOUBLE)) {
+      spellings.addRow(id, row.edge().getPropertiesList());
+    }
   }
 
   private void readStoredEdges(List<EdgeRow> rows) {
@@ -112,7 +127,11 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void addStoredEdge(Edge edge) {
     long id = hashId(edge);
-    if (rowEdgeIds.getValue(id) > 0) {
+    if (spellings.hasConflict(id, edge.getPropertiesList())) {
+      conflictingIds.getAndAdd(id, 1);
+      hasConflicts = true;
+    }
+    if (rowEdgeIds.getValue(id) > 0 && conflictingIds.getValue(id) == 0) {
       storedRowEdgeIds.getAndAdd(id, 1);
     } else if (DerivedKeys.isDerivedKey(edge.getKey()) && rowHashesByCandidate.getValue(id) == 0) {
       addCandidate(hashValues(edge), id);
@@ -130,7 +149,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void assignCandidates(
       TableSource table, Function<EdgeRow, OptionalLong> candidateSource) {
-    if (unassignedCount == 0) {
+    if (unassignedCount == 0 && !hasConflicts) {
       return;
     }
     // The pass reads the keys on other threads, so the assignments take effect after it.
@@ -138,7 +157,8 @@ final class StoredEdgeMatcher implements AutoCloseable {
       table.readEdges(
           rows -> {
             for (EdgeRow row : rows) {
-              if (storedRowEdgeIds.getValue(hashId(toEdge(row.edge()))) == 0) {
+              if (storedRowEdgeIds.getValue(hashId(toEdge(row.edge()))) == 0
+                  || hasUnresolvedConflict(row)) {
                 candidateSource
                     .apply(row)
                     .ifPresent(candidate -> candidatesByRowId.getAndAdd(row.rowId(), candidate));
@@ -165,15 +185,63 @@ final class StoredEdgeMatcher implements AutoCloseable {
     }
     OptionalLong candidate = takeCandidate(hashValues(toEdge(row.edge())));
     if (candidate.isPresent() && equalValues == null) {
-      throw table
-          .getFormat()
-          .file()
-          .createError(
-              "line "
-                  + row.row().line()
-                  + " has the values of a stored edge that was imported from a row with other text; add --equal-values merge if such rows are the same edges in another spelling, or --equal-values separate if they are new edges");
+      throw createAmbiguityError(
+          table,
+          row,
+          "has the values of a stored edge that was imported from a row with other text");
     }
     return candidate;
+  }
+
+  private boolean hasUnresolvedConflict(EdgeRow row) {
+    return hasConflicts
+        && conflictingIds.getValue(hashId(toEdge(row.edge()))) > 0
+        && !keys.hasAssignedKey(row.rowId());
+  }
+
+  /**
+   * Returns a candidate with an unused key if {@code row} must not overwrite the edge with its id.
+   */
+  private OptionalLong resolveConflict(TableSource table, EdgeRow row) {
+    if (!hasUnresolvedConflict(row)) {
+      return OptionalLong.empty();
+    }
+    Edge edge = toEdge(row.edge());
+    boolean belongsToAnotherRow = storedRowEdgeIds.getValue(hashId(edge)) > 0;
+    if (belongsToAnotherRow || equalValues == EqualValues.SEPARATE) {
+      return OptionalLong.of(allocateCandidate(edge));
+    }
+    if (equalValues == null) {
+      throw createAmbiguityError(
+          table,
+          row,
+          "differs from a stored edge in the spelling of a decimal in a string column, such as 1.10 for 1.1 (releases before 0.3.0 dropped such zeros)");
+    }
+    return OptionalLong.empty();
+  }
+
+  /** The key keeps the row hash, so {@link #takeByText} finds the edge in a later import. */
+  private long allocateCandidate(Edge edge) {
+    long rowHash = DerivedKeys.readRowHash(edge.getKey());
+    while (true) {
+      long number = DerivedKeys.OCCURRENCE_FLAG | nextIndexesByHash.getAndAdd(rowHash, 1);
+      long id = hashId(edge.toBuilder().setKey(DerivedKeys.encodeKey(rowHash, number)).build());
+      if (rowEdgeIds.getValue(id) == 0 && rowHashesByCandidate.getValue(id) == 0) {
+        rowHashesByCandidate.getAndAdd(id, rowHash);
+        numbersByCandidate.getAndAdd(id, number);
+        return id;
+      }
+    }
+  }
+
+  private static RuntimeException createAmbiguityError(
+      TableSource table, EdgeRow row, String cause) {
+    return table
+        .getFormat()
+        .file()
+        .createError(
+            "line %d %s; add --equal-values merge if such rows are the same edges in another spelling, or --equal-values separate if they are new edges"
+                .formatted(row.row().line(), cause));
   }
 
   /**

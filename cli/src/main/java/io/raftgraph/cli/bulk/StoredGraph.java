@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -63,8 +64,13 @@ final class StoredGraph {
 
   /** Runs {@code requests}, and reads their further pages, as the result is consumed. */
   Stream<Edge> streamEdges(Stream<TraverseRequest> requests) {
+    return streamEdges(requests, () -> true);
+  }
+
+  /** Reads further pages only while {@code needsNextPage} is true. */
+  Stream<Edge> streamEdges(Stream<TraverseRequest> requests, BooleanSupplier needsNextPage) {
     return runConcurrently(requests, this::readEdges)
-        .flatMap(this::streamPages)
+        .flatMap(first -> streamPages(first, needsNextPage))
         .flatMap(page -> page.response.getEdgesList().stream());
   }
 
@@ -75,13 +81,14 @@ final class StoredGraph {
     }
   }
 
-  private Stream<EdgePage> streamPages(EdgePage first) {
+  private Stream<EdgePage> streamPages(EdgePage first, BooleanSupplier needsNextPage) {
     return Stream.iterate(
             Optional.of(first),
             Optional::isPresent,
             previous ->
                 previous
-                    .filter(page -> page.response.hasNextPageToken())
+                    .filter(
+                        page -> page.response.hasNextPageToken() && needsNextPage.getAsBoolean())
                     .map(page -> awaitResult(readEdges(page.createNextRequest()))))
         .map(Optional::orElseThrow);
   }
@@ -159,13 +166,20 @@ final class StoredGraph {
             });
   }
 
-  /** Halves the page size, or limits a request without pages to one edge. */
+  /**
+   * Halves the page size, or limits a request without pages to one edge. No limit bounds the work
+   * of a filter, so a request with one instead reads all edges in pages.
+   */
   private static TraverseRequest reduceEdgeCount(TraverseRequest request) {
+    if (request.getSteps(0).hasEdgeFilter()) {
+      return request.toBuilder()
+          .setSteps(0, request.getSteps(0).toBuilder().clearLimit().clearEdgeFilter())
+          .setPageSize(EDGE_PAGE_SIZE)
+          .build();
+    }
     return request.getPageSize() > 0
         ? request.toBuilder().setPageSize(Math.max(1, request.getPageSize() / 2)).build()
-        : request.toBuilder()
-            .setSteps(0, request.getSteps(0).toBuilder().setLimit(1).clearEdgeFilter())
-            .build();
+        : request.toBuilder().setSteps(0, request.getSteps(0).toBuilder().setLimit(1)).build();
   }
 
   private static <Q, R> Stream<R> runConcurrently(

@@ -88,7 +88,11 @@ final class QueryValidator {
   }
 
   static void validate(ScanVerticesRequest request) {
-    validateText(request.getLabel(), Limits.MAX_LABEL_BYTES, "label", "");
+    if (request.getAllLabels()) {
+      require(request.getLabel().isEmpty(), "label", "must be empty if all_labels is set");
+    } else {
+      validateText(request.getLabel(), Limits.MAX_LABEL_BYTES, "label", "");
+    }
     if (request.hasFilter()) {
       FilterValidator.validate(request.getFilter(), "filter");
     }

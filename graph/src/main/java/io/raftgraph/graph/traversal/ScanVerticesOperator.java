@@ -63,7 +63,7 @@ public final class ScanVerticesOperator implements LocalOperator {
     int vertexCount = 0;
     int propertyBytes = 0;
     for (int rowCount = 1; cursor.next(); rowCount++) {
-      if (cursor.exists() && cursor.label().equals(label)) {
+      if (cursor.exists() && (label.isEmpty() || cursor.label().equals(label))) {
         propertyBytes += cursor.getStoredPropertyBytes();
         if (filter.matches(cursor)) {
           writeVertex(output);

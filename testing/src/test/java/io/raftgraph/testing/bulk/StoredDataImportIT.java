@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterAll;
@@ -262,23 +263,34 @@ class StoredDataImportIT {
   }
 
   @Test
-  @ExpectedFailure(
-      "Keyless JSON rows of two commands that differ only as 1.1 and 1.10 become one edge")
   void jsonDecimalsOfAStringColumnHaveDistinctKeys() throws IOException {
-    String row = "{\"from\":\"ann\",\"to\":\"bob\",\"version\":%s}\n";
-    for (String content :
-        List.of(
-            row.formatted("1.10"),
-            row.formatted("1.1"),
-            row.formatted("1.1") + row.formatted("1.10"))) {
-      importEdges("installed", content, "--type=version:string").requireSuccess();
-      assertThat(readEdges("installed"))
-          .extracting(edge -> edge.getProperties(0).getStringValue())
-          .contains("1.10");
+    importVersions("installed", "1.10").requireSuccess();
+    assertAmbiguous(importVersions("installed", "1.1"));
+    assertThat(readVersions("installed")).containsExactly("1.10");
+
+    importVersions("installed", "1.1", "--equal-values=separate").requireSuccess();
+    for (String versions : List.of("1.1", "1.10", "1.1 1.10", "1.10 1.1")) {
+      importVersions("installed", versions).requireSuccess();
+      importVersions("installed", versions, "--equal-values=separate").requireSuccess();
+      assertThat(readVersions("installed")).containsExactlyInAnyOrder("1.1", "1.10");
     }
-    assertThat(readEdges("installed"))
-        .extracting(edge -> edge.getProperties(0).getStringValue())
-        .containsExactlyInAnyOrder("1.1", "1.10");
+  }
+
+  @Test
+  void addedJsonDecimalDoesNotOverwriteTheEdgeOfALaterRow() throws IOException {
+    importVersions("extended", "1.10").requireSuccess();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      importVersions("extended", "1.1 1.100 1.10").requireSuccess();
+      assertThat(readVersions("extended")).containsExactlyInAnyOrder("1.1", "1.100", "1.10");
+    }
+  }
+
+  @Test
+  void mergeReplacesTheSpellingOfAJsonDecimal() throws IOException {
+    importVersions("respelled", "1.1").requireSuccess();
+    assertAmbiguous(importVersions("respelled", "1.10"));
+    importVersions("respelled", "1.10", "--equal-values=merge").requireSuccess();
+    assertThat(readVersions("respelled")).containsExactly("1.10");
   }
 
   @Test
@@ -313,7 +325,60 @@ class StoredDataImportIT {
   }
 
   @Test
-  @ExpectedFailure("An import misses the types of edges whose source label is not in its file")
+  void typeBehindTheEdgesOfOtherPropertiesIsFound() throws IOException {
+    cluster
+        .getClient()
+        .write(Mutations.putEdge(ANN, "layered", BOB, "old", -1, Map.of("mcc", 7995)));
+    for (int index = 0; index < 3; index++) {
+      importEdges(
+              "layered",
+              "from,to,time,p" + index + ("\nann,bob," + index + ",1").repeat(100),
+              "--timestamp=time",
+              "--timestamp-unit=ms")
+          .requireSuccess();
+    }
+    assertThat(importEdges("layered", "from,to,p0,p1,p2,mcc\nann,bob,1,1,1,0742").errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
+  void typeBeyondTheWorkBudgetOfAReadIsFound() throws IOException {
+    try (TestCluster limitedCluster =
+        TestCluster.start(
+            directory.resolve("limited"),
+            options ->
+                options
+                    .setNodeCount(1)
+                    .setShardCount(1)
+                    .putSetting("query.max_edges_examined", "100"))) {
+      for (int index = 0; index < 300; index++) {
+        limitedCluster
+            .getClient()
+            .write(
+                Mutations.putEdge(
+                    ANN,
+                    "paid",
+                    BOB,
+                    "k" + index,
+                    index,
+                    index == 0 ? Map.of("mcc", 7995) : Map.of()));
+      }
+      Path file = Files.writeString(directory.resolve("limited.csv"), "from,to,mcc\nann,bob,0742");
+      assertThat(
+              limitedCluster
+                  .runCommand(
+                      "import",
+                      "--progress-file=" + directory.resolve("limited.json"),
+                      "--label=paid",
+                      "--source=account:from",
+                      "--target=account:to",
+                      "--edges=" + file)
+                  .errorOutput())
+          .contains("the property is integer");
+    }
+  }
+
+  @Test
   void typeOfAnEdgeFromAnotherSourceLabelIsFound() throws IOException {
     VertexId card = Elements.createVertexId("card", "c");
     cluster.getClient().write(Mutations.putEdge(card, "charged", card, "", 0, Map.of("mcc", 7995)));
@@ -344,6 +409,20 @@ class StoredDataImportIT {
     assertThat(RecordingFile.readAllEvents(events))
         .extracting(event -> Path.of(event.getString("path")).normalize())
         .contains(exports, directory, secrets, secrets.resolve("db1.pem.new"));
+  }
+
+  /** Imports one JSON row for each of the space-separated {@code versions}. */
+  private static CommandResult importVersions(String label, String versions, String... extraOptions)
+      throws IOException {
+    return importEdges(
+        label,
+        versions.replaceAll("(\\S+) ?", "{\"from\":\"ann\",\"to\":\"bob\",\"version\":$1}\n"),
+        Stream.concat(Stream.of("--type=version:string"), Stream.of(extraOptions))
+            .toArray(String[]::new));
+  }
+
+  private static List<String> readVersions(String label) {
+    return readEdges(label).stream().map(edge -> edge.getProperties(0).getStringValue()).toList();
   }
 
   private static void assertAmbiguous(CommandResult result) {

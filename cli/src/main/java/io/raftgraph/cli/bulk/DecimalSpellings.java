@@ -1,0 +1,66 @@
+package io.raftgraph.cli.bulk;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.raftgraph.protocol.v1.Property;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The text of the JSON decimals that rows store as strings. A derived key hashes only their numeric
+ * value, so {@code 1.1} and {@code 1.10} give one edge id.
+ */
+final class DecimalSpellings implements AutoCloseable {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final Pattern JSON_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][+-]?\\d+)?");
+
+  /** The key is a hash of the edge id, the property name and the numeric value. */
+  private final MappedLongMap textHashes = new MappedLongMap();
+
+  private boolean isEmpty = true;
+
+  /** Call it once per {@code edgeId}. */
+  void addRow(long edgeId, List<Property> properties) {
+    for (Property property : streamNumbers(properties).toList()) {
+      textHashes.getAndAdd(hashNumber(edgeId, property), hashText(property));
+      isEmpty = false;
+    }
+  }
+
+  /**
+   * Returns whether the row with {@code edgeId} spells one of {@code storedProperties} differently.
+   */
+  boolean hasConflict(long edgeId, List<Property> storedProperties) {
+    return !isEmpty
+        && streamNumbers(storedProperties)
+            .anyMatch(
+                property -> {
+                  long textHash = textHashes.getValue(hashNumber(edgeId, property));
+                  return textHash != 0 && textHash != hashText(property);
+                });
+  }
+
+  @Override
+  public void close() {
+    textHashes.close();
+  }
+
+  private static Stream<Property> streamNumbers(List<Property> properties) {
+    return properties.stream()
+        .filter(property -> JSON_NUMBER.matcher(property.getStringValue()).matches());
+  }
+
+  private static long hashNumber(long edgeId, Property property) {
+    return HASHER
+        .hashStream()
+        .putLong(edgeId)
+        .putString(property.getName())
+        .putDouble(Double.parseDouble(property.getStringValue()))
+        .getAsLong();
+  }
+
+  private static long hashText(Property property) {
+    return HASHER.hashCharsToLong(property.getStringValue());
+  }
+}
