@@ -52,6 +52,11 @@ public final class Caller {
     return beginAnswer(REPLIED);
   }
 
+  /** Like {@link #reply}, on the connection for file transfers. */
+  public WireWriter replyOnBulkLink() {
+    return beginAnswer(REPLIED, MessageType.BULK_REPLY);
+  }
+
   public void fail(ErrorDetail error) {
     beginAnswer(FAILED).writeMessage(error);
   }
@@ -87,8 +92,12 @@ public final class Caller {
   }
 
   private WireWriter beginAnswer(int status) {
+    return beginAnswer(status, replyType);
+  }
+
+  private WireWriter beginAnswer(int status, MessageType type) {
     return loop.getMessenger()
-        .sendToLoop(nodeId, loopIndex, replyType)
+        .sendToLoop(nodeId, loopIndex, type)
         .writeLong(callId)
         .writeVarint(attempt)
         .writeByte(status);

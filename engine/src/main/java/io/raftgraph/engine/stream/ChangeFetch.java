@@ -24,6 +24,9 @@ final class ChangeFetch implements HistoryReader.Read {
    */
   private static final int LARGE_BLOCK_BYTES = 256 << 10;
 
+  /** One change answers all waiting fetches at once, and a full live link drops Raft messages. */
+  private static final int MAX_LIVE_REPLY_BYTES = 64 << 10;
+
   private final FetchService service;
   private final ShardFeed feed;
   private final Replica replica;
@@ -198,6 +201,6 @@ final class ChangeFetch implements HistoryReader.Read {
   private void reply(Progress progress, WireWriter output) {
     new FetchReply(
             scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output))
-        .writeTo(caller.reply());
+        .writeTo(output.size() > MAX_LIVE_REPLY_BYTES ? caller.replyOnBulkLink() : caller.reply());
   }
 }

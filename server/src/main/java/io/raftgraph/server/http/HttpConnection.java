@@ -159,7 +159,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return isReceiving;
     }
     // Only the later events imply that the client has read nothing of the response.
-    return isWriting ? !event.isFirst() : !isResponding;
+    // A stream writes past this handler; its large unread batch makes the channel unwritable.
+    return (isWriting || !channel.isWritable()) ? !event.isFirst() : !isResponding;
   }
 
   private void markAuthenticated() {

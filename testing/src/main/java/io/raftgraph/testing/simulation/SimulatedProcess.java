@@ -64,6 +64,9 @@ final class SimulatedProcess implements Platform {
   /** The CPU time of the running action. The process and its output are delayed by it. */
   private long actionCpuNs;
 
+  /** The bytes of all batches for peers, except those on bulk links. */
+  long sentLiveBytes;
+
   SimulatedProcess(SimulatedCluster cluster, Machine machine) {
     this.cluster = cluster;
     this.machine = machine;
@@ -262,6 +265,7 @@ final class SimulatedProcess implements Platform {
   @Override
   public void send(int loopIndex, int nodeId, boolean isBulk, byte[] batch, int length) {
     if (isAlive()) {
+      sentLiveBytes += isBulk ? 0 : length;
       cluster.network.sendBatch(machine.nodeId, nodeId, Arrays.copyOf(batch, length), actionCpuNs);
     }
   }

@@ -15,9 +15,11 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.raftgraph.cli.cluster.LocalNode;
+import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.BatchCall;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GraphServiceGrpc;
+import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.server.config.HostPort;
 import io.raftgraph.testing.process.TestCluster;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +122,32 @@ class ConnectionLimitsIT {
           BatchCall.newBuilder()
               .setGet(GetRequest.newBuilder().setVertex(createVertexId("a", "b")));
       assertThat(RawGrpcClient.sendBatch(stream, List.of(get)).getFirst().hasGet()).isTrue();
+    }
+  }
+
+  @Test
+  void httpStreamWhoseLargeBatchIsNotReadTimesOut() throws IOException {
+    VertexId vertex = createVertexId("a", "large");
+    // JSON escapes make the change 6 MiB, which exceeds the kernel's socket buffers.
+    cluster
+        .getClient()
+        .write(
+            Mutations.createRequest(
+                Mutations.putVertex(vertex, Map.of("text", "\1".repeat(1 << 20)))));
+    String request =
+        "GET /v1/shards/%d/changes?from=earliest HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            .formatted(cluster.getClient().getTopology().getShard(vertex));
+    try (Socket socket = openSocket(cluster.getLauncher().getNode(2).httpAddress())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+
+      // An empty line is no activity, and fails once the node has closed the connection.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () ->
+                  catchThrowable(() -> socket.getOutputStream().write("\r\n".getBytes(UTF_8)))
+                      != null);
     }
   }
 
