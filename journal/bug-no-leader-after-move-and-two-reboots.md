@@ -1,7 +1,11 @@
-# A shard elects no leader after a move and two reboots (open)
+# A shard elected no leader after a move and two reboots
 
-- Found by: the random runs of the simulator, with seed 210940 of release 0.3.0. Seed 218244 of a slightly earlier build also ended with a former voter in one configuration.
-- Showed as: All three voters ran, but two stayed `RECOVERING` for 60 s. Nothing was lost.
-- Cause: Not confirmed. The third had missed the move, and held an uncommitted configuration of an old term with a higher index, which names a former voter. A recovering replica follows the newest configuration in the replies, so both probably wait for that voter.
-- Fix: Not attempted.
-- Test: `FailingSeedsTest`, as an expected failure.
+- Found by: the simulator (seeds 210940 and 218244).
+- Showed as: All three voters ran, but at least two stayed `RECOVERING`. Nothing was lost.
+- Cause: A partitioned leader had appended a promotion at a high index. The others overwrote it, and finished the move at lower indexes.
+  The term query took each configuration with a higher index for a successor, so it waited for the former voter, which had deleted its replica.
+- Fix: A proposal counts only if its holder's committed configuration is the newest one. Any other holder lacks a committed entry, so no
+  candidate wins with that log.
+- Test: `MembershipTest.recoveryDoesNotWaitForVoterOfOverwrittenConfiguration`.
+- Limit, by reasoning: If the others instead undo the move, and both lose the commit point of that one entry in a reboot, the promotion
+  still looks like a successor, and they wait for its destination.

@@ -1,6 +1,5 @@
 package io.raftgraph.raft;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,7 +136,11 @@ final class Recovery {
     }
   }
 
-  /** Returns the voters of the newest committed configuration and of any proposed successor. */
+  /**
+   * Returns the voters of the newest committed configuration and of any proposed successor. A
+   * proposal that follows an older configuration is none, whatever its index: its log lacks a
+   * committed entry, so no candidate wins with it, and its voters may have been removed.
+   */
   private Set<Integer> getRequiredVoters() {
     Configuration committed = state.log.committedConfiguration();
     for (Message.TermReply reply : replies.values()) {
@@ -146,18 +149,22 @@ final class Recovery {
       }
     }
     Set<Integer> voters = new TreeSet<>(committed.voters());
-    List<Configuration> proposed = new ArrayList<>(List.of(state.configuration()));
+    if (state.log.committedConfiguration().index() == committed.index()) {
+      addSuccessorVoters(voters, committed, state.configuration());
+    }
     for (int voterId : committed.voters()) {
       Message.TermReply reply = replies.get(voterId);
-      if (reply != null) {
-        proposed.add(reply.latest());
-      }
-    }
-    for (Configuration configuration : proposed) {
-      if (configuration.index() > committed.index()) {
-        voters.addAll(configuration.voters());
+      if (reply != null && reply.committed().index() == committed.index()) {
+        addSuccessorVoters(voters, committed, reply.latest());
       }
     }
     return voters;
+  }
+
+  private static void addSuccessorVoters(
+      Set<Integer> voters, Configuration committed, Configuration latest) {
+    if (latest.index() > committed.index()) {
+      voters.addAll(latest.voters());
+    }
   }
 }

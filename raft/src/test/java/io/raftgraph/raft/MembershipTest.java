@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   private final TestCluster cluster =
@@ -100,6 +102,38 @@ class MembershipTest {
     cluster.runUntilIdle();
 
     assertThat(cluster.getLeaderIds()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void recoveryDoesNotWaitForVoterOfOverwrittenConfiguration(int removedId) {
+    // Only node 1 holds this promotion, at a higher index than all later configurations.
+    repeatUntilDone(() -> leader.addLearner(4));
+    cluster.startWithEmptyDisk(4);
+    cluster.runFor(1000);
+    cluster.isolateReplica(1);
+    cluster.proposeEntries(1, 8);
+    leader.promoteLearner(4);
+    cluster.runFor(3000);
+    cluster.getNode(3).transferLeadership(2);
+    cluster.runFor(500);
+    RaftNode successor = cluster.getNode(2);
+    if (removedId != 4) {
+      repeatUntilDone(() -> successor.promoteLearner(4));
+    }
+    repeatUntilDone(() -> successor.removeMember(removedId));
+    Entry saved = cluster.proposeEntries(2, 1);
+    assertThat(leader.configuration().index()).isGreaterThan(successor.configuration().index());
+
+    cluster.crashReplica(removedId);
+    for (int nodeId : List.copyOf(cluster.replicas.tailMap(2).keySet())) {
+      cluster.startWithoutWitness(nodeId, cluster.disks.get(nodeId));
+    }
+    cluster.healNetwork();
+    cluster.runFor(5000);
+
+    assertThat(cluster.getLeaderIds()).hasSize(1);
+    assertThat(cluster.disks.get(1).appliedEntries).contains(saved);
   }
 
   private void startCampaign(int nodeId) {
