@@ -104,13 +104,26 @@ final class MembershipController {
   }
 
   private void planMoves(MapEditor map) {
-    new MovePlanner(
-            map,
-            nodeId ->
-                announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS
-                    && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN,
-            nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
-        .planMoves();
+    if (map.getNodes().stream().noneMatch(node -> isAwaitingFirstReply(node.getId()))) {
+      new MovePlanner(
+              map, this::isResponsive, nodeId -> announcer.getSilenceNs(nodeId) > deadTimeoutNs)
+          .planMoves();
+    }
+  }
+
+  private boolean isResponsive(int nodeId) {
+    return announcer.getSilenceNs(nodeId) <= MAX_RESPONSIVE_SILENCE_NS
+        && loop.getNode().getPeerHealth().getState(nodeId) != PeerHealth.State.DOWN;
+  }
+
+  /**
+   * Returns whether {@code nodeId} is responsive only because this leader's probes have just begun.
+   * A move to a stopped node would hold its shard until {@code node.dead.timeout}.
+   */
+  private boolean isAwaitingFirstReply(int nodeId) {
+    return isResponsive(nodeId)
+        && loop.getNode().getPeerHealth().getSilenceNs(nodeId, loop.getNowNs())
+            > MAX_RESPONSIVE_SILENCE_NS;
   }
 
   private void editIfLeading(Consumer<MapEditor> edit) {

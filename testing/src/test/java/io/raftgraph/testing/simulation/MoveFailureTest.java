@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.MembershipChange;
+import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,24 @@ class MoveFailureTest {
   }
 
   @Test
+  void moveStartsOnlyAfterItsDestinationHasAnswered() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      NodeInfo node = cluster.addMachine();
+      Machine destination = cluster.getMachine(node.getId());
+      shard.stopNode(destination);
+
+      replaceNode(shard, 1, node);
+      shard.scheduler.runFor(5 * SECOND_NS);
+
+      assertThat(cluster.getMachine(2).process.getTopology().getReplicaNodes(0))
+          .containsOnly(1, 2, 3);
+      shard.startNode(destination);
+      runUntilVoter(shard, destination);
+    }
+  }
+
+  @Test
   void bothLostNodesAreReplacedAfterAnOverride() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
@@ -84,10 +103,14 @@ class MoveFailureTest {
   }
 
   private static Machine replaceNode(ScriptedShard shard, int nodeId) {
+    return replaceNode(shard, nodeId, shard.cluster.addMachine());
+  }
+
+  private static Machine replaceNode(ScriptedShard shard, int nodeId, NodeInfo replacement) {
     SimulatedCluster cluster = shard.cluster;
     for (MembershipChange.Builder change :
         List.of(
-            MembershipChange.newBuilder().setAddNode(cluster.addMachine()),
+            MembershipChange.newBuilder().setAddNode(replacement),
             MembershipChange.newBuilder().setDrainNode(nodeId))) {
       ScriptedShard.callSuccessfully(cluster, cluster.getMachine(3), change.build());
     }

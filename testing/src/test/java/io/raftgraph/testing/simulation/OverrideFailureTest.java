@@ -76,10 +76,10 @@ class OverrideFailureTest {
           cluster,
           survivor,
           MembershipChange.newBuilder().setAddNode(cluster.addMachine()).build());
-      shard.stopNode(cluster.getMachine(4));
       ScriptedShard.callSuccessfully(
           cluster, survivor, MembershipChange.newBuilder().setDrainNode(1).build());
       shard.runUntil(() -> survivor.process.getTopology().getPlacement(0).getLeavingNode() == 1);
+      shard.stopNode(cluster.getMachine(4));
 
       shard.simulation.faults.injectFault(Fault.ISOLATION, survivor, 3 * SECOND_NS);
       shard.forceLeader(survivor, 0);
