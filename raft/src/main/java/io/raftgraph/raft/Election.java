@@ -189,9 +189,7 @@ final class Election {
 
   private boolean hasEnoughGrants() {
     Configuration configuration = state.configuration();
-    long currentCount =
-        configuration.voters().stream().filter(id -> grants.getOrDefault(id, false)).count();
-    return currentCount >= configuration.quorumSize()
+    return configuration.hasQuorum(id -> grants.getOrDefault(id, false))
         || grants.keySet().containsAll(configuration.voters());
   }
 

@@ -71,16 +71,28 @@ final class Followers {
     member.startGeneration(FollowerProgress.Mode.REPAIR, ++lastGeneration);
   }
 
-  /** Returns the highest value that a majority of current voters has reached. */
+  /** Returns the highest value that a quorum of current voters has reached. */
   long getQuorumValue(long leaderValue, ToLongFunction<FollowerProgress> getValue) {
+    List<Integer> exchangedVoters = state.configuration().exchangedVoters();
+    return exchangedVoters.isEmpty()
+        ? getMajorityValue(Configuration.NO_NODE, leaderValue, getValue)
+        : Math.min(
+            getMajorityValue(exchangedVoters.getFirst(), leaderValue, getValue),
+            getMajorityValue(exchangedVoters.getLast(), leaderValue, getValue));
+  }
+
+  private long getMajorityValue(
+      int excludedId, long leaderValue, ToLongFunction<FollowerProgress> getValue) {
     int count = 0;
-    voterValues[count++] = leaderValue;
+    if (state.nodeId != excludedId) {
+      voterValues[count++] = leaderValue;
+    }
     for (FollowerProgress member : members) {
-      if (member.voter) {
+      if (member.voter && member.nodeId != excludedId) {
         voterValues[count++] = member.current ? getValue.applyAsLong(member) : 0;
       }
     }
-    Arrays.sort(voterValues);
+    Arrays.sort(voterValues, 0, count);
     return voterValues[(count - 1) / 2];
   }
 

@@ -24,9 +24,12 @@ final class Membership {
 
   static void appendConfiguration(
       RaftLog log, long term, List<Integer> voters, List<Integer> learners) {
-    long index = log.lastIndex() + 1;
-    byte[] payload = new Configuration(index, voters, learners).encode();
-    log.appendEntry(new Entry(index, term, Entry.CONFIGURATION, payload));
+    appendConfiguration(log, term, new Configuration(log.lastIndex() + 1, voters, learners));
+  }
+
+  private static void appendConfiguration(RaftLog log, long term, Configuration configuration) {
+    log.appendEntry(
+        new Entry(configuration.index(), term, Entry.CONFIGURATION, configuration.encode()));
   }
 
   static List<Integer> copyWithout(List<Integer> nodeIds, int nodeId) {
@@ -40,10 +43,11 @@ final class Membership {
     }
     return configuration.isMember(nodeId)
         ? MembershipResult.DONE
-        : proposeChange(configuration.voters(), copyWith(configuration.learners(), nodeId));
+        : proposeChange(
+            nodeId, configuration.voters(), copyWith(configuration.learners(), nodeId), List.of());
   }
 
-  MembershipResult promoteLearner(int nodeId) {
+  MembershipResult promoteLearner(int nodeId, int leavingId) {
     Configuration configuration = state.configuration();
     if (isChangePending()) {
       return MembershipResult.IN_PROGRESS;
@@ -55,8 +59,12 @@ final class Membership {
     if (learner == null || !learner.isCaughtUp(state)) {
       return MembershipResult.NOT_READY;
     }
+    boolean isJoint = configuration.isVoter(leavingId) && configuration.voters().size() % 2 == 1;
     return proposeChange(
-        copyWith(configuration.voters(), nodeId), copyWithout(configuration.learners(), nodeId));
+        nodeId,
+        copyWith(configuration.voters(), nodeId),
+        copyWithout(configuration.learners(), nodeId),
+        isJoint ? List.of(leavingId, nodeId) : List.of());
   }
 
   MembershipResult removeMember(int nodeId) {
@@ -79,24 +87,40 @@ final class Membership {
         configuration.isVoter(nodeId)
             ? copyWith(configuration.learners(), nodeId)
             : copyWithout(configuration.learners(), nodeId);
-    return proposeChange(copyWithout(configuration.voters(), nodeId), learners);
+    return proposeChange(nodeId, copyWithout(configuration.voters(), nodeId), learners, List.of());
   }
 
   private boolean isChangePending() {
     return state.log.commitIndex() < Math.max(termStartIndex, state.configuration().index());
   }
 
-  private MembershipResult proposeChange(List<Integer> voters, List<Integer> learners) {
-    int availableCount = 1;
-    for (FollowerProgress member : followers.members()) {
-      if (voters.contains(member.nodeId) && member.current && member.isReachable(state)) {
-        availableCount++;
-      }
+  /** Proposes a change of the role of {@code nodeId}, or the step that must precede it. */
+  private MembershipResult proposeChange(
+      int nodeId, List<Integer> voters, List<Integer> learners, List<Integer> exchangedVoters) {
+    Configuration present = state.configuration();
+    long index = state.log.lastIndex() + 1;
+    if (voters.equals(present.voters())) {
+      return proposeConfiguration(
+          new Configuration(index, voters, learners, present.exchangedVoters()));
     }
-    if (availableCount <= voters.size() / 2 || transfer.isInProgress()) {
+    if (!present.exchangedVoters().isEmpty() && !present.exchangedVoters().contains(nodeId)) {
+      // A joint quorum need not intersect the majorities after a change of another voter.
+      return proposeConfiguration(new Configuration(index, present.voters(), present.learners()));
+    }
+    return proposeConfiguration(new Configuration(index, voters, learners, exchangedVoters));
+  }
+
+  private boolean isAvailable(int nodeId) {
+    FollowerProgress member = followers.findMember(nodeId);
+    return nodeId == state.nodeId
+        || (member != null && member.current && member.isReachable(state));
+  }
+
+  private MembershipResult proposeConfiguration(Configuration configuration) {
+    if (!configuration.hasQuorum(this::isAvailable) || transfer.isInProgress()) {
       return MembershipResult.NOT_READY;
     }
-    appendConfiguration(state.log, state.term(), voters, learners);
+    appendConfiguration(state.log, state.term(), configuration);
     followers.applyConfiguration();
     state.requestFlush();
     return MembershipResult.IN_PROGRESS;

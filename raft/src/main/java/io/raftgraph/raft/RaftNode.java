@@ -237,8 +237,18 @@ public final class RaftNode {
   }
 
   public MembershipResult promoteLearner(int nodeId) {
+    return promoteLearner(nodeId, Configuration.NO_NODE);
+  }
+
+  /**
+   * Promotes the replacement of {@code leavingId}, so that the failure of both counts as one. See
+   * {@link Configuration#exchangedVoters}.
+   */
+  public MembershipResult promoteLearner(int nodeId, int leavingId) {
     Leader leader = getLeader();
-    return leader == null ? MembershipResult.NOT_LEADER : leader.membership.promoteLearner(nodeId);
+    return leader == null
+        ? MembershipResult.NOT_LEADER
+        : leader.membership.promoteLearner(nodeId, leavingId);
   }
 
   public MembershipResult removeMember(int nodeId) {

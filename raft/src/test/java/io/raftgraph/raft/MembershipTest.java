@@ -136,6 +136,40 @@ class MembershipTest {
     assertThat(cluster.disks.get(1).appliedEntries).contains(saved);
   }
 
+  @Test
+  void jointConfigurationEndsBeforeAnotherVoterIsRemoved() {
+    promoteReplacement(3);
+
+    leader.removeMember(2);
+
+    assertThat(leader.configuration().voters()).containsExactly(1, 2, 3, 4);
+    assertThat(leader.configuration().exchangedVoters()).isEmpty();
+    repeatUntilDone(() -> leader.removeMember(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void halfOfJointConfigurationLeadsOnlyWithoutExchangedVoters(int peerId) {
+    promoteReplacement(3);
+    List<Integer> partition = List.of(1, peerId);
+    cluster.dropFilter =
+        packet ->
+            partition.contains(packet.receiverId())
+                != partition.contains(packet.envelope().senderId());
+
+    Entry entry = cluster.proposeEntries(1, 1);
+    cluster.runFor(5000);
+
+    assertThat(cluster.committedEntries.contains(entry)).isEqualTo(peerId == 2);
+    assertThat(cluster.getLeaderIds()).hasSize(peerId == 2 ? 1 : 0);
+  }
+
+  private void promoteReplacement(int leavingId) {
+    repeatUntilDone(() -> leader.addLearner(4));
+    cluster.startWithEmptyDisk(4);
+    repeatUntilDone(() -> leader.promoteLearner(4, leavingId));
+  }
+
   private void startCampaign(int nodeId) {
     cluster.getNode(nodeId).campaign();
     cluster.runUntilIdle();

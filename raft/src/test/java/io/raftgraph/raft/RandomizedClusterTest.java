@@ -24,6 +24,17 @@ class RandomizedClusterTest {
     assertThat(committedCount).isGreaterThan(50L * SEED_COUNT);
   }
 
+  @Test
+  void committedEntriesSurviveRandomFaultsInJointConfigurations() {
+    long committedCount =
+        IntStream.range(SEED_COUNT, 2 * SEED_COUNT)
+            .parallel()
+            .mapToLong(RandomizedClusterTest::runSeed)
+            .sum();
+
+    assertThat(committedCount).isGreaterThan(50L * SEED_COUNT);
+  }
+
   private static long runSeed(int seed) {
     try {
       return new Run(seed).execute();
@@ -37,6 +48,7 @@ class RandomizedClusterTest {
     private final SplittableRandom random;
     private final Map<Integer, TestDisk> backups = new HashMap<>();
     private final boolean changesMembers;
+    private final boolean exchangesVoters;
     private final int faultPeriod;
 
     /** The one replica that may lack saved data: more could destroy every copy of a write. */
@@ -48,7 +60,8 @@ class RandomizedClusterTest {
           new TestCluster(
               seed % 4 == 0 ? 5 : 3, TestCluster.createSmallOptions(maxReplayEntries), seed);
       random = cluster.random;
-      changesMembers = random.nextBoolean();
+      exchangesVoters = seed >= SEED_COUNT;
+      changesMembers = exchangesVoters || random.nextBoolean();
       faultPeriod = random.nextInt(100, 600);
     }
 
@@ -117,7 +130,7 @@ class RandomizedClusterTest {
       } else if (!configuration.isMember(nodeId)) {
         node.addLearner(nodeId);
       } else if (!configuration.isVoter(nodeId)) {
-        node.promoteLearner(nodeId);
+        node.promoteLearner(nodeId, exchangesVoters ? pickNodeId() : Configuration.NO_NODE);
       } else if (configuration.voters().size() > 3) {
         node.removeMember(nodeId);
       }

@@ -48,9 +48,7 @@ final class MoveExecutor implements ReplicaListener {
     loop.scheduleRepeating(STEP_INTERVAL_NS, () -> replicas.getAll().forEach(executor::pollMove));
   }
 
-  /**
-   * While both replicas of a move vote, the loss of their rack stops the shard, so no step waits.
-   */
+  /** While both replicas of a move vote, the loss of their rack delays reads, so no step waits. */
   @Override
   public void onEntryApplied(Replica replica, Entry entry) {
     if (entry.type() == Entry.CONFIGURATION && replica.isLeader()) {
@@ -163,7 +161,7 @@ final class MoveExecutor implements ReplicaListener {
         return false;
       }
     }
-    return raft.promoteLearner(placement.getJoiningNode()) == MembershipResult.DONE;
+    return raft.promoteLearner(placement.getJoiningNode(), leavingNode) == MembershipResult.DONE;
   }
 
   private static long readVersion(@Nullable SystemValue value) {

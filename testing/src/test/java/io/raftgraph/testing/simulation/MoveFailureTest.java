@@ -3,12 +3,15 @@ package io.raftgraph.testing.simulation;
 import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raftgraph.client.Elements;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
-import io.raftgraph.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Moves the replica of node 1 to node 4, which is in the same rack. */
@@ -49,7 +52,6 @@ class MoveFailureTest {
   }
 
   @Test
-  @ExpectedFailure("both replicas of a move vote for the duration of one commit")
   void shardSurvivesTheLossOfTheRackOfAMoveDuringThePromotion() {
     ScriptedShard shard = new ScriptedShard(Map.of());
     try (SimulatedCluster cluster = shard.cluster) {
@@ -60,6 +62,42 @@ class MoveFailureTest {
       shard.stopNode(destination);
 
       assertThatShardCommits(shard);
+    }
+  }
+
+  @Test
+  void jointConfigurationElectsAndReadsWithoutTheRackOfItsMove() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      Machine destination = replaceNode(shard, 1);
+      runUntilVoter(shard, destination);
+      shard.stopNode(cluster.getMachine(1));
+      shard.stopNode(destination);
+      Machine machine = cluster.getMachine(2);
+      while (Stream.of(machine, cluster.getMachine(3))
+          .allMatch(
+              survivor ->
+                  shard
+                      .getReplica(survivor)
+                      .getRaft()
+                      .committedConfiguration()
+                      .exchangedVoters()
+                      .isEmpty())) {
+        assertThat(shard.scheduler.getNowNs()).isLessThan(30 * SECOND_NS);
+        shard.scheduler.runFor(Scheduler.MICROSECOND_NS);
+      }
+
+      cluster.crashNode(machine, 0);
+      cluster.crashNode(cluster.getMachine(3), 0);
+
+      assertThatShardCommits(shard);
+      assertThat(shard.getReplica(machine).getRaft().configuration().exchangedVoters())
+          .containsExactly(1, 4);
+      for (int nodeId : List.of(2, 3)) {
+        GetRequest request =
+            GetRequest.newBuilder().setVertex(Elements.createVertexId("account", "a")).build();
+        assertThat(shard.call(nodeId, request, GetResponse.parser())).isNotNull();
+      }
     }
   }
 
