@@ -74,7 +74,7 @@ public final class RepairSource implements ReplicaListener {
    * Returns the first index that a transfer from {@code replica} needs, or {@link Long#MAX_VALUE}.
    */
   public long getPinnedIndex(Replica replica) {
-    return getPins(replica).getPinnedIndex();
+    return getPins(replica).getPinnedIndex(loop.getNowNs());
   }
 
   @Override
@@ -119,7 +119,7 @@ public final class RepairSource implements ReplicaListener {
     long nextSequence = replica.getState().getNextSequence();
     SegmentLog log = replica.getLog();
     TransferPins pins = getPins(replica);
-    pins.pinLog(caller.getNodeId(), index, nowNs);
+    pins.pinLog(caller.getNodeId(), index, 0, nowNs);
     SnapshotId copiedId = pins.findCopy(caller.getNodeId(), index);
     replica
         .getFileTasks()
@@ -220,7 +220,7 @@ public final class RepairSource implements ReplicaListener {
 
   private void sendRecords(Replica replica, Caller caller, WireReader request) {
     checkEpoch(replica, request);
-    getPins(replica).pinLog(caller.getNodeId(), request.readVarint(), loop.getNowNs());
+    getPins(replica).pinLog(caller.getNodeId(), request.readVarint(), 0, loop.getNowNs());
     getPins(replica).removeCopy(caller.getNodeId());
     long fromIndex = request.readVarint();
     long toIndex = request.readVarint();
@@ -238,7 +238,7 @@ public final class RepairSource implements ReplicaListener {
     String path = replica.getShardLog().getSnapshots().getPath(chunk.id());
     long nowNs = loop.getNowNs();
     TransferPins pins = getPins(replica);
-    pins.pinLog(caller.getNodeId(), chunk.id().index(), nowNs);
+    pins.pinLog(caller.getNodeId(), chunk.id().index(), chunk.offset(), nowNs);
     sendContent(
         replica,
         caller,

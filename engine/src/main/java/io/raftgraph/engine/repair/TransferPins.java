@@ -7,7 +7,6 @@ import io.raftgraph.storage.file.StorageFile;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +25,20 @@ final class TransferPins {
 
   private record SnapshotPin(StorageFile file, long expiryNs) {}
 
+  /** The highest position that a node has requested, and when its pins end without a higher one. */
+  private record Progress(long index, long chunkOffset, long expiryNs) {
+    Progress selectHighest(Progress next) {
+      return next.index > index || (next.index == index && next.chunkOffset > chunkOffset)
+          ? next
+          : this;
+    }
+  }
+
   private final FileSystem fileSystem;
   private final PinnedFiles pinnedFiles;
   private final Map<Integer, LogPin> logPinsByNode = new ConcurrentHashMap<>();
   private final Map<Integer, UnfinishedCopy> copiesByNode = new ConcurrentHashMap<>();
+  private final Map<Integer, Progress> progressByNode = new ConcurrentHashMap<>();
   private final Map<String, SnapshotPin> snapshotPinsByPath = new ConcurrentHashMap<>();
 
   TransferPins(FileSystem fileSystem, PinnedFiles pinnedFiles) {
@@ -37,17 +46,33 @@ final class TransferPins {
     this.fileSystem = fileSystem;
   }
 
-  void pinLog(int nodeId, long firstIndex, long nowNs) {
+  /** {@code chunkOffset} is the requested offset in the snapshot at {@code firstIndex}, or 0. */
+  void pinLog(int nodeId, long firstIndex, long chunkOffset, long nowNs) {
     logPinsByNode.put(nodeId, new LogPin(firstIndex, nowNs + DURATION_NS));
+    progressByNode.merge(
+        nodeId,
+        new Progress(firstIndex, chunkOffset, nowNs + UNFINISHED_COPY_DURATION_NS),
+        Progress::selectHighest);
   }
 
-  /** Returns the first pinned index, or {@link Long#MAX_VALUE}. Does not block. */
-  long getPinnedIndex() {
-    return LongStream.concat(
-            logPinsByNode.values().stream().mapToLong(LogPin::index),
-            copiesByNode.values().stream().mapToLong(copy -> copy.id().index()))
+  /**
+   * Returns the first pinned index, or {@link Long#MAX_VALUE}. A node that only repeats its
+   * requests, as in a crash loop, pins none. Does not block.
+   */
+  long getPinnedIndex(long nowNs) {
+    return progressByNode.entrySet().stream()
+        .filter(entry -> entry.getValue().expiryNs() > nowNs)
+        .mapToLong(entry -> getRequestedIndex(entry.getKey()))
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  private long getRequestedIndex(int nodeId) {
+    LogPin pin = logPinsByNode.get(nodeId);
+    UnfinishedCopy copy = copiesByNode.get(nodeId);
+    return Math.min(
+        pin == null ? Long.MAX_VALUE : pin.index(),
+        copy == null ? Long.MAX_VALUE : copy.id().index());
   }
 
   /** Records that {@code nodeId} is copying the pinned snapshot {@code id} at {@code path}. */
@@ -90,6 +115,9 @@ final class TransferPins {
   synchronized void releaseExpired(long nowNs) {
     logPinsByNode.values().removeIf(pin -> pin.expiryNs() <= nowNs);
     copiesByNode.values().removeIf(copy -> copy.expiryNs() <= nowNs);
+    progressByNode
+        .entrySet()
+        .removeIf(entry -> getRequestedIndex(entry.getKey()) == Long.MAX_VALUE);
     snapshotPinsByPath.forEach(
         (path, pin) -> {
           if (pin.expiryNs() <= nowNs

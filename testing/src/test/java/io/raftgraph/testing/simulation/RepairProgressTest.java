@@ -154,6 +154,30 @@ class RepairProgressTest {
   }
 
   @Test
+  void receiverInACrashLoopPinsTheLogOnlyWhileItMakesProgress() {
+    startCluster(
+        Map.of("log.segment.size", "64KiB", "log.retention.size", "256KiB", "repair.rate", "1MiB"));
+    stopReceiver();
+    writeVertices(100, 100, VALUE_BYTES);
+    checkpointSources();
+    long snapshotIndex = getReplica(1).getAppliedIndex();
+
+    for (int restartCount = 0; restartCount < 40; restartCount++) {
+      startReceiver();
+      runUntil(() -> getCounter("received.bytes") > 0, 10);
+      stopReceiver();
+      listFiles(".partial").forEach(receiver.disk::delete);
+      writeVertices(4, 1, VALUE_BYTES);
+      scheduler.runFor(5 * SECOND_NS);
+    }
+
+    assertThat(getReplica(1).getLog().getFirstIndex()).isGreaterThan(snapshotIndex + 1);
+    assertThat(getReplica(2).getLog().getFirstIndex()).isGreaterThan(snapshotIndex + 1);
+    startReceiver();
+    runUntil(this::hasConverged, 30);
+  }
+
+  @Test
   void snapshotThatCannotBeSyncedIsRetriedWithBackoff() {
     startCluster(Map.of("log.segment.size", "64KiB", "log.retention.size", "256KiB"));
     stopReceiver();
