@@ -117,6 +117,15 @@ final class MapEditor {
     }
   }
 
+  /**
+   * The destination becomes the leaving node, and the shard's leader restores the earlier members.
+   * It keeps its replica until then, because it may already vote.
+   */
+  void undoMove(int shard) {
+    ShardPlacement placement = placements.get(shard);
+    setPlacement(shard, placement.toBuilder().setLeavingNode(placement.getJoiningNode()));
+  }
+
   void preferLeader(int shard, int nodeId) {
     ShardPlacement placement = placements.get(shard);
     List<Integer> nodes = new ArrayList<>(placement.getNodesList());
@@ -158,6 +167,10 @@ final class MapEditor {
 
   boolean isRebalancing() {
     return isRebalancing;
+  }
+
+  List<Integer> getAwaitedNodes() {
+    return awaitedNodes;
   }
 
   void setRebalancing(boolean isRebalancing) {

@@ -28,6 +28,8 @@ import java.util.function.Consumer;
  */
 final class MembershipController {
   static final MessageType CHANGE = new MessageType(40);
+
+  /** Holds the shard, the version of its placement, and whether the move is to be undone. */
   static final MessageType MOVE_COMPLETED = new MessageType(41);
 
   /**
@@ -57,7 +59,8 @@ final class MembershipController {
     loop.getMessenger()
         .register(
             MOVE_COMPLETED,
-            (_, _, _, body) -> completeMove(body.readVarint32(), body.readVarint()));
+            (_, _, _, body) ->
+                completeMove(body.readVarint32(), body.readVarint(), body.readBoolean()));
     loop.scheduleRepeating(PLAN_INTERVAL_NS, () -> editIfLeading(this::planMoves));
   }
 
@@ -73,7 +76,13 @@ final class MembershipController {
               }
               SystemValue lastChange = replica.getEvaluator().getSystemValue(LAST_CHANGE_KEY);
               if (expectedVersion != (lastChange == null ? 0 : lastChange.version())) {
-                caller.fail(ErrorCode.CONDITION_FAILED, "another membership change came first");
+                // The caller retries at once, and reads the other change only after its commit.
+                replica.awaitCommit(
+                    Waiter.of(
+                        () ->
+                            caller.fail(
+                                ErrorCode.CONDITION_FAILED, "another membership change came first"),
+                        caller::redirect));
                 return;
               }
               try {
@@ -89,11 +98,16 @@ final class MembershipController {
             caller::redirect));
   }
 
-  private void completeMove(int shard, long placementVersion) {
+  private void completeMove(int shard, long placementVersion, boolean isAbandoned) {
     editIfLeading(
         map -> {
           ShardPlacement placement = map.getPlacements().get(shard);
-          if (placement.getVersion() == placementVersion) {
+          if (placement.getVersion() != placementVersion) {
+            return;
+          }
+          if (isAbandoned) {
+            map.undoMove(shard);
+          } else {
             map.setPlacement(
                 shard,
                 ShardPlacement.newBuilder().addAllNodes(MapEditor.getTargetNodes(placement)));

@@ -81,16 +81,34 @@ final class MoveExecutor implements ReplicaListener {
           .setSystemValue(
               PLACEMENT_KEY, new WireWriter().writeVarint(placement.getVersion()).toByteArray());
     }
-    if (!isSatisfied(replica.getRaft().configuration(), placement)
+    if (hasDrainingLearner(replica, placement)) {
+      reportMove(replica, placement, true);
+    } else if (!isSatisfied(replica.getRaft().configuration(), placement)
         && placement.getVersion() == readVersion(replica.getState().getSystemValue(PLACEMENT_KEY))
         && reconcileMembers(replica, placement)
         && placement.getJoiningNode() != Topology.NO_NODE) {
-      for (int nodeId : topology.getReplicaNodes(topology.getMetadataShard())) {
-        loop.getMessenger()
-            .sendToShard(nodeId, topology.getMetadataShard(), MembershipController.MOVE_COMPLETED)
-            .writeVarint(replica.getShard())
-            .writeVarint(placement.getVersion());
-      }
+      reportMove(replica, placement, false);
+    }
+  }
+
+  /** Returns whether the destination was drained before it votes. Its copy may never end. */
+  private static boolean hasDrainingLearner(Replica leader, ShardPlacement placement) {
+    int joiningNode = placement.getJoiningNode();
+    return joiningNode != placement.getLeavingNode()
+        && !leader.getRaft().configuration().isVoter(joiningNode)
+        && leader.getLoop().getTopology().getClusterMap().getNodesList().stream()
+            .anyMatch(node -> node.getId() == joiningNode && node.getDraining());
+  }
+
+  private static void reportMove(Replica leader, ShardPlacement placement, boolean isAbandoned) {
+    EngineLoop loop = leader.getLoop();
+    int metadataShard = loop.getTopology().getMetadataShard();
+    for (int nodeId : loop.getTopology().getReplicaNodes(metadataShard)) {
+      loop.getMessenger()
+          .sendToShard(nodeId, metadataShard, MembershipController.MOVE_COMPLETED)
+          .writeVarint(leader.getShard())
+          .writeVarint(placement.getVersion())
+          .writeBoolean(isAbandoned);
     }
   }
 

@@ -35,26 +35,30 @@ final class MovePlanner {
         }
       }
     }
-    if (map.isRebalancing()) {
+    boolean isSuspended =
+        !map.getAwaitedNodes().isEmpty()
+            && map.getAwaitedNodes().stream().allMatch(this::isAwaited);
+    if (map.isRebalancing() && !isSuspended) {
       rebalance();
     }
+  }
+
+  private boolean isAwaited(int nodeId) {
+    return map.hasNode(nodeId) && !isResponsive.test(nodeId) && !mustEvacuate(nodeId);
   }
 
   private boolean mustEvacuate(int nodeId) {
     return map.getNode(nodeId).getDraining() || isDead.test(nodeId);
   }
 
-  /**
-   * The destination becomes the leaving node, and the shard's leader restores the earlier members.
-   * It keeps its replica until then, because it may already vote.
-   */
+  /** The move to a running node is left to its shard's leader, which knows whether that votes. */
   private void abandonStalledMove(int shard) {
     ShardPlacement placement = map.getPlacements().get(shard);
     int joiningNode = placement.getJoiningNode();
     if (joiningNode != Topology.NO_NODE
         && mustEvacuate(joiningNode)
         && !isResponsive.test(joiningNode)) {
-      map.setPlacement(shard, placement.toBuilder().setLeavingNode(joiningNode));
+      map.undoMove(shard);
     }
   }
 
@@ -76,10 +80,7 @@ final class MovePlanner {
                             node.getId(), map.getLeaderCount(node.getId()) - 2, new HashSet<>()));
       }
       map.finishRebalancing(
-          map.getNodes().stream()
-              .map(NodeInfo::getId)
-              .filter(nodeId -> !isResponsive.test(nodeId) && !mustEvacuate(nodeId))
-              .toList());
+          map.getNodes().stream().map(NodeInfo::getId).filter(this::isAwaited).toList());
     } else {
       map.setRebalancing(true);
     }

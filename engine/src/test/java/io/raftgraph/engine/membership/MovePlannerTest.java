@@ -38,6 +38,22 @@ class MovePlannerTest {
   }
 
   @Test
+  void suspendedRebalanceKeepsAPreferredLeaderUntilItsNodeReturns() {
+    MapEditor map = new MapEditor(createMap(3, 3));
+    map.setRebalancing(true);
+    MovePlanner planner = new MovePlanner(map, nodeId -> nodeId != 3, _ -> false);
+    planner.planMoves();
+    for (int shard = 0; shard < 3; shard++) {
+      map.preferLeader(shard, 2);
+    }
+
+    planner.planMoves();
+
+    assertThat(map.getLeaderCount(2)).isEqualTo(3);
+    assertEvenAcrossRacks(completeAllMoves(map.build(), Set.of()));
+  }
+
+  @Test
   void replicasOfDeadNodeAreRebuiltInItsRack() {
     MapEditor result = new MapEditor(completeAllMoves(createMap(6, 64), Set.of(1)));
 

@@ -4,18 +4,54 @@ import static io.raftgraph.testing.simulation.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Elements;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.RequestContext;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.v1.GetRequest;
 import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Moves the replica of node 1 to node 4, which is in the same rack. */
 class MoveFailureTest {
+  /** Each attempt of a membership change first checks for cancellation. */
+  private static final class AttemptCounter implements RequestContext {
+    int attemptCount;
+    int responseCount;
+
+    @Override
+    public String getPrincipal() {
+      return "";
+    }
+
+    @Override
+    public boolean isRackLocal() {
+      return false;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      attemptCount++;
+      return false;
+    }
+
+    @Override
+    public void respond(byte[] encodedResponse, int offset, int length) {
+      responseCount++;
+    }
+
+    @Override
+    public void fail(ErrorDetail error) {
+      throw new AssertionError(error);
+    }
+  }
+
   @Test
   void shardSurvivesTheLossOfTheRackOfAMoveDuringItsBackfill() {
     ScriptedShard shard = new ScriptedShard(ScriptedShard.SLOW_BACKFILL_SETTINGS);
@@ -98,6 +134,46 @@ class MoveFailureTest {
             GetRequest.newBuilder().setVertex(Elements.createVertexId("account", "a")).build();
         assertThat(shard.call(nodeId, request, GetResponse.parser())).isNotNull();
       }
+    }
+  }
+
+  @Test
+  void drainOfARunningDestinationUndoesItsMove() {
+    Map<String, String> settings = new TreeMap<>(ScriptedShard.SLOW_BACKFILL_SETTINGS);
+    settings.put("repair.backfill.rate", "1KiB");
+    ScriptedShard shard = new ScriptedShard(settings);
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      Machine machine = cluster.getMachine(2);
+      replaceNode(shard, 1);
+      shard.scheduler.runFor(2 * SECOND_NS);
+      assertThat(machine.process.getTopology().getPlacement(0).getJoiningNode()).isEqualTo(4);
+
+      replaceNode(shard, 4);
+      shard.scheduler.runFor(3 * SECOND_NS);
+
+      assertThat(machine.process.getTopology().getReplicaNodes(0)).containsOnly(1, 2, 3, 5);
+    }
+  }
+
+  @Test
+  void changeWaitsForTheCommitOfAConcurrentOneWithoutPolling() {
+    ScriptedShard shard = new ScriptedShard(Map.of());
+    try (SimulatedCluster cluster = shard.cluster) {
+      shard.simulation.clients.stopLoad();
+      shard.scheduler.runFor(SECOND_NS);
+      cluster.getMachines().forEach(machine -> machine.diskDelayNs = SECOND_NS / 10);
+      SimulatedProcess process = cluster.getMachine(1).process;
+      EngineLoop loop = process.getLoops().getFirst();
+      AttemptCounter counter = new AttemptCounter();
+      MembershipChange change = MembershipChange.newBuilder().setUndrainNode(1).build();
+
+      for (int count = 0; count < 2; count++) {
+        process.runOnLoop(loop, () -> loop.getEndpoints().handle(change, counter));
+      }
+      shard.runUntil(() -> counter.responseCount == 2);
+
+      assertThat(counter.attemptCount).isLessThan(10);
     }
   }
 
