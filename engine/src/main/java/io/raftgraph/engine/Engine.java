@@ -32,12 +32,14 @@ import io.raftgraph.engine.verify.Verification;
 import io.raftgraph.engine.write.MemoryLimit;
 import io.raftgraph.engine.write.Writes;
 import io.raftgraph.protocol.v1.ClusterMap;
+import io.raftgraph.raft.HardState;
 import io.raftgraph.storage.NodeStorage;
 import io.raftgraph.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node without threads or sockets. Its {@link Platform} drives the loops and the WAL writer.
@@ -66,7 +68,9 @@ public final class Engine implements AutoCloseable {
   private final ControlPlane controlPlane;
   private final List<StreamService> streamsByLoop;
 
-  private Engine(NodeConfig config, Platform platform, MetadataImage image, boolean isNewCluster) {
+  private Engine(
+      NodeConfig config, Platform platform, MetadataImage image, @Nullable HardState founderState) {
+    boolean isNewCluster = HardState.NEW_GROUP.equals(founderState);
     node = new Node(config, platform, image.clusterMap());
     node.startProbes(
         Math.ceilDiv(
@@ -74,9 +78,9 @@ public final class Engine implements AutoCloseable {
             PROBES_PER_ELECTION_TIMEOUT));
     BackgroundScheduler scheduler = new BackgroundScheduler(platform);
     replicas = new NodeReplicas(node, scheduler);
-    if (isNewCluster) {
+    if (founderState != null) {
       // In this order, a node that restarts with the map also remembers that it is a founder.
-      replicas.recordFounding();
+      replicas.recordFounding(founderState);
       image.store(platform.getFileSystem(), config.nodeId());
     }
     clock = ClusterClock.install(node, isNewCluster);
@@ -128,14 +132,22 @@ public final class Engine implements AutoCloseable {
    * repeated for one {@code map} and node. Blocks.
    */
   public static Engine create(NodeConfig config, Platform platform, ClusterMap map) {
-    return new Engine(config, platform, MetadataImage.of(map), true);
+    return new Engine(config, platform, MetadataImage.of(map), HardState.NEW_GROUP);
+  }
+
+  /**
+   * Like {@link #create}, for a node whose disk may be a copy from before an earlier call. Its
+   * replicas recover, like those of a founder that rebooted before its first election. Blocks.
+   */
+  public static Engine resumeCreation(NodeConfig config, Platform platform, ClusterMap map) {
+    return new Engine(config, platform, MetadataImage.of(map), HardState.NEW_GROUP.toRecovering());
   }
 
   /**
    * Starts a node without a stored map in the existing cluster that {@code map} describes. Blocks.
    */
   public static Engine join(NodeConfig config, Platform platform, ClusterMap map) {
-    return new Engine(config, platform, storeMap(config, platform, map), false);
+    return new Engine(config, platform, storeMap(config, platform, map), null);
   }
 
   /** Restarts a node for which {@link #loadClusterMap} finds a map. Blocks. */
@@ -144,7 +156,7 @@ public final class Engine implements AutoCloseable {
         config,
         platform,
         MetadataImage.load(platform.getFileSystem(), config.nodeId()).orElseThrow(),
-        false);
+        null);
   }
 
   public Node getNode() {

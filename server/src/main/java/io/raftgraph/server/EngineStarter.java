@@ -20,8 +20,13 @@ import io.raftgraph.server.config.ServerConfig;
 import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.loop.ServerLoop;
 import io.raftgraph.server.peer.PeerSockets;
+import io.raftgraph.storage.file.CorruptFileException;
+import io.raftgraph.storage.file.FileSystem;
+import io.raftgraph.storage.file.SmallFiles;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -42,16 +47,21 @@ final class EngineStarter {
   private static final long FIRST_SEED_TIMEOUT_SECONDS = 5;
   private static final long INIT_WINDOW_NS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Exists from {@code PrepareInit} until the cluster map is stored. */
+  private static final String NONCE_FILE = "init.nonce";
+
   private final ServerConfig config;
   private final NodeConfig nodeConfig;
   private final Platform platform;
-  private final long initNonce = new SecureRandom().nextLong();
+  private final long initNonce;
+  private final boolean hasRestartedSincePrepare;
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
   private Set<Integer> preparedNodeIds = Set.of();
   private long reservationEndNs = System.nanoTime();
   private volatile @Nullable ClusterMap foundingMap;
+  private volatile boolean isFounder;
   private volatile long clusterId;
   private boolean isMemberOfSeedCluster;
 
@@ -59,6 +69,9 @@ final class EngineStarter {
     this.config = config;
     this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
     this.platform = platform;
+    OptionalLong storedNonce = readNonce(platform.getFileSystem());
+    hasRestartedSincePrepare = storedNonce.isPresent();
+    initNonce = storedNonce.orElseGet(new SecureRandom()::nextLong);
     Engine.loadClusterMap(nodeConfig, platform)
         .ifPresent(map -> selectCluster(map, () -> Engine.open(nodeConfig, platform)));
   }
@@ -111,7 +124,13 @@ final class EngineStarter {
           config.getNodeId());
       pollSeeds(sockets, loop, () -> !decision.isDone());
     }
-    return decision.join().get();
+    Engine engine = decision.join().get();
+    FileSystem fileSystem = platform.getFileSystem();
+    if (fileSystem.exists(NONCE_FILE)) {
+      fileSystem.delete(NONCE_FILE);
+      fileSystem.syncDirectory("");
+    }
+    return engine;
   }
 
   /** Asks the seeds periodically on {@code loop}, until {@code isNeeded} returns false. */
@@ -135,7 +154,7 @@ final class EngineStarter {
 
   /** Returns whether this process took part in creating the cluster. */
   boolean isFounder() {
-    return foundingMap != null;
+    return isFounder;
   }
 
   /** Answers the {@code Init} call, if there was one. */
@@ -147,11 +166,8 @@ final class EngineStarter {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
     isMemberOfSeedCluster |= isMember;
-    // The nonce shows that this process is older than the cluster, so its node has lost nothing.
-    if (map.getVersion() == 1
-        && map.getInitNoncesList().contains(initNonce)
-        && map.getNodesList().contains(config.createNodeInfo())) {
-      foundCluster(map);
+    if (isMember && map.getInitNoncesList().contains(initNonce)) {
+      foundCluster(map, isOlderThanCluster(map));
     } else if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
       selectCluster(map, () -> Engine.join(nodeConfig, platform, map));
     }
@@ -160,6 +176,10 @@ final class EngineStarter {
   private synchronized void prepareInit(PrepareInitRequest request, RequestContext context) {
     requireUndecided();
     reserveForNodes(new TreeSet<>(request.getNodesList()));
+    SmallFiles.write(
+        platform.getFileSystem(),
+        NONCE_FILE,
+        ByteBuffer.allocate(Long.BYTES).putLong(initNonce).array());
     // Otherwise repeated calls would keep an emptied node out of its cluster.
     if (!isMemberOfSeedCluster) {
       joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
@@ -196,18 +216,43 @@ final class EngineStarter {
           ErrorCode.INVALID_ARGUMENT,
           "node "
               + config.getNodeId()
-              + " has restarted since PrepareInit, or is not in cluster_map");
+              + " has lost its data directory since PrepareInit, or is not in cluster_map");
     }
-    foundCluster(request.getClusterMap());
+    foundCluster(request.getClusterMap(), true);
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());
   }
 
-  private void foundCluster(ClusterMap map) {
+  private void foundCluster(ClusterMap map, boolean isNewCluster) {
     if (!decision.isDone()) {
       foundingMap = map;
-      selectCluster(map, () -> Engine.create(nodeConfig, platform, map));
+      isFounder = isNewCluster;
+      selectCluster(
+          map,
+          () ->
+              isOlderThanCluster(map)
+                  ? Engine.create(nodeConfig, platform, map)
+                  : Engine.resumeCreation(nodeConfig, platform, map));
+    }
+  }
+
+  /** Returns whether {@code map} is the first, and was prepared with this process. */
+  private boolean isOlderThanCluster(ClusterMap map) {
+    return !hasRestartedSincePrepare
+        && map.getVersion() == 1
+        && map.getNodesList().contains(config.createNodeInfo());
+  }
+
+  private static OptionalLong readNonce(FileSystem fileSystem) {
+    try {
+      byte[] content = SmallFiles.read(fileSystem, NONCE_FILE);
+      return content == null
+          ? OptionalLong.empty()
+          : OptionalLong.of(ByteBuffer.wrap(content).getLong());
+    } catch (CorruptFileException e) {
+      LOG.warn("Ignoring the damaged file {}: {}", NONCE_FILE, e.getMessage());
+      return OptionalLong.empty();
     }
   }
 

@@ -89,14 +89,16 @@ public final class NodeReplicas implements StorageHost, AutoCloseable {
 
   /**
    * Durably marks this node's replicas as founders of their groups. Blocks; call it before any loop
-   * runs.
+   * runs. A group whose placement has changed gets no founder, because its first voters are
+   * unknown.
    */
-  public void recordFounding() {
+  public void recordFounding(HardState founderState) {
     Topology topology = node.getControlLoop().getTopology();
     for (int shard = 0; shard <= topology.getMetadataShard(); shard++) {
-      if (topology.getReplicaNodes(shard).contains(node.getConfig().nodeId())) {
+      if (topology.getReplicaNodes(shard).contains(node.getConfig().nodeId())
+          && topology.getPlacement(shard).getVersion() <= 1) {
         LoopStorage loopStorage = storage.getLoop(getLoopIndex(shard));
-        loopStorage.getShard(shard).appendHardState(HardState.NEW_GROUP.encode());
+        loopStorage.getShard(shard).appendHardState(founderState.encode());
         loopStorage.flush();
       }
     }

@@ -15,10 +15,13 @@ import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
-import io.raftgraph.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +108,6 @@ class ClusterLifecycleIT {
   }
 
   @Test
-  @ExpectedFailure("a group whose nodes all restart during admin init elects no leader")
   void nodeThatRestartsDuringInitStillFoundsItsGroups() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
@@ -123,6 +125,41 @@ class ClusterLifecycleIT {
                           .allMatch(shard -> shard.getLeader() != 0)))
           .as("every shard has a leader")
           .isTrue();
+    }
+  }
+
+  @Test
+  void nodesThatReturnToTheirPreparedDisksDoNotFoundTheClusterAgain() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(3))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 3);
+      Map<Path, byte[]> nonceFiles = new HashMap<>();
+      for (int nodeId : List.of(2, 3)) {
+        Path path = Path.of(launcher.getNode(nodeId).dataDirectory(), "init.nonce");
+        nonceFiles.put(path, Files.readAllBytes(path));
+      }
+      sendInit(launcher, 1, requests);
+      launcher.awaitComplete();
+      cluster.killNodes(1, 2, 3);
+      for (Map.Entry<Path, byte[]> file : nonceFiles.entrySet()) {
+        assertThat(file.getKey()).doesNotExist();
+        Directories.deleteTree(file.getKey().getParent());
+        Files.createDirectories(file.getKey().getParent());
+        Files.write(file.getKey(), file.getValue());
+      }
+
+      launcher.startNodes(List.of(2, 3));
+      sendInit(launcher, 2, requests);
+      sendInit(launcher, 3, requests);
+
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofSeconds(4),
+                  () -> cluster.sendGet(2, "/health/ready").statusCode() == 200))
+          .as("node 2 is ready without node 1")
+          .isFalse();
+      cluster.startNodes(1);
+      launcher.awaitComplete();
     }
   }
 
