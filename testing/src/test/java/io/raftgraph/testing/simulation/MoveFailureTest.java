@@ -149,11 +149,13 @@ class MoveFailureTest {
       shard.scheduler.runFor(2 * SECOND_NS);
       assertThat(machine.process.getTopology().getPlacement(0).getJoiningNode()).isEqualTo(4);
 
-      ScriptedShard.callSuccessfully(cluster, machine, MembershipChange.newBuilder().setUndrainNode(1).build());
-      ScriptedShard.callSuccessfully(cluster, machine, MembershipChange.newBuilder().setDrainNode(4).build());
+      ScriptedShard.callSuccessfully(
+          cluster, machine, MembershipChange.newBuilder().setUndrainNode(1).build());
+      ScriptedShard.callSuccessfully(
+          cluster, machine, MembershipChange.newBuilder().setDrainNode(4).build());
       shard.scheduler.runFor(3 * SECOND_NS);
 
-      assertThat(machine.process.getTopology().getReplicaNodes(0)).containsOnly(1, 2, 3, 5);
+      assertThat(machine.process.getTopology().getReplicaNodes(0)).containsOnly(1, 2, 3);
     }
   }
 
