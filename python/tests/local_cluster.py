@@ -73,6 +73,10 @@ def run_command(*arguments):
     return subprocess.check_output([*_COMMAND, *arguments], text=True, cwd=ROOT_DIRECTORY)
 
 
+def start_command(*arguments, output):
+    return subprocess.Popen([*_COMMAND, *arguments], stdout=output)
+
+
 def wait_until(condition):
     deadline = time.monotonic() + TIMEOUT_MS / 1000
     while not condition():

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
@@ -44,6 +45,14 @@ def test_stalled_consumer_buffers_one_window_per_shard_and_then_catches_up(clien
         ]
         deliveries = consumer._session._queue._deliveries.copy()
         assert sum(len(item.encoded_batch) for item in deliveries) < SHARD_COUNT * 700_000
+        assert list_keys(read_batches(consumer, len(keys))) == keys
+
+
+def test_heartbeats_do_not_accumulate_while_the_application_is_busy(client):
+    with client.start_consumer(start="LATEST", labels=["busy"]) as consumer:
+        time.sleep(4)
+        assert len(consumer._session._queue._deliveries) == SHARD_COUNT
+        keys = write_vertices(client, "busy", range(10))
         assert list_keys(read_batches(consumer, len(keys))) == keys
 
 

@@ -59,6 +59,13 @@ class DeliveryQueue:
             self._deliveries.append(delivery)
         self._has_changed.set()
 
+    def replace_delivery(self, queued: Delivery, replacement: Delivery) -> bool:
+        """Returns whether `queued` was still waiting."""
+        if queued not in self._deliveries:
+            return False
+        self._deliveries[self._deliveries.index(queued)] = replacement
+        return True
+
     def discard_shard(self, shard: int) -> None:
         self._deliveries = deque(item for item in self._deliveries if item.shard != shard)
 

@@ -116,6 +116,7 @@ class Subscription:
         self._failure_count = 0
         self._moves = MoveLimiter()
         self._unhandled_bytes = 0
+        self._last_heartbeat: Delivery | None = None
         self._credit_bytes = 0
         self._send_command: Callable[..., None] | None = None
         self._leased_token = ""
@@ -206,8 +207,20 @@ class Subscription:
             len(encoded_batch),
             lease_ms,
         )
-        self._context.queue.add_delivery(Delivery(self.shard, encoded_batch, on_handled))
+        delivery = Delivery(self.shard, encoded_batch, on_handled)
+        self._queue_delivery(delivery, batch.type == StreamBatch.HEARTBEAT)
         self.positioned.set()
+
+    def _queue_delivery(self, delivery: Delivery, is_heartbeat: bool) -> None:
+        """A heartbeat replaces the preceding one, or a slow application would fall behind."""
+        queue, previous = self._context.queue, self._last_heartbeat
+        self._last_heartbeat = delivery if is_heartbeat else None
+        if is_heartbeat and previous and queue.replace_delivery(previous, delivery):
+            self._unhandled_bytes -= len(previous.encoded_batch)
+            if StreamBatch.FromString(previous.encoded_batch).snapshot_lease_ms:
+                self._leased_batch_count -= 1
+        else:
+            queue.add_delivery(delivery)
 
     def _verify_sequences(self, batch: Any) -> None:
         if self._sequence is not None:

@@ -14,11 +14,13 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The standard output of the process. Bytes are safe in a regular file once it is synced, in a pipe
- * once they are read, and in a terminal or a socket once they are written.
+ * or a Unix socket once they are read, in a TCP socket once they are acknowledged, and in a
+ * terminal once they are written.
  */
 public final class StandardOutput extends PrintWriter implements DurableOutput {
   private static final Path PATH = Path.of("/dev/fd/1");
@@ -26,30 +28,40 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
   private static final int FILE_TYPE_MASK = 0xF000;
   private static final int REGULAR_FILE_TYPE = 0x8000;
   private static final int PIPE_TYPE = 0x1000;
+  private static final int SOCKET_TYPE = 0xC000;
+  private static final int SIOCOUTQ = 0x5411;
+  private static final int POLLERR = 0x8;
   private static final int POLL_INTERVAL_MS = 5;
+  private static final String READER_ENDED_MESSAGE = "its reader ended before the last line";
 
   /** Excludes a write that is in progress. */
   private final AtomicLong writtenBytes;
+
+  /** Whether a write is in progress or has failed. */
+  private final AtomicBoolean hasUnfinishedWrite;
 
   private long lastSyncBytes;
   private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(null);
 
   public StandardOutput() {
-    this(new AtomicLong());
+    this(new AtomicLong(), new AtomicBoolean());
   }
 
-  private StandardOutput(AtomicLong writtenBytes) {
+  private StandardOutput(AtomicLong writtenBytes, AtomicBoolean hasUnfinishedWrite) {
     super(
         new FileOutputStream(FileDescriptor.out) {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
+            hasUnfinishedWrite.set(true);
             super.write(bytes, offset, length);
+            hasUnfinishedWrite.set(false);
             writtenBytes.addAndGet(length);
           }
         },
         true,
         UTF_8);
     this.writtenBytes = writtenBytes;
+    this.hasUnfinishedWrite = hasUnfinishedWrite;
   }
 
   /** After one failure every later call fails, because a repeated fsync may hide lost pages. */
@@ -70,6 +82,8 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
         FileDescriptor.out.sync();
       } else if ((mode & FILE_TYPE_MASK) == PIPE_TYPE) {
         waitUntilRead(byteCount);
+      } else if ((mode & FILE_TYPE_MASK) == SOCKET_TYPE) {
+        waitUntilSent(byteCount);
       }
     } catch (IOException e) {
       throw new CommandException("cannot write to standard output: " + e.getMessage());
@@ -83,18 +97,43 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
     boolean isClosed = false;
     while (writtenBytes.get() - pipe.available() < byteCount) {
       if (isClosed) {
-        throw new IOException("its reader ended before the last line");
+        throw new IOException(READER_ENDED_MESSAGE);
       }
-      isClosed = pollReaderClosed();
+      isClosed = pollErrors(POLL_INTERVAL_MS) != 0;
     }
   }
 
-  /** Waits for up to {@code POLL_INTERVAL_MS}. */
-  private static boolean pollReaderClosed() {
+  /**
+   * A reader that closes its socket also empties the queue. If bytes were unread, that sets an
+   * error, which either the poll or a write receives.
+   */
+  private void waitUntilSent(long byteCount) throws IOException {
+    boolean isSent;
+    do {
+      isSent = writtenBytes.get() - readSocketQueueSize() >= byteCount;
+      int events = pollErrors(isSent ? 0 : POLL_INTERVAL_MS);
+      if ((events & POLLERR) != 0 || (events != 0 && hasUnfinishedWrite.get())) {
+        throw new IOException(READER_ENDED_MESSAGE);
+      }
+    } while (!isSent);
+  }
+
+  /** Returns an upper bound of the unread bytes, because Linux includes the buffers' overhead. */
+  private static int readSocketQueueSize() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment size = arena.allocate(ValueLayout.JAVA_INT);
+      CLibrary.callFunction("ioctl", DESCRIPTOR, SIOCOUTQ, size.address());
+      return size.get(ValueLayout.JAVA_INT, 0);
+    }
+  }
+
+  /** Waits for up to {@code timeoutMs}, and returns {@code revents}. */
+  private static int pollErrors(int timeoutMs) {
     try (Arena arena = Arena.ofConfined()) {
       // A struct pollfd without events, so that only POLLERR and POLLHUP are reported.
       MemorySegment request = arena.allocateFrom(ValueLayout.JAVA_INT, DESCRIPTOR, 0);
-      return (int) CLibrary.callFunction("poll", request.address(), 1, POLL_INTERVAL_MS) > 0;
+      CLibrary.callFunction("poll", request.address(), 1, timeoutMs);
+      return request.get(ValueLayout.JAVA_SHORT, Integer.BYTES + Short.BYTES);
     }
   }
 }

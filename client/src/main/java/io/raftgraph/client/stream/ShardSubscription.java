@@ -5,6 +5,7 @@ import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.wire.WireReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -156,11 +157,24 @@ final class ShardSubscription {
     }
     if (isHandlerRunning) {
       // A copy, because the credit does not cover the other shards' batches in the response.
-      queuedBatches.add(Arrays.copyOfRange(response, offset, offset + length));
+      queueBatch(Arrays.copyOfRange(response, offset, offset + length));
     } else {
       runHandler(
           () -> dispatcher.dispatchBatch(response, offset, length), () -> finishBatch(length));
     }
+  }
+
+  /** A heartbeat replaces the preceding one, or a slow handler would fall behind on idle shards. */
+  private void queueBatch(byte[] batch) {
+    if (!queuedBatches.isEmpty() && isHeartbeat(batch) && isHeartbeat(queuedBatches.getLast())) {
+      returnCredit(queuedBatches.removeLast().length);
+    }
+    queuedBatches.add(batch);
+  }
+
+  private static boolean isHeartbeat(byte[] batch) {
+    return BatchDispatcher.findVarintField(new WireReader(batch), StreamBatch.TYPE_FIELD_NUMBER)
+        == StreamBatch.Type.HEARTBEAT_VALUE;
   }
 
   void onCallFailure(RaftGraphException error) {

@@ -177,7 +177,7 @@ final class SnapshotPins {
 
   /**
    * No renewal succeeds without a leader, so a new or resumed one first leaves a lease for
-   * renewals.
+   * renewals. Repeated changes of leader add at most one lease in total.
    */
   private void deleteExpiredPins(Replica leader) {
     long nowNs = leader.getLoop().getNowNs();
@@ -196,7 +196,7 @@ final class SnapshotPins {
         .forEach(
             (key, value) -> {
               SnapshotPinAges.Age age = ages.getAge(leader, key, value);
-              if ((!isNewLeader && age.sinceRenewalMs() >= leaseMs)
+              if (age.sinceRenewalMs() >= (isNewLeader ? 2 * leaseMs : leaseMs)
                   || age.sinceCreationMs() >= maxTimeMs
                   || SnapshotPin.decode(value).createdMs() + maxTimeMs < clock.getExpiryTimeMs()) {
                 leader.getEvaluator().setSystemValue(key, null);

@@ -84,15 +84,22 @@ final class DeduplicationWindow {
       resetFutureTimes(replica);
       long heldThroughMs =
           outcomes.getLoggedTimeAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
-      replica
-          .getEvaluator()
-          .expireOutcomes(Math.min(heldThroughMs, clock.getExpiryTimeMs() - windowMs));
+      long expiredThroughMs =
+          RepeatedTimeRange.read(replica).limitExpiryTime(clock.getExpiryTimeMs() - windowMs);
+      replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, expiredThroughMs));
     }
   }
 
   void resetFutureTimes(Replica leader) {
     if (clock.isConfirmed()) {
       leader.getEvaluator().resetFutureTimes(MAX_SKEW_MS);
+      long loggedTimeMs = leader.getState().getLoggedTimeMs();
+      long nowMs = clock.getTimeMs();
+      // A longer step also repeats times whose outcomes have already expired.
+      if (loggedTimeMs - nowMs > MAX_SKEW_MS && loggedTimeMs - nowMs <= windowMs) {
+        new RepeatedTimeRange(nowMs - MAX_SKEW_MS, loggedTimeMs + retryMarginMs)
+            .logRange(leader, windowMs + retryMarginMs + MAX_SKEW_MS);
+      }
     }
   }
 

@@ -115,6 +115,7 @@ final class RequestIdClaims {
 
   /** Repeats the claim of {@code identity} until {@code outage} has ended. */
   private void probeHomeShard(int homeShard, RequestIdentity identity, Outage outage) {
+    discardStaleOutage(homeShard);
     if (outage.hasEnded) {
       return;
     }
@@ -146,6 +147,14 @@ final class RequestIdClaims {
     Consumer<WireReader> onReply = _ -> outage.unansweredSinceNs.remove(node);
     long deadlineNs = loop.getNowNs() + STALLED_PROBE_COUNT * PROBE_INTERVAL_NS;
     loop.getCalls().callAnyLoop(node, PING, deadlineNs, ShardCall.of(_ -> {}, onReply, _ -> {}));
+  }
+
+  /** The home shard may have recovered during a pause of this node. */
+  private void discardStaleOutage(int homeShard) {
+    Outage outage = outages[homeShard];
+    if (outage != null && loop.getNowNs() - outage.confirmedProbeNs > 2 * PROBE_INTERVAL_NS) {
+      endOutage(homeShard);
+    }
   }
 
   private void endOutage(int homeShard) {
@@ -212,6 +221,7 @@ final class RequestIdClaims {
      * deciding shard must have answered the same pings, or this node may be the isolated one.
      */
     private boolean canSkipClaim(WriteOperation operation) {
+      discardStaleOutage(homeShard);
       Outage outage = outages[homeShard];
       if (outage == null) {
         return false;

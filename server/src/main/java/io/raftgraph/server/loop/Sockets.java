@@ -40,7 +40,9 @@ public final class Sockets {
   private Sockets() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable()
+        ? executor -> new HalfCloseEpollHandler(EpollIoHandler.newFactory().newHandler(executor))
+        : NioIoHandler.newFactory();
   }
 
   /** Returns an unbound listening socket whose connections {@code limiter} admits. */

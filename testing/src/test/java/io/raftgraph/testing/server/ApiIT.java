@@ -12,6 +12,7 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.raftgraph.client.Elements;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.StartPosition;
@@ -223,6 +224,34 @@ class ApiIT {
       assertThat(socket.getInputStream().readAllBytes())
           .asString(UTF_8)
           .containsOnlyOnce("LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
+  void halfClosedConnectionReceivesMoreThanItsSendBuffer() throws Exception {
+    VertexId vertex = Elements.createVertexId("large", "half-close");
+    for (int index = 0; index < 50; index++) {
+      cluster
+          .getClient()
+          .write(
+              Mutations.putEdge(
+                  vertex, "large", vertex, "k" + index, Map.of("text", "x".repeat(200_000))));
+    }
+    String body =
+        "{\"start\":[{\"label\":\"large\",\"key\":\"half-close\"}],\"steps\":[{}],\"result\":\"EDGES\"}";
+    String request =
+        "POST /v1/traverse HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(body.length(), body);
+    try (Socket socket = connectHttp()) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      socket.shutdownOutput();
+      long byteCount = 0;
+      for (int length; (length = socket.getInputStream().readNBytes(200_000).length) > 0; ) {
+        byteCount += length;
+        Thread.sleep(10);
+      }
+
+      assertThat(byteCount).isGreaterThan(50 * 200_000);
     }
   }
 

@@ -204,6 +204,19 @@ class StreamPinTest {
   }
 
   @Test
+  void repeatedPausesDoNotKeepAnAbandonedSnapshot() {
+    streams.putVertex("row");
+    streams.readToEnd(createRequest(From.SNAPSHOT));
+    streams.putVertex("change");
+    for (int count = 0; count < 6; count++) {
+      streams.findLeader(0).process.pause(4 * SECOND_NS);
+      scheduler.runFor(8 * SECOND_NS);
+    }
+
+    assertThat(getFloorSequence()).isEqualTo(3);
+  }
+
+  @Test
   void snapshotLastsForALeaseAfterAnOutageOfItsShard() {
     writeChanges(5);
     RecordingSubscriber consumer =

@@ -183,6 +183,43 @@ final class ClockErrorTest {
     assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void retryIsNeverAppliedAgainAfterABackwardStep(int restartedNodeCount) {
+    cluster.runFor(RESTART_TIME);
+    setClockErrors(3, Duration.ofMinutes(-2));
+    writeFor(50, 1);
+    WriteRequest payment = sendStampedPayment();
+    writeFor(20, 1);
+    restartNodes(restartedNodeCount);
+
+    cluster.runFor(Duration.ofMinutes(6));
+    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+    cluster.runFor(Duration.ofMinutes(2));
+    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
+        .hasMessageContaining("older than write.deduplication.window");
+  }
+
+  @Test
+  @ExpectedFailure("a step back by more than the window makes an expired retry look new")
+  void retryIsRefusedWhenClusterTimeReachesItsFirstAttemptAgain() {
+    cluster.runFor(RESTART_TIME);
+    WriteRequest payment = sendStampedPayment();
+    cluster.runFor(Duration.ofMinutes(6));
+    setClockErrors(3, Duration.ofMinutes(-10));
+    cluster.runFor(Duration.ofMinutes(4));
+
+    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
+        .hasMessageContaining("older than write.deduplication.window");
+  }
+
+  private WriteRequest sendStampedPayment() {
+    WriteRequest payment =
+        createPayment("stamped").toBuilder().setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build();
+    cluster.call(payment, WriteResponse.parser());
+    return payment;
+  }
+
   private static WriteRequest createPayment(String requestId) {
     return WriteRequest.newBuilder()
         .setRequestId(requestId)

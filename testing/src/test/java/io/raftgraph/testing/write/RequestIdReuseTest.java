@@ -12,8 +12,10 @@ import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +181,30 @@ final class RequestIdReuseTest {
         assertThatThrownBy(() -> sendWrite(cluster, leader, request))
             .hasMessageStartingWith("REQUEST_ID_REUSED");
       }
+    }
+  }
+
+  @Test
+  void nodeThatWasPausedDuringAnOutageChecksIdsAfterIt() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.pauseNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofSeconds(12));
+      for (int id = 0; id < ID_COUNT; id++) {
+        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
+      }
+      cluster.runFor(Duration.ofSeconds(10));
+      cluster.pauseNode(leader, Duration.ofSeconds(5));
+      List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+      for (int id = 0; id < ID_COUNT; id++) {
+        responses.add(cluster.send(leader, createRequest(id, 0).build()));
+      }
+      cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+
+      responses.forEach(
+          response -> assertThatThrownBy(response::join).hasMessageContaining("REQUEST_ID_REUSED"));
     }
   }
 

@@ -1,0 +1,40 @@
+"""`raftgraph stream` with a socket pair as its output, which a Java test cannot create."""
+
+import socket
+
+import pytest
+from local_cluster import TIMEOUT_MS, start_command, wait_until, write_vertices
+
+CHANGE_MARKER = b'"type":"change"'
+
+
+def run_stream(arguments, reads_all):
+    """Returns the exit code and the number of changes that were read."""
+    reader, writer = socket.socketpair()
+    with reader:
+        with writer:
+            process = start_command(*arguments, output=writer)
+        reader.settimeout(TIMEOUT_MS / 1000)
+        output = reader.recv(1)
+        if reads_all:
+            output += b"".join(iter(lambda: reader.recv(1 << 16), b""))
+        else:
+            wait_until(lambda: reader.recv(1 << 16, socket.MSG_PEEK).count(CHANGE_MARKER) == 5)
+    return process.wait(TIMEOUT_MS / 1000), output.count(CHANGE_MARKER)
+
+
+@pytest.mark.parametrize("token_store", ["file", "group"])
+def test_only_lines_that_remain_in_a_socket_are_printed_again(
+    cluster, client, tmp_path, token_store
+):
+    label = f"socket-{token_store}"
+    write_vertices(client, label, range(5))
+    arguments = ["stream", "--from=earliest", "--no-follow", f"--labels={label}"]
+    arguments += [
+        f"--address={cluster.get_addresses()}",
+        f"--group={label}" if token_store == "group" else f"--resume-file={tmp_path}/tokens",
+    ]
+
+    assert run_stream(arguments, reads_all=False) == (1, 0)
+    assert run_stream(arguments, reads_all=True) == (0, 5)
+    assert run_stream(arguments, reads_all=True) == (0, 0)
