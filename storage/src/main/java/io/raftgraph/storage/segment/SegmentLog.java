@@ -251,7 +251,9 @@ public final class SegmentLog implements AutoCloseable {
         () -> {
           writeBufferedRecords();
           List<Segment> segments = files.getSegments();
-          if (!segments.isEmpty() && segments.getLast().getRange().getSizeBytes() > 0) {
+          if (!segments.isEmpty()
+              && (segments.getLast().getRange().getSizeBytes() > 0
+                  || segments.getLast().isCorrupt())) {
             writer.startSegment(segments.getLast().getEnd());
           }
         });

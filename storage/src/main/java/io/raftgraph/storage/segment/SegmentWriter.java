@@ -100,6 +100,10 @@ final class SegmentWriter {
     try (SegmentCopy copy = new SegmentCopy(fileSystem, directory, start)) {
       copy.commit(start);
     }
+    // The new file has replaced that of an empty segment with the same start.
+    if (!segments.isEmpty() && segments.getLast().getStart().equals(start)) {
+      segments.removeLast();
+    }
     segments.add(segment);
     files.setSegments(segments);
     if (segments.size() > INDEXED_SEGMENT_COUNT) {

@@ -199,6 +199,25 @@ class SegmentLogTest {
   }
 
   @Test
+  void sealingReplacesAnEmptySegmentWithADamagedHeader() {
+    appendThrough(replica, 3);
+    replica.sealActiveSegment();
+    List<SegmentRange> ranges = replica.getSegmentRanges();
+    disk.flipBit(replica.getPath(ranges.getLast()), 0);
+    replica.verifySegment(ranges.getLast().start());
+    assertThat(replica.getCorruptRanges()).containsExactly(ranges.getLast());
+
+    replica.sealActiveSegment();
+
+    assertThat(replica.getSegmentRanges()).isEqualTo(ranges);
+    appendThrough(replica, 4);
+    replica.sealActiveSegment();
+    replica.verifySegment(ranges.getLast().start());
+    assertThat(replica.getCorruptRanges()).isEmpty();
+    assertThat(replica.readEntries(4, 1000)).hasSize(1);
+  }
+
+  @Test
   void concurrentReaderSeesEveryEntryOnce() throws Exception {
     try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
       SegmentLog log =
