@@ -258,7 +258,8 @@ class StoredDataImportIT {
             "--type=amount:double",
             "--type=amount:string")) {
       importEdges("retyped", row, option).requireSuccess();
-      assertThat(readEdges("retyped")).hasSize(1);
+      // The key that release 0.2.0 derives.
+      assertThat(readEdges("retyped")).extracting(Edge::getKey).containsExactly("SXsIfluebYAAAAAA");
     }
   }
 
@@ -279,8 +280,10 @@ class StoredDataImportIT {
   @Test
   void addedJsonDecimalDoesNotOverwriteTheEdgeOfALaterRow() throws IOException {
     importVersions("extended", "1.10").requireSuccess();
+    Edge storedEdge = readEdges("extended").getFirst();
     for (int attempt = 0; attempt < 2; attempt++) {
       importVersions("extended", "1.1 1.100 1.10").requireSuccess();
+      assertThat(readEdges("extended")).contains(storedEdge);
       assertThat(readVersions("extended")).containsExactlyInAnyOrder("1.1", "1.100", "1.10");
     }
   }
