@@ -1,14 +1,18 @@
 """Calls and consumers end in time, and a pause of the client fails no later write."""
 
+import asyncio
 import functools
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 from local_cluster import SHARD_COUNT, read_batches, wait_until, write_vertices
 
 from raftgraph import Client, IncompleteWriteError, RaftGraphError, _clock, put_vertex
+from raftgraph._batching import BatchStream
 
 
 @pytest.mark.parametrize("condition_count", [45, 48, 49, 50, 51, 120])
@@ -63,6 +67,36 @@ def test_admin_call_that_a_paused_node_refuses_is_repeated(cluster, client):
     # A node validates the request only after its stall check.
     with pytest.raises(RaftGraphError, match="INVALID_ARGUMENT"):
         client.delete_group(group="")
+
+
+def test_resent_write_keeps_its_unknown_outcome_before_the_first_connection():
+    write = {"mutations": [put_vertex(vertex=("account", "resent"))], "timeout_ms": 200}
+    with (
+        socket.create_server(("127.0.0.1", 0)) as silent_node,
+        Client(f"127.0.0.1:{silent_node.getsockname()[1]}", timeout_ms=20_000) as client,
+    ):
+        start_time = time.monotonic()
+        with pytest.raises(IncompleteWriteError, match="OUTCOME_UNKNOWN") as failure:
+            client.write(**write, request_id="resent", first_attempt_time_ms=1)
+        assert failure.value.retry_request["request_id"] == "resent"
+        with pytest.raises(RaftGraphError, match="UNAVAILABLE"):
+            client.write(**write)
+        assert time.monotonic() - start_time < 15
+
+
+def test_write_succeeds_although_its_upload_exceeds_the_silence_timeout(cluster, monkeypatch):
+    write_message = grpc.aio._call.StreamStreamCall.write
+
+    async def write_slowly(call, request):
+        await asyncio.sleep(1.5)
+        await write_message(call, request)
+
+    monkeypatch.setattr("raftgraph._batching._MAX_SILENCE_TIMEOUT_MS", 1000)
+    monkeypatch.setattr(grpc.aio._call.StreamStreamCall, "write", write_slowly)
+    monkeypatch.setattr(BatchStream, "_probe_connection", lambda _: asyncio.sleep(0))
+    mutation = put_vertex(vertex=("document", "slow"), properties={"text": "x" * 500_000})
+    with Client(cluster.get_addresses(), timeout_ms=30_000) as client:
+        client.write(mutations=[mutation])
 
 
 def test_estimate_ignores_a_report_that_waited_during_a_pause(monkeypatch):

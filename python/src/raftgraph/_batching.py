@@ -22,6 +22,7 @@ _CALL_OVERHEAD_BYTES = 16
 _STALL_THRESHOLD_MS = 200
 _SILENCE_TIMEOUT_MS = 1000
 _MAX_SILENCE_TIMEOUT_MS = 8000
+_MIN_UPLOAD_BYTES_PER_MS = 50
 
 
 @dataclass(slots=True)
@@ -36,6 +37,7 @@ class Attempt:
     shard: int
     known_leaders: tuple[int, ...]
     """A stalled attempt ends when the shard's leader is none of these nodes."""
+    is_retry: bool = False
     start_time: float = field(default_factory=time.monotonic)
     outcome: asyncio.Future[Any] = field(default_factory=asyncio.Future)
 
@@ -108,10 +110,21 @@ class BatchStream(NodeStream):
             self._end_stalled_attempts()
         if self._silence_ms == _STALL_THRESHOLD_MS and self._is_established:
             self._tasks.start_task(self._probe_connection())
-        elif self._silence_ms > self._silence_timeout_ms:
+        elif self._has_timed_out():
             # A large response on a slow network also looks like silence.
             self._silence_timeout_ms = min(2 * self._silence_timeout_ms, _MAX_SILENCE_TIMEOUT_MS)
             raise TransportError("UNAVAILABLE", f"no answer from {self.address}")
+
+    def _has_timed_out(self) -> bool:
+        """A probe waits behind an upload. Only a retry gets time for that, so that a first attempt
+        still leaves a dropped connection early.
+        """
+        overdue_ms = self._silence_ms - self._silence_timeout_ms
+        return overdue_ms > 0 and all(
+            overdue_ms > attempt.byte_count / _MIN_UPLOAD_BYTES_PER_MS
+            for attempt in self._sent.values()
+            if attempt.is_retry and not attempt.outcome.done()
+        )
 
     async def _probe_connection(self) -> None:
         """Distinguishes a slow request from a paused node or a dropped connection."""

@@ -51,24 +51,32 @@ class Dispatcher:
         self._retry_queue = RetryQueue()
         self._is_closed = False
 
-    async def connect(self) -> None:
+    async def connect(self, timeout_s: float | None = None) -> None:
         self._loop = self._loop or asyncio.get_running_loop()
         if self._is_closed:
             raise RaftGraphError("UNAVAILABLE", "the client is closed")
         if self._loop is not asyncio.get_running_loop():
             raise RuntimeError("an AsyncClient can be used on only one event loop")
-        await self.router.ensure_table()
+        await self.router.ensure_table(timeout_s)
 
     async def send_request(self, method_name: str, request: Any) -> Any:
-        await self.connect()
+        start_time = time.monotonic()
         kind = _BATCH_KINDS.get(request.DESCRIPTOR)
+        try:
+            await self.connect(getattr(request, "timeout_ms", 0) / 1000 or None)
+        except RaftGraphError as error:
+            if kind != "write" or not _is_resent(request):
+                raise
+            retries = RetryState(is_resent=True)
+            retries.record_failure(error)
+            raise _create_incomplete_error(retries.get_final_error(), request) from None
         if kind is None:
             return await self._send_unary(method_name, request)
         if kind == "write":
-            return await self._send_write(request)
+            return await self._send_write(request, start_time)
         if kind == "multi_read":
             return await self._send_reads(request.reads)
-        return await self._send_batched(kind, request)
+        return await self._send_batched(kind, request, start_time)
 
     async def close(self) -> None:
         self._is_closed = True
@@ -105,8 +113,8 @@ class Dispatcher:
                 raise
             raise RaftGraphError("OUTCOME_UNKNOWN", error.message) from None
 
-    async def _send_write(self, request: Any) -> Any:
-        is_resent = bool(request.request_id and request.first_attempt_time_ms)
+    async def _send_write(self, request: Any, start_time: float) -> Any:
+        is_resent = _is_resent(request)
         if not request.request_id:
             request.request_id = secrets.token_urlsafe(15)
             request.request_id_is_unique = True
@@ -114,15 +122,13 @@ class Dispatcher:
             request.first_attempt_time_ms = self.router.clock.get_time_ms()
         get_start_time_ms = self.router.clock.capture_time()
         try:
-            return await self._send_batched("write", request, is_resent)
+            return await self._send_batched("write", request, start_time, is_resent)
         except RaftGraphError as error:
             if error.code not in ("OUTCOME_UNKNOWN", "PARTIALLY_APPLIED"):
                 raise
             # A retry request without a time would count as a new write, however late it is sent.
             request.first_attempt_time_ms = request.first_attempt_time_ms or get_start_time_ms()
-            incomplete = IncompleteWriteError(error.code, error.message, error.detail)
-            incomplete.retry_request = decode_message(request)
-            raise incomplete from None
+            raise _create_incomplete_error(error, request) from None
 
     async def _send_reads(self, reads: Sequence[Any]) -> Any:
         """Routes and retries each read by itself. Those for one node still share a message."""
@@ -136,17 +142,18 @@ class Dispatcher:
             if not (kind := read.WhichOneof("request")):
                 names = ", ".join(read.DESCRIPTOR.fields_by_name)
                 raise RaftGraphError("INVALID_ARGUMENT", f"a read must have one of {names}")
-            return {kind: await self._send_batched(kind, getattr(read, kind))}
+            return {kind: await self._send_batched(kind, getattr(read, kind), time.monotonic())}
         except RaftGraphError as error:
             return {"error": {"code": error.code, "message": error.message}}
 
-    async def _send_batched(self, kind: str, request: Any, is_resent: bool = False) -> Any:
+    async def _send_batched(
+        self, kind: str, request: Any, start_time: float, is_resent: bool = False
+    ) -> Any:
         byte_count = request.ByteSize()
         if byte_count > _MAX_REQUEST_BYTES:
             # The node would close the stream, and so fail the other requests on it.
             message = f"the request has {byte_count} bytes and the limit is {_MAX_REQUEST_BYTES}"
             raise RaftGraphError("LIMIT_EXCEEDED", f"{message}; split it")
-        start_time = time.monotonic()
         deadline = start_time + (request.timeout_ms / 1000 or self.timeout_s)
         retry_deadline = min(deadline, start_time + _MAX_RETRY_PERIOD_S)
         shard = self.router.get_shard(request)
@@ -162,6 +169,7 @@ class Dispatcher:
             else:
                 known_leaders = (0, node, self.router.get_leader(shard))
                 attempt = Attempt(kind, request, byte_count, deadline, shard, known_leaders)
+                attempt.is_retry = retries is not None
                 stream.submit_attempt(attempt)
                 outcome = await self._wait_for_outcome(attempt, node)
             if not isinstance(outcome, RaftGraphError):
@@ -225,6 +233,16 @@ class Dispatcher:
             self._streams[address] = stream
             self._tasks.start_task(stream.run_call("GraphService/Batch"))
         return stream
+
+
+def _is_resent(write: Any) -> bool:
+    return bool(write.request_id and write.first_attempt_time_ms)
+
+
+def _create_incomplete_error(error: RaftGraphError, write: Any) -> IncompleteWriteError:
+    incomplete = IncompleteWriteError(error.code, error.message, error.detail)
+    incomplete.retry_request = decode_message(write)
+    return incomplete
 
 
 def _may_reconnect(stream: BatchStream) -> bool:

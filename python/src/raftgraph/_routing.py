@@ -44,13 +44,15 @@ class Router:
         self._tasks = TaskSet(on_failure=lambda _: None)
         self._refresh: asyncio.Task[Any] | None = None
 
-    async def ensure_table(self) -> None:
+    async def ensure_table(self, timeout_s: float | None) -> None:
         """Fetches the first table. Concurrent callers share one search."""
         if self.table is None:
             if self._refresh is None or self._refresh.done():
                 self._refresh = self._tasks.start_task(self.find_responsive_address())
             search = self._refresh
-            await asyncio.wait([search])
+            await asyncio.wait([search], timeout=timeout_s)
+            if not search.done():
+                raise RaftGraphError("UNAVAILABLE", "no node answered within timeout_ms")
             if search.cancelled():
                 raise RaftGraphError("UNAVAILABLE", "the client is closed")
             search.result()

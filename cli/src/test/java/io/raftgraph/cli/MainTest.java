@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,24 @@ class MainTest {
     assertThat(execute("write", "--key=-h1", "--vertex=a:1", "--request-id", nextOption))
         .isEqualTo(2);
     assertThat(errorOutput.toString()).contains("Expected parameter for option '--request-id'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,UNAVAILABLE", "1,OUTCOME_UNKNOWN"})
+  void onlyAResentWriteHasAnUnknownOutcomeWithoutAConnection(
+      long firstAttemptTimeMs, String expectedCode) throws IOException {
+    try (ServerSocket silentNode = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              execute(
+                  "write",
+                  "--address=localhost:" + silentNode.getLocalPort(),
+                  "--timeout=200ms",
+                  "--vertex=a:1",
+                  "--request-id=r",
+                  "--first-attempt-time-ms=" + firstAttemptTimeMs))
+          .isEqualTo(1);
+    }
+    assertThat(errorOutput.toString()).contains(expectedCode);
   }
 
   @Test

@@ -4,6 +4,8 @@ import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.client.IncompleteWriteException;
 import io.raftgraph.client.RaftGraphClient;
+import io.raftgraph.protocol.RaftGraphException;
+import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.WriteRequest;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -57,7 +59,7 @@ public final class WriteCommand implements Callable<Integer> {
     if (firstAttemptTimeMs != null) {
       request.setFirstAttemptTimeMs(firstAttemptTimeMs);
     }
-    try (RaftGraphClient client = connection.connect()) {
+    try (RaftGraphClient client = connectClient(request)) {
       output.printMessage(client.write(request.build()));
     } catch (IncompleteWriteException e) {
       output
@@ -70,5 +72,20 @@ public final class WriteCommand implements Callable<Integer> {
       throw e;
     }
     return 0;
+  }
+
+  /** A failure to connect does not show that an earlier command has not applied {@code request}. */
+  private RaftGraphClient connectClient(WriteRequest.Builder request) {
+    try {
+      return connection.connect();
+    } catch (RaftGraphException e) {
+      if (request.getRequestId().isEmpty() || request.getFirstAttemptTimeMs() == 0) {
+        throw e;
+      }
+      throw new RaftGraphException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the write may have been applied; repeat the same command. Last failure: "
+              + e.getDetail().getMessage());
+    }
   }
 }
