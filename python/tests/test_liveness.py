@@ -6,6 +6,7 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import grpc
 import pytest
@@ -73,7 +74,7 @@ def test_resent_write_keeps_its_unknown_outcome_before_the_first_connection():
     write = {"mutations": [put_vertex(vertex=("account", "resent"))], "timeout_ms": 200}
     with (
         socket.create_server(("127.0.0.1", 0)) as silent_node,
-        Client(f"127.0.0.1:{silent_node.getsockname()[1]}", timeout_ms=20_000) as client,
+        closing(Client(f"127.0.0.1:{silent_node.getsockname()[1]}", timeout_ms=20_000)) as client,
     ):
         start_time = time.monotonic()
         with pytest.raises(IncompleteWriteError, match="OUTCOME_UNKNOWN") as failure:

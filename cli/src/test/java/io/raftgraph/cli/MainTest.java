@@ -115,6 +115,7 @@ class MainTest {
 
     assertThat(errorOutput.toString())
         .contains("--replicas must be from 1 to 2", "expected a size");
-    assertThat(directory).isEmptyDirectory();
+    // The lock file stays, because a concurrent start command may have opened it.
+    assertThat(directory.toFile().list()).containsExactly("start.lock");
   }
 }
