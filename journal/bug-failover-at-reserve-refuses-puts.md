@@ -7,3 +7,4 @@
 - Test: `EarlyDeletionTest.writesThatUsedUpTheSpareSpaceAlsoCountAfterAFailover` and `writesThatUsedUpTheSpareSpaceCountOnceAcrossRestartsOfAllNodes`.
 - Cost: Up to two small entries per second and shard, while writes continue during a shortage.
 - Limit: The count is cleared before the floor moves, so that it never expires changes twice. If the leader fails in between, an operator must free space or lower the retention.
+  `EarlyDeletionTest.writesThatUsedUpTheSpareSpaceAlsoCountIfTheLeaderFailsBeforeItLogsTheFloor` is its expected failure. A fix must log both values atomically, although the floor is found asynchronously.

@@ -17,7 +17,9 @@ final class BackfillSpace {
   private long reservedBytes;
 
   private volatile long releasedBytes;
-  private boolean isPaused;
+
+  /** The size of the last copy that did not fit, or 0 if a copy has started since. */
+  private long refusedBytes;
 
   /** {@code marginBytes} stays free for live writes. */
   BackfillSpace(LongSupplier measureSpareBytes, long marginBytes) {
@@ -40,19 +42,22 @@ final class BackfillSpace {
 
   synchronized boolean tryReserve(long byteCount, long limit) {
     if (reservedBytes + byteCount > limit) {
-      if (reservedBytes == releasedBytes && !isPaused) {
-        isPaused = true;
-        LOG.warn("The backfill of older segments waits for free space above disk.reserve");
+      if (reservedBytes == releasedBytes) {
+        if (refusedBytes == 0) {
+          LOG.warn("The backfill of older segments waits for free space above disk.reserve");
+        }
+        refusedBytes = byteCount;
       }
       return false;
     }
-    isPaused = false;
+    refusedBytes = 0;
     reservedBytes += byteCount;
     return true;
   }
 
-  synchronized boolean isPaused() {
-    return isPaused;
+  /** Returns whether {@code spareBytes} is too little for the next copy. */
+  synchronized boolean isPaused(long spareBytes) {
+    return spareBytes < marginBytes + refusedBytes;
   }
 
   synchronized void release(long byteCount) {

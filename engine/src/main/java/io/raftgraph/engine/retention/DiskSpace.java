@@ -9,7 +9,7 @@ import io.raftgraph.storage.file.FileSystem;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ public final class DiskSpace {
   private volatile long spareBytes;
   private volatile boolean isFull;
   private volatile boolean isExhausted;
-  private volatile BooleanSupplier isBackfillPaused = () -> false;
+  private volatile LongPredicate isBackfillPaused = _ -> false;
 
   /** Confined to the control loop. */
   private boolean isSampling;
@@ -57,13 +57,13 @@ public final class DiskSpace {
     return isExhausted;
   }
 
-  public void setBackfillPauseSource(BooleanSupplier isBackfillPaused) {
+  public void setBackfillPauseSource(LongPredicate isBackfillPaused) {
     this.isBackfillPaused = isBackfillPaused;
   }
 
   /** Returns whether the node's backfills wait for free space. */
   boolean isBackfillPaused() {
-    return isBackfillPaused.getAsBoolean();
+    return isBackfillPaused.test(spareBytes);
   }
 
   /** Returns the free space above the reserve. */

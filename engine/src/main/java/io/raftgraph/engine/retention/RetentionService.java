@@ -29,6 +29,7 @@ public final class RetentionService implements ReplicaListener {
       Replica replica,
       FloorAdvancer advancer,
       SegmentCleaner cleaner,
+      BackfillPause backfillPause,
       Map<Integer, AutoSizeLimit> limitsByNode) {}
 
   private final EngineLoop loop;
@@ -107,6 +108,7 @@ public final class RetentionService implements ReplicaListener {
             replica,
             new FloorAdvancer(replica, policies, clock),
             new SegmentCleaner(replica),
+            new BackfillPause(),
             new HashMap<>()));
   }
 
@@ -155,7 +157,7 @@ public final class RetentionService implements ReplicaListener {
    * would otherwise look like a large one that another program has just filled.
    *
    * <p>The log of a follower, or of a leader that still copies its history, also grows by old
-   * changes. A leader whose copy waits during a lasting shortage would never finish it.
+   * changes. A leader whose copy has waited throughout a lasting shortage would never finish it.
    */
   private long updateAutoSize(
       ReplicaRetention retention, long logBytes, Map<Integer, Long> spareBytesByNode) {
@@ -163,6 +165,8 @@ public final class RetentionService implements ReplicaListener {
     long nowNs = loop.getNowNs();
     long writtenBytes = retention.advancer().takeWrittenBytes();
     boolean needsBackfill = RetentionFloor.needsBackfill(replica);
+    boolean isBackfillPaused = needsBackfill && diskSpace.isBackfillPaused();
+    retention.backfillPause().recordSample(nowNs, isBackfillPaused);
     Map<Integer, AutoSizeLimit> limitsByNode = retention.limitsByNode();
     spareBytesByNode
         .keySet()
@@ -179,7 +183,7 @@ public final class RetentionService implements ReplicaListener {
           && (!needsBackfill
               || (entry.getKey() == loop.getNodeId()
                   && limit.hasLastingShortage(nowNs)
-                  && diskSpace.isBackfillPaused()))) {
+                  && retention.backfillPause().isLasting()))) {
         boolean isWritable = replica.isWritable();
         if (isWritable) {
           limit.setDeferredBytes(DeferredBytes.readCount(replica, entry.getKey()));
@@ -195,6 +199,15 @@ public final class RetentionService implements ReplicaListener {
         }
       } else {
         limit.suspendLimit(nowNs, logBytes, spareBytes);
+        if (entry.getKey() == loop.getNodeId() && replica.isWritable() && spareBytes > 0) {
+          // These puts may bring the disk to its reserve before the pause has lasted.
+          DeferredBytes.storeCount(
+              replica,
+              entry.getKey(),
+              isBackfillPaused
+                  ? DeferredBytes.readCount(replica, entry.getKey()) + writtenBytes
+                  : 0);
+        }
       }
     }
     return limitBytes;

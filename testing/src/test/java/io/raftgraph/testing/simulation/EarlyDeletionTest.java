@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.retention.RetentionFloor;
+import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.DescribeGroupRequest;
 import io.raftgraph.protocol.v1.DescribeGroupResponse;
@@ -114,6 +115,23 @@ final class EarlyDeletionTest {
     cluster.runFor(Duration.ofMinutes(12));
 
     assertThat(getFloorSequence()).isGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedFailure("a log at disk.reserve does not shrink if its leader fails just before it would")
+  void writesThatUsedUpTheSpareSpaceAlsoCountIfTheLeaderFailsBeforeItLogsTheFloor() {
+    writeUntilDiskIsBelowItsReserve();
+    cluster.runFor(Duration.ofMinutes(9));
+    int leaderId = cluster.findLeader(0).orElseThrow();
+    Replica leader = cluster.getReplica(leaderId, 0);
+    String countKey = "retention/deferred/3";
+    requireNonNull(leader.getState().getSystemValue(countKey));
+    // The followers receive the cleared count while the leader searches for the floor.
+    cluster.runUntil(() -> leader.getEvaluator().getSystemValue(countKey) == null);
+    cluster.crashNode(leaderId, Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofMinutes(12));
+
+    assertThat(getFloorSequence()).as("the floor's sequence").isGreaterThan(1);
   }
 
   @Test
