@@ -127,6 +127,7 @@ public final class Main {
             .setExecutionStrategy(
                 parseResult -> {
                   requireOptionValues(parseResult.asCommandLineList().getLast(), arguments);
+                  requireListItems(parseResult.asCommandLineList().getLast());
                   return new CommandLine.RunLast().execute(parseResult);
                 })
             .setCaseInsensitiveEnumValuesAllowed(true)
@@ -157,6 +158,19 @@ public final class Main {
             command,
             "Expected parameter for option '%s' but found '%s'"
                 .formatted(arguments[index], arguments[index + 1]));
+      }
+    }
+  }
+
+  /** picocli splits a value of only commas into an empty list, which would select everything. */
+  private static void requireListItems(CommandLine command) {
+    for (var option : command.getParseResult().matchedOptions()) {
+      for (String value : option.originalStringValues()) {
+        if (!option.splitRegex().isEmpty() && value.matches(",+")) {
+          throw new ParameterException(
+              command,
+              "%s must list at least one item, but is '%s'".formatted(option.longestName(), value));
+        }
       }
     }
   }

@@ -26,7 +26,7 @@ final class StepConverter implements ITypeConverter<Step> {
   @Override
   public Step convert(String text) {
     Matcher matcher = STEP.matcher(text);
-    if (!matcher.matches()) {
+    if (!matcher.matches() || (matcher.group(2) != null && matcher.group(2).matches(",+"))) {
       throw new TypeConversionException("--step must be " + SYNTAX + ", but is '" + text + "'");
     }
     Step.Builder step =
