@@ -59,6 +59,22 @@ public record Setting<T>(
         List.of(defaultValue.getDeclaringClass().getEnumConstants()));
   }
 
+  /** Returns this setting, which refuses a duration or size of zero. */
+  public Setting<T> requirePositive() {
+    return new Setting<>(
+        key,
+        defaultText,
+        description,
+        text -> {
+          T value = parser.apply(text);
+          if ((value instanceof Duration duration && duration.isZero())
+              || (value instanceof Long size && size == 0)) {
+            throw new IllegalArgumentException("expected a value above zero");
+          }
+          return value;
+        });
+  }
+
   public static Duration parseDuration(String text) {
     return Duration.ofNanos(
         parseQuantity(text, DURATION_UNITS, "a duration such as 250ms, 5s, 30m, 24h or 7d"));

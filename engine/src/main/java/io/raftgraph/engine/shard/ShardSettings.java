@@ -11,12 +11,14 @@ import java.util.List;
 public final class ShardSettings {
   public static final Setting<Duration> HEARTBEAT_INTERVAL =
       Setting.ofDuration(
-          "raft.heartbeat.interval", "100ms", "The period of heartbeats and retransmissions.");
+              "raft.heartbeat.interval", "100ms", "The period of heartbeats and retransmissions.")
+          .requirePositive();
   public static final Setting<Duration> ELECTION_TIMEOUT =
       Setting.ofDuration(
-          "raft.election.timeout",
-          "750ms",
-          "The silence after which followers elect another leader.");
+              "raft.election.timeout",
+              "750ms",
+              "The silence after which followers elect another leader.")
+          .requirePositive();
   static final Setting<Duration> QUIESCENCE_DELAY =
       Setting.ofDuration(
           "raft.quiescence.delay",
@@ -50,9 +52,13 @@ public final class ShardSettings {
 
   public static final Setting<Long> SEGMENT_SIZE =
       Setting.ofSize(
-          "log.segment.size", "16MiB", "The size of a log segment. It must be equal on all nodes.");
+              "log.segment.size",
+              "16MiB",
+              "The size of a log segment. It must be equal on all nodes.")
+          .requirePositive();
   public static final Setting<Long> WAL_FILE_SIZE =
-      Setting.ofSize("wal.file.size", "16MiB", "The size of one file of the write-ahead log.");
+      Setting.ofSize("wal.file.size", "16MiB", "The size of one file of the write-ahead log.")
+          .requirePositive();
   public static final Setting<Long> WAL_REUSE_SIZE =
       Setting.ofSize(
           "wal.reuse.size",

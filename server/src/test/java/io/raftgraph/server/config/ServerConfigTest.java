@@ -72,6 +72,9 @@ class ServerConfigTest {
           """
       log.retension.time: 1h             | unknown setting 'log.retension.time'
       node.shutdown_timeout: 5           | expected a duration
+      wal.file.size: 0B                  | expected a value above zero
+      log.segment.size: 0MiB             | expected a value above zero
+      raft.heartbeat.interval: 0ms       | expected a value above zero
       node.id: 2                         | 'node.id' is given twice
       grpc.listen_address: localhost     | expected HOST:PORT
       cluster.seeds: [{a: b}]            | must be scalars
