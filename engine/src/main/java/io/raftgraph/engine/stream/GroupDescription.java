@@ -101,14 +101,20 @@ final class GroupDescription {
         .send(
             loop,
             reply -> {
-              if (!token.isInSnapshot()
-                  && reply.items().isEmpty()
+              Runnable finish =
+                  () -> {
+                    setTimes(row, token, reply.items());
+                    counter.succeed();
+                  };
+              if (token.isInSnapshot() && row.getLagChanges() > 0) {
+                // A failure must not clear the row's token, with which the snapshot is renewed.
+                probeExpiry(row, token.withSnapshotCursor(null), token.index(), _ -> finish.run());
+              } else if (reply.items().isEmpty()
                   && reply.progress() == FetchReply.Progress.BEHIND
                   && row.getLagChanges() > 0) {
                 probeExpiry(row, reply.position(), reply.nextIndex(), onFailure);
               } else {
-                setTimes(row, token, reply.items());
-                counter.succeed();
+                finish.run();
               }
             },
             error -> {
@@ -122,11 +128,7 @@ final class GroupDescription {
   }
 
   private void setTimes(DescribeGroupResponse.Shard.Builder row, ResumeToken token, Slice items) {
-    if (token.isInSnapshot()) {
-      row.setExpiresInMs(loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis());
-      return;
-    }
-    if (!items.isEmpty()) {
+    if (!token.isInSnapshot() && !items.isEmpty()) {
       WireReader input = new WireReader(items.array(), items.offset(), items.length());
       input.readVarint();
       long commitTimeMs = input.readMessage(Change.parser()).getCommitTimeMs();

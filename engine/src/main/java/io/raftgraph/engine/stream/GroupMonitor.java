@@ -67,10 +67,11 @@ final class GroupMonitor {
       GroupCoordinator coordinator) {
     GroupMonitor monitor = new GroupMonitor(loop, clock, policies, coordinator);
     monitor.addGauge("raftgraph.group.lag.changes", GroupProgress::getLagChanges);
-    monitor.addGauge("raftgraph.group.lag.seconds", progress -> progress.getLagMs() / 1000.0);
+    monitor.addGauge("raftgraph.group.lag.seconds", GroupProgress::getLagSeconds);
     monitor.addGauge("raftgraph.group.token.expiry.seconds", GroupProgress::getExpirySeconds);
     int metadataShard = loop.getTopology().getMetadataShard();
     loop.getNode().addProblemSource(() -> monitor.findProblems(replicas.get(metadataShard)));
+    loop.getNode().addProblemSource(() -> monitor.findExpiredGroups(replicas.get(metadataShard)));
     loop.scheduleRepeating(
         Math.clamp(
             Math.min(
@@ -107,6 +108,26 @@ final class GroupMonitor {
                         "Restart its blocked members, or add members. `raftgraph group describe "
                             + entry.getKey()
                             + "` names the owners.")
+                    .build())
+        .toList();
+  }
+
+  private List<Problem> findExpiredGroups(@Nullable Replica replica) {
+    if (replica == null || !replica.isLeader()) {
+      return List.of();
+    }
+    return progressByGroup.entrySet().stream()
+        .filter(entry -> entry.getValue().hasExpiredToken())
+        .map(Map.Entry::getKey)
+        .filter(Set.copyOf(GroupCoordinator.listGroupNames(replica))::contains)
+        .map(
+            group ->
+                Problem.newBuilder()
+                    .setDescription("Consumer group " + group + " has an expired token.")
+                    .setRemedy(
+                        "Stop its members and run `raftgraph group reset "
+                            + group
+                            + " --from snapshot`, or delete the group.")
                     .build())
         .toList();
   }

@@ -90,6 +90,15 @@ final class GroupProgress {
         .orElse(0);
   }
 
+  /** Returns infinity if a token has expired, because its first change can no longer be read. */
+  double getLagSeconds() {
+    return hasExpiredToken() ? Double.POSITIVE_INFINITY : getLagMs() / 1000.0;
+  }
+
+  boolean hasExpiredToken() {
+    return description.getShardsList().stream().anyMatch(DescribeGroupResponse.Shard::getExpired);
+  }
+
   long getLagChanges() {
     return description.getShardsList().stream()
         .mapToLong(DescribeGroupResponse.Shard::getLagChanges)

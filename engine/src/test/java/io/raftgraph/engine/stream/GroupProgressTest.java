@@ -36,6 +36,17 @@ class GroupProgressTest {
   }
 
   @Test
+  void lagOfAnExpiredTokenIsInfinite() {
+    group.getShardsBuilder(0).setLagMs(1500);
+    sampleAfter(1);
+    assertThat(progress.getLagSeconds()).isEqualTo(1.5);
+
+    group.getShardsBuilder(0).clearLagMs().setExpired(true);
+    sampleAfter(1);
+    assertThat(progress.getLagSeconds()).isInfinite();
+  }
+
+  @Test
   void onlyMemberKeepsItsShards() {
     group.clearMembers().addMembers("owner");
     assertThat(sampleAfter(10 * TIMEOUT_SECONDS)).isEmpty();
