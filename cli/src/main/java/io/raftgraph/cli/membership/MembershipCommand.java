@@ -160,7 +160,7 @@ abstract class MembershipCommand implements Runnable {
         });
   }
 
-  private static ClusterMap fetchMap(RaftGraphClient client) {
+  static ClusterMap fetchMap(RaftGraphClient client) {
     return client
         .call(ClusterServiceGrpc.getGetRoutingMethod(), RoutingRequest.getDefaultInstance())
         .getClusterMap();

@@ -2,8 +2,10 @@ package io.raftgraph.cli.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.protocol.ReplicaStatuses;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.MembershipChange;
 import io.raftgraph.protocol.v1.NodeInfo;
 import io.raftgraph.protocol.v1.StatusResponse;
@@ -40,6 +42,12 @@ public final class ReplaceNodeCommand extends MembershipCommand {
       output.getErrorWriter().println("Waiting for the node to rebuild its replicas.");
       waitUntil(() -> isRebuilt(client.getStatus(), replacement));
       return "Node " + nodeId + " has its new addresses, and has rebuilt its replicas.";
+    }
+    ClusterMap map = fetchMap(client);
+    // A repeated command finds its node removed.
+    if (map.getNodesList().stream().noneMatch(node -> node.getId() == nodeId)
+        && !map.getRemovedNodesList().contains(nodeId)) {
+      throw new CommandException("--node is " + nodeId + ", but the cluster has no such node");
     }
     submitChange(client, MembershipChange.newBuilder().setAddNode(replacement));
     removeNode(client, nodeId);

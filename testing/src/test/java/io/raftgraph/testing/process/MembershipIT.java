@@ -101,6 +101,19 @@ class MembershipIT {
   }
 
   @Test
+  void replacementOfAnUnknownNodeAddsNoNode() {
+    try (TestCluster cluster = TestCluster.start(directory)) {
+      String address = cluster.launchSpareNode("rack-1").grpcAddress();
+
+      CommandResult result =
+          cluster.runCommand("admin", "replace-node", "--node=11", "--with=" + address);
+
+      assertThat(result.errorOutput()).contains("11");
+      assertThat(cluster.getClient().getStatus().getNodesCount()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void replicasOfNodeThatStaysDeadAreRebuilt() {
     try (TestCluster cluster =
             TestCluster.start(
