@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.bouncycastle.util.IPAddress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -62,7 +63,15 @@ public final class CertificatesCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     CertificateAuthority authority = new CertificateAuthority(directory);
     List<List<String>> hostsByNode =
-        nodes.stream().map(node -> parseHosts(node, authority)).toList();
+        nodes.stream().distinct().map(node -> parseHosts(node, authority)).toList();
+    if (hostsByNode.stream().map(List::getFirst).distinct().count() < hostsByNode.size()) {
+      throw new ParameterException(
+          command.commandLine(),
+          "each --host must start with a different host, which names its files");
+    }
+    if (validity.isZero()) {
+      throw new ParameterException(command.commandLine(), "--validity must be above zero");
+    }
     PrivateFiles.createDurableDirectories(directory);
     Path authorityFile = authority.getCertificateFile(CertificateAuthority.AUTHORITY_NAME);
     PrintWriter output = command.commandLine().getOut();
@@ -96,10 +105,13 @@ public final class CertificatesCommand implements Callable<Integer> {
     List<String> hosts = List.of(text.split(",", -1));
     // The first host becomes a file name.
     if (!hosts.stream().allMatch(host -> host.matches("[\\w:][\\w.:-]{0,239}"))
+        || hosts.stream().anyMatch(host -> host.contains(":") && !IPAddress.isValid(host))
         || hosts.getFirst().equalsIgnoreCase(CertificateAuthority.AUTHORITY_NAME)) {
       throw new ParameterException(
           command.commandLine(),
-          "--host must list DNS names other than 'ca', or IP addresses, but is '" + text + "'");
+          "--host must list DNS names other than 'ca', or IP addresses, without ports, but is '"
+              + text
+              + "'");
     }
     if (!renew && Files.exists(authority.getCertificateFile(hosts.getFirst()))) {
       throw new CommandException(

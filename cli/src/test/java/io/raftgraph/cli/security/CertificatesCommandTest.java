@@ -1,0 +1,35 @@
+package io.raftgraph.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raftgraph.cli.Main;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CertificatesCommandTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"--host=db2:7400", "--host=db2,127.0.0.1:7400", "--validity=0s", "--host=db1,db2"})
+  void invalidOptionCreatesNoFile(String option) {
+    assertThat(issueCertificates(option)).isEqualTo(2);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void ipv6AddressAndSharedLaterHostAreAccepted() {
+    assertThat(issueCertificates("--host=::1,db1")).isZero();
+  }
+
+  private int issueCertificates(String option) {
+    PrintWriter output = new PrintWriter(Writer.nullWriter());
+    return Main.execute(
+        output, output, "admin", "certificates", "--dir=" + directory, "--host=db1", option);
+  }
+}
