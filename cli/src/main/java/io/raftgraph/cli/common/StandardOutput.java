@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.raftgraph.graph.memory.CLibrary;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -62,6 +64,21 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
         UTF_8);
     this.writtenBytes = writtenBytes;
     this.hasUnfinishedWrite = hasUnfinishedWrite;
+  }
+
+  /** Ends the partial last line that a full disk or a crash has left in a regular file. */
+  public void endPartialLine() throws IOException {
+    if (!Files.isRegularFile(PATH) || Files.size(PATH) == 0) {
+      return;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(PATH.toFile(), "r")) {
+      file.seek(Math.max(0, file.length() - 1));
+      if (file.read() != '\n') {
+        println();
+      }
+    } catch (FileNotFoundException e) {
+      // The process may append to the file, but not read it.
+    }
   }
 
   /** After one failure every later call fails, because a repeated fsync may hide lost pages. */

@@ -2,6 +2,7 @@ package io.raftgraph.cli.stream;
 
 import io.raftgraph.cli.common.ClientOptions;
 import io.raftgraph.cli.common.OutputOptions;
+import io.raftgraph.cli.common.StandardOutput;
 import io.raftgraph.client.RaftGraphClient;
 import io.raftgraph.client.stream.ChangeConsumer;
 import io.raftgraph.client.stream.ConsumerBuilder;
@@ -110,6 +111,9 @@ public final class StreamCommand implements Callable<Integer> {
         // without a token.
         tokens = builder.resolveStartTokens();
         TokenFile.saveTokens(tokenFile, tokens);
+      }
+      if (output.getWriter() instanceof StandardOutput standardOutput) {
+        standardOutput.endPartialLine();
       }
       LinePrinter printer = new LinePrinter(output.getWriter(), printsHeartbeats, tokens);
       try (ChangeConsumer consumer = builder.setTokens(tokens).start(printer)) {

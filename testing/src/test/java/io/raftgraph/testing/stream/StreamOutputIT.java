@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,39 @@ class StreamOutputIT {
 
     assertThat(process.exitValue()).isEqualTo(readsPipe ? 0 : 1);
     assertThat(readKeys(options)).containsExactlyInAnyOrderElementsOf(readsPipe ? List.of() : keys);
+  }
+
+  @Test
+  void outputAppendedToAPartialLineStartsOnANewLine() throws IOException, InterruptedException {
+    List<String> keys = writeVertices(cluster, "partial", 0, 40);
+    List<String> options = createOptions("file", "partial", "--from=earliest");
+    String partialLine = "{\"type\":\"cha";
+    Path file = Files.writeString(directory.resolve("changes.jsonl"), partialLine);
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertThat(startProcess(options, ProcessBuilder.Redirect.appendTo(file.toFile())).waitFor())
+          .isZero();
+    }
+
+    assertThat(Files.readAllLines(file)).startsWith(partialLine).doesNotContain("");
+    String appendedText = Files.readString(file).substring(partialLine.length() + 1);
+    assertThat(extractValues(parseLines(appendedText), "/vertex/key"))
+        .containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void tokensAreSavedInTheTargetOfASymbolicLink() throws IOException {
+    writeVertices(cluster, "link", 0, 40);
+    List<String> options = createOptions("file", "link", "--from=earliest");
+    Path link = Files.createSymbolicLink(directory.resolve("tokens.json"), Path.of("target.json"));
+    assertThat(readKeys(options)).hasSize(40);
+
+    // A new deployment creates the link again.
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("target.json"));
+
+    assertThat(readKeys(options)).isEmpty();
+    assertThat(link).isSymbolicLink();
   }
 
   @Test
