@@ -32,7 +32,9 @@ import io.raftgraph.server.api.ApiContext;
 import io.raftgraph.server.api.ReceiveBudget;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
+import io.raftgraph.server.config.ServerSettings;
 import io.raftgraph.server.connection.TrackedConnection;
+import io.raftgraph.server.loop.Sockets;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ReceiveBudget receiveBudget;
   private final SendBudget sendBudget;
   private final Channel channel;
+  private final long stallTimeoutMs;
   private final ArrayDeque<HttpObject> unprocessedInput = new ArrayDeque<>();
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private @Nullable BodyHandler bodyHandler;
@@ -93,6 +96,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.receiveBudget = api.receiveBudget();
     this.sendBudget = api.sendBudget();
     this.channel = channel;
+    this.stallTimeoutMs = 2 * api.settings().get(ServerSettings.CONNECTION_IDLE_TIMEOUT).toMillis();
   }
 
   /** Returns whether the client of {@code channel} is presumed to wait for no response. */
@@ -129,8 +133,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent idleEvent && hasTimedOut(idleEvent)) {
-      context.close();
+    if (event instanceof IdleStateEvent idleEvent) {
+      handleIdleEvent(context, idleEvent);
     } else if (event instanceof ChannelInputShutdownEvent
         || event.equals(SslCloseCompletionEvent.SUCCESS)) {
       isInputClosed = true;
@@ -153,14 +157,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     context.close();
   }
 
-  private boolean hasTimedOut(IdleStateEvent event) {
+  private void handleIdleEvent(ChannelHandlerContext context, IdleStateEvent event) {
     if (event.state() == IdleState.READER_IDLE) {
       // An abandoned upload would hold its part of the receive budget.
-      return isReceiving;
+      if (isReceiving) {
+        context.close();
+      }
+    } else if (hasUnsentOutput()) {
+      // Only the later events imply that the socket has accepted nothing of the output.
+      if (!event.isFirst()) {
+        closeIfStalled();
+      }
+    } else if (!isResponding) {
+      context.close();
     }
-    // Only the later events imply that the client has read nothing of the response.
-    // A stream writes past this handler; its large unread batch makes the channel unwritable.
-    return (isWriting || !channel.isWritable()) ? !event.isFirst() : !isResponding;
+  }
+
+  /** Includes the output of a stream, which bypasses this handler. */
+  private boolean hasUnsentOutput() {
+    return isWriting
+        || channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+  }
+
+  /**
+   * A full socket accepts output only after a third of its buffer is sent, so TCP state decides.
+   */
+  private void closeIfStalled() {
+    if (!channel.isActive() || !hasUnsentOutput()) {
+      return;
+    }
+    long remainingMs = stallTimeoutMs - Sockets.getSendIdleTimeMs(channel);
+    if (remainingMs <= 0) {
+      channel.close();
+    } else if (remainingMs < stallTimeoutMs / 2) {
+      // The timeout expires before the next idle event.
+      Future<?> _ =
+          channel.eventLoop().schedule(this::closeIfStalled, remainingMs, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void markAuthenticated() {

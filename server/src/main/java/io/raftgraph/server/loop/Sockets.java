@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -113,6 +114,18 @@ public final class Sockets {
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
+  }
+
+  /**
+   * Returns the time since the kernel last delivered data of the open {@code channel}, or {@link
+   * Long#MAX_VALUE} without epoll.
+   */
+  public static long getSendIdleTimeMs(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket)) {
+      return Long.MAX_VALUE;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return Math.max(info.lastDataSent(), info.lastAckRecv());
   }
 
   private static ChannelHandler createHandler(Consumer<Channel> initializer) {

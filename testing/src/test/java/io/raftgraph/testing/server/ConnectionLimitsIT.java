@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -134,12 +135,56 @@ class ConnectionLimitsIT {
         .write(
             Mutations.createRequest(
                 Mutations.putVertex(vertex, Map.of("text", "\1".repeat(1 << 20)))));
-    String request =
-        "GET /v1/shards/%d/changes?from=earliest HTTP/1.1\r\nHost: localhost\r\n\r\n"
-            .formatted(cluster.getClient().getTopology().getShard(vertex));
+    assertUnreadStreamIsClosed(vertex);
+  }
+
+  @Test
+  void httpStreamWhoseSmallBatchesAreNotReadTimesOut() throws IOException {
+    VertexId vertex = createVertexId("small", "stalled");
+    writeChanges(vertex, 1000, "x".repeat(4000));
+
+    assertUnreadStreamIsClosed(vertex);
+  }
+
+  @Test
+  void httpStreamThatIsReadSlowlyStaysOpen() throws IOException {
+    VertexId vertex = createVertexId("large", "slow");
+    writeChanges(vertex, 3, "\1".repeat(1 << 19));
     try (Socket socket = openSocket(cluster.getLauncher().getNode(2).httpAddress())) {
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+      socket.setReceiveBufferSize(64 << 10);
+      requestChanges(socket, vertex);
+
+      // At this rate, the node's socket stays unwritable for more than two timeouts.
+      await()
+          .pollInterval(Duration.ofMillis(100))
+          .during(Duration.ofSeconds(6))
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> socket.getInputStream().readNBytes(32 << 10).length > 0);
+
+      assertThat(socket.getInputStream().readNBytes(10 << 20).length).isEqualTo(10 << 20);
+    }
+  }
+
+  private static void writeChanges(VertexId vertex, int changeCount, String text) {
+    for (int index = 0; index < changeCount; index++) {
+      cluster
+          .getClient()
+          .write(
+              Mutations.createRequest(Mutations.putVertex(vertex, Map.of("text", index + text))));
+    }
+  }
+
+  private static void requestChanges(Socket socket, VertexId vertex) throws IOException {
+    String request =
+        "GET /v1/shards/%d/changes?from=earliest&labels=%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
+            .formatted(cluster.getClient().getTopology().getShard(vertex), vertex.getLabel());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 200");
+  }
+
+  private static void assertUnreadStreamIsClosed(VertexId vertex) throws IOException {
+    try (Socket socket = openSocket(cluster.getLauncher().getNode(2).httpAddress())) {
+      requestChanges(socket, vertex);
 
       // An empty line is no activity, and fails once the node has closed the connection.
       await()
