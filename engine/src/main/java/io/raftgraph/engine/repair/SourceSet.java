@@ -41,6 +41,9 @@ final class SourceSet {
   /** While a follower serves, the leader gets at most one of this many requests. */
   private static final int REQUESTS_PER_LEADER_REQUEST = 6;
 
+  /** The factor by which a transfer should exceed the write rate, and a fast source a slow one. */
+  private static final int RATE_MARGIN = 4;
+
   /**
    * One piece of a file.
    *
@@ -60,6 +63,7 @@ final class SourceSet {
   private static final class Source {
     final int nodeId;
     final boolean wasLeader;
+    final long writeRate;
     final SourceWindow window;
 
     int inFlightCount;
@@ -70,6 +74,7 @@ final class SourceSet {
       this.window = window;
       nodeId = manifest.nodeId();
       wasLeader = manifest.isLeader();
+      writeRate = manifest.writeRate();
     }
   }
 
@@ -141,6 +146,7 @@ final class SourceSet {
           tryOtherSource.accept(
               Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * source.window.getTimeoutNs()));
         };
+    long submitTimeNs = loop.getNowNs();
     source.window.submitRequest(
         () ->
             callSource(
@@ -148,6 +154,9 @@ final class SourceSet {
                 source,
                 reply -> {
                   source.inFlightCount--;
+                  if (reply.content().limit() > 0) {
+                    recordRate(source, request, loop.getNowNs() - submitTimeNs);
+                  }
                   acceptReply(request, source, reply, tryOtherSource);
                 },
                 () -> {
@@ -189,6 +198,22 @@ final class SourceSet {
                   }
                   (error.getCode() == ErrorCode.OVERLOADED ? onOverloaded : onFailure).run();
                 }));
+  }
+
+  /** A transfer advances by at most {@link #WINDOW_SIZE} requests while it waits for one. */
+  private void recordRate(Source source, Request<?> request, long latencyNs) {
+    source.window.recordRate(
+        1e9 * WINDOW_SIZE * request.expectedBytes() / Math.max(1, latencyNs),
+        loop.getNowNs() + Math.max(FAILURE_BACKOFF_NS, TIMEOUTS_PER_BACKOFF * latencyNs));
+  }
+
+  /** Returns whether new writes may outpace {@code source}, while another source is much faster. */
+  private boolean isBottleneck(Source source) {
+    double rate = source.window.getBytesPerSecond();
+    return source.window.hasCurrentRate(loop.getNowNs())
+        && sources.stream().anyMatch(other -> rate < RATE_MARGIN * (double) other.writeRate)
+        && sources.stream()
+            .anyMatch(other -> other.window.getBytesPerSecond() > RATE_MARGIN * rate);
   }
 
   /** Handles the failure of a source without waiting for a request to it to time out. */
@@ -252,7 +277,7 @@ final class SourceSet {
       return Integer.MAX_VALUE;
     }
     // Ranges are applied in order, so one slow source would delay all others.
-    if (getHealth(source) == PeerHealth.State.SLOW) {
+    if (getHealth(source) == PeerHealth.State.SLOW || isBottleneck(source)) {
       return Integer.MAX_VALUE - (isLeader(source) ? 1 : 2);
     }
     if (!isLeader(source)) {

@@ -22,6 +22,22 @@ final class SourceWindow {
   private double size = INITIAL_SIZE;
   private int inFlightCount;
   private long timeoutNs = MIN_TIMEOUT_NS;
+  private double bytesPerSecond;
+  private long rateExpiryNs = Long.MIN_VALUE;
+
+  /** Returns the transfer rate that the last reply allowed, or 0 before the first. */
+  double getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  boolean hasCurrentRate(long nowNs) {
+    return nowNs < rateExpiryNs;
+  }
+
+  void recordRate(double measuredBytesPerSecond, long expiryNs) {
+    bytesPerSecond = measuredBytesPerSecond;
+    rateExpiryNs = expiryNs;
+  }
 
   long getTimeoutNs() {
     return timeoutNs;

@@ -50,6 +50,9 @@ final class Network {
   /** The rate of one link that all large batches share, or 0 for no limit. */
   long bulkBytesPerSecond;
 
+  /** The node whose batches bypass that link, or 0. */
+  int unlimitedSenderId;
+
   /** The time at which that link has carried the batches sent so far. */
   private long bulkQueueEndNs;
 
@@ -139,7 +142,7 @@ final class Network {
             + sendDelayNs
             + cluster.getMachine(senderId).extraNetworkDelayNs
             + cluster.getMachine(receiverId).extraNetworkDelayNs;
-    if (bulkBytesPerSecond > 0 && batch.length >= MIN_BULK_BYTES) {
+    if (bulkBytesPerSecond > 0 && senderId != unlimitedSenderId && batch.length >= MIN_BULK_BYTES) {
       bulkQueueEndNs =
           Math.max(bulkQueueEndNs, scheduler.getNowNs())
               + batch.length * Scheduler.SECOND_NS / bulkBytesPerSecond;

@@ -55,6 +55,24 @@ class RepairProgressTest {
   }
 
   @Test
+  void repairEndsAlthoughTheFollowerSendsLessThanTheWriteRate() {
+    startCluster(Map.of("repair.chunk.size", "64KiB", "raft.tail.size", "256KiB"));
+    stopReceiver();
+    writeVertices(400, Integer.MAX_VALUE, VALUE_BYTES);
+    cluster.network.bulkBytesPerSecond = 512 << 10;
+    cluster.network.unlimitedSenderId = getReplica(1).isLeader() ? 1 : 2;
+    startReceiver();
+
+    for (int index = 0; index < 1000; index++) {
+      writeVertices(1, Integer.MAX_VALUE, VALUE_BYTES);
+      scheduler.runFor(10 * MILLISECOND_NS);
+    }
+
+    assertThat(getReplica(1).getAppliedIndex() - getReplica(3).getAppliedIndex()).isLessThan(10);
+    assertThat(getReplica(3).getRaft().isRepairing()).isFalse();
+  }
+
+  @Test
   void backfillOfManySmallSegmentsOverlapsTheLatencyOfASlowDisk() {
     startCluster(Map.of("log.segment.size", "1KiB"));
     stopReceiver();
