@@ -199,8 +199,16 @@ final class ChangeFetch implements HistoryReader.Read {
   }
 
   private void reply(Progress progress, WireWriter output) {
+    boolean isLarge = output.size() > MAX_LIVE_REPLY_BYTES;
+    if (isLarge
+        && !request.acceptsLargeReply()
+        && caller.getNodeId() != replica.getLoop().getNodeId()) {
+      new FetchReply(request.position(), request.nextIndex(), Progress.TOO_LARGE, new Slice())
+          .writeTo(caller.reply());
+      return;
+    }
     new FetchReply(
             scanner.getPosition(), scanner.getNextIndex(), progress, new Slice().wrap(output))
-        .writeTo(output.size() > MAX_LIVE_REPLY_BYTES ? caller.replyOnBulkLink() : caller.reply());
+        .writeTo(isLarge ? caller.replyOnBulkLink() : caller.reply());
   }
 }

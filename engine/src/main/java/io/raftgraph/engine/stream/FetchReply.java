@@ -18,11 +18,13 @@ record FetchReply(ResumeToken position, long nextIndex, Progress progress, Slice
   enum Progress {
     BEHIND,
     CAUGHT_UP,
-    AHEAD
+    AHEAD,
+    /** The position is unchanged, because the request did not accept the size of the next batch. */
+    TOO_LARGE
   }
 
   private static final List<Progress> PROGRESS_BY_CODE =
-      List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD);
+      List.of(Progress.BEHIND, Progress.CAUGHT_UP, Progress.AHEAD, Progress.TOO_LARGE);
 
   void writeTo(WireWriter output) {
     position.writeTo(output);

@@ -13,11 +13,26 @@ import java.util.function.Consumer;
  *
  * @param nextIndex the first entry to read: that of {@code position}, or the one after it
  * @param waitNs how long the replica may wait for a change before it replies with none
+ * @param acceptsLargeReply if false, another node may answer {@link FetchReply.Progress#TOO_LARGE}
  */
-record FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOptions options) {
+record FetchRequest(
+    ResumeToken position,
+    long nextIndex,
+    long waitNs,
+    FetchOptions options,
+    boolean acceptsLargeReply) {
+  FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOptions options) {
+    this(position, nextIndex, waitNs, options, true);
+  }
+
+  FetchRequest refuseLargeReply() {
+    return new FetchRequest(position, nextIndex, waitNs, options, false);
+  }
+
   void writeTo(WireWriter output) {
     position.writeTo(output);
     options.writeTo(output.writeVarint(nextIndex).writeVarint(waitNs));
+    output.writeBoolean(acceptsLargeReply);
   }
 
   static FetchRequest readFrom(WireReader input) {
@@ -25,7 +40,8 @@ record FetchRequest(ResumeToken position, long nextIndex, long waitNs, FetchOpti
         ResumeToken.readFrom(input),
         input.readVarint(),
         input.readVarint(),
-        FetchOptions.readFrom(input));
+        FetchOptions.readFrom(input),
+        input.readBoolean());
   }
 
   /** Sends this request to the local replica or, if that cannot serve it, to the others in turn. */

@@ -35,6 +35,7 @@ public final class StreamService {
   private final SharedStreamState sharedState;
   private final LingerPolicy lingerPolicy;
   private final BackgroundQueue catchUpQueue;
+  private final LargeFetchQueue largeFetchQueue;
   private final ResponseBuffer responseBuffer;
   private final Map<Integer, TailReader> tailReadersByShard = new TreeMap<>();
   private final Set<SubscriptionSet> openSets = new LinkedHashSet<>();
@@ -57,6 +58,7 @@ public final class StreamService {
     // The rate starts low, so that a reconnect storm takes little of the loop.
     this.catchUpQueue = scheduler.createQueue(Priority.CATCH_UP, maxCatchUpRate / 8);
     catchUpQueue.setRateGrowth(Duration.ofSeconds(2), maxCatchUpRate);
+    this.largeFetchQueue = new LargeFetchQueue(loop.getNode().getConfig().loopCount());
     this.responseBuffer = new ResponseBuffer(loop);
     this.batchBytes =
         Math.clamp(loop.getSettings().get(StreamSettings.BATCH_SIZE), 1, MAX_BATCH_BYTES);
@@ -158,6 +160,7 @@ public final class StreamService {
 
   private void runTick() {
     tailReadersByShard.values().forEach(TailReader::wakeForHeartbeats);
+    largeFetchQueue.sendDueHeartbeats();
     if (!subscriptions.isEmpty() || !openSets.isEmpty()) {
       loop.markActive();
       // After the heartbeats, which make a keepalive unnecessary.
@@ -194,6 +197,10 @@ public final class StreamService {
 
   BackgroundQueue getCatchUpQueue() {
     return catchUpQueue;
+  }
+
+  LargeFetchQueue getLargeFetchQueue() {
+    return largeFetchQueue;
   }
 
   TailReader getTailReader(int shard) {

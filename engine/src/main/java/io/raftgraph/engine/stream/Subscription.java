@@ -117,6 +117,7 @@ public final class Subscription {
       isClosed = true;
       service.onSubscriptionClosed(this);
       service.getCatchUpQueue().cancelTask(queuedTask);
+      service.getLargeFetchQueue().removeSubscription(this);
       if (lease != null) {
         lease.stopRenewals();
       }
@@ -171,9 +172,34 @@ public final class Subscription {
     FetchReply reply =
         tailReader == null ? null : tailReader.readChanges(fetch, service.clearItemBuffer());
     if (reply == null) {
-      fetch.send(loop, this::handleReply, this::handleFailure);
+      fetch.refuseLargeReply().send(loop, this::handleReply, this::handleFailure);
     } else {
       deliverReply(reply);
+    }
+  }
+
+  /** Repeats a fetch whose reply was too large, with a slot of the {@link LargeFetchQueue}. */
+  void fetchLargeBatch() {
+    LargeFetchQueue queue = service.getLargeFetchQueue();
+    createFetch()
+        .send(
+            loop,
+            reply -> {
+              queue.releaseSlot();
+              handleReply(reply);
+            },
+            error -> {
+              queue.releaseSlotAfterFailure(getShard(), error);
+              handleFailure(error);
+            });
+  }
+
+  /** Shows the consumer that the stream is alive while it waits in the {@link LargeFetchQueue}. */
+  void sendHeartbeatIfDue() {
+    if (!hasSentStart) {
+      sendStart(requireNonNull(position));
+    } else if (isHeartbeatDue() && subscriber.isReady()) {
+      sendBatch(StreamBatch.Type.HEARTBEAT, NO_ITEMS, requireNonNull(position));
     }
   }
 
@@ -272,6 +298,12 @@ public final class Subscription {
   }
 
   private void handleReply(FetchReply reply) {
+    if (reply.progress() == Progress.TOO_LARGE) {
+      if (!isClosed) {
+        service.getLargeFetchQueue().addSubscription(this);
+      }
+      return;
+    }
     boolean isVerified = reply.progress() != Progress.AHEAD;
     tailReader =
         isVerified && !reply.position().isInSnapshot()

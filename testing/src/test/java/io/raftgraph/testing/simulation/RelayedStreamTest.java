@@ -4,13 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
 import io.raftgraph.protocol.v1.SubscribeRequest;
+import io.raftgraph.protocol.v1.VertexId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RelayedStreamTest {
   private static final int VALUE_BYTES = 500_000;
+
+  @Test
+  void subscribersOfALargeChangeWaitForTheLinkAndGetHeartbeats() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      VertexId vertex = BlockingCluster.findVertex("account", 0);
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of())));
+      int relayId = cluster.findLeader(0).orElseThrow() % 3 + 1;
+      SubscribeRequest.Builder request =
+          SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.LATEST);
+      List<RecordingSubscriber> subscribers =
+          Stream.generate(() -> cluster.subscribe(relayId, request)).limit(100).toList();
+      cluster.runFor(Duration.ofSeconds(1));
+      // All replies together need 10 s, which is twice the timeout of a fetch.
+      cluster.cluster.network.bulkBytesPerSecond = 10L * VALUE_BYTES;
+
+      cluster.write(List.of(Mutations.putVertex(vertex, Map.of("note", "x".repeat(VALUE_BYTES)))));
+      cluster.runFor(Duration.ofSeconds(12));
+
+      assertThat(subscribers.stream().filter(subscriber -> subscriber.isClosed).count()).isZero();
+      for (RecordingSubscriber subscriber : subscribers) {
+        assertThat(subscriber.changes.size()).isEqualTo(1);
+        assertThat(subscriber.batches.size()).isGreaterThan(12);
+      }
+    }
+  }
 
   @Test
   void largeChangeDoesNotUseTheLinkOfRaftMessages() {

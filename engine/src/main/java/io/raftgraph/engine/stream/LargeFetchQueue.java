@@ -1,0 +1,63 @@
+package io.raftgraph.engine.stream;
+
+import io.raftgraph.protocol.v1.ErrorCode;
+import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the large batches that the subscriptions of one loop fetch from other nodes at once, so
+ * that the replies fit the send buffer of a peer link. Owned by that loop.
+ */
+final class LargeFetchQueue {
+  private static final int SLOTS_PER_NODE = 8;
+
+  private final SequencedSet<Subscription> waitingSubscriptions = new LinkedHashSet<>();
+  private int freeSlotCount;
+
+  LargeFetchQueue(int loopCount) {
+    freeSlotCount = Math.max(1, SLOTS_PER_NODE / loopCount);
+  }
+
+  /** Calls {@link Subscription#fetchLargeBatch} once a slot is free. */
+  void addSubscription(Subscription subscription) {
+    waitingSubscriptions.add(subscription);
+    startFetches();
+  }
+
+  void removeSubscription(Subscription subscription) {
+    waitingSubscriptions.remove(subscription);
+  }
+
+  void releaseSlot() {
+    freeSlotCount++;
+    startFetches();
+  }
+
+  /**
+   * If {@code shard} is unavailable, its waiting subscriptions fetch without a slot, so that their
+   * timeouts run concurrently and delay no other shard.
+   */
+  void releaseSlotAfterFailure(int shard, ErrorDetail error) {
+    if (error.getCode() == ErrorCode.UNAVAILABLE) {
+      for (Subscription subscription : List.copyOf(waitingSubscriptions)) {
+        if (subscription.getShard() == shard && waitingSubscriptions.remove(subscription)) {
+          subscription.fetchBatch();
+        }
+      }
+    }
+    releaseSlot();
+  }
+
+  void sendDueHeartbeats() {
+    List.copyOf(waitingSubscriptions).forEach(Subscription::sendHeartbeatIfDue);
+  }
+
+  private void startFetches() {
+    while (freeSlotCount > 0 && !waitingSubscriptions.isEmpty()) {
+      freeSlotCount--;
+      waitingSubscriptions.removeFirst().fetchLargeBatch();
+    }
+  }
+}
