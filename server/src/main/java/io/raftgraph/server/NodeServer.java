@@ -190,12 +190,16 @@ public final class NodeServer {
     handover.completeOnTimeout(false, timeoutNs, TimeUnit.NANOSECONDS).join();
     grpcServer.stopAccepting();
     api.dispatchers().forEach(RequestDispatcher::stopAdmitting);
-    // A response is uncounted between two of its stages, and a small one always, so one idle poll
+    // A response is uncounted between two of its stages, and a small HTTP one always, so one idle
+    // poll
     // is not enough.
     int idlePollCount = 0;
     do {
       LockSupport.parkNanos(DRAIN_POLL_NS);
-      boolean isIdle = requestMetrics.getPendingCount() == 0 && api.sendBudget().isUnused();
+      boolean isIdle =
+          requestMetrics.getPendingCount() == 0
+              && api.sendBudget().isUnused()
+              && !grpcServer.hasOpenUnaryCalls();
       idlePollCount = isIdle ? idlePollCount + 1 : 0;
     } while (idlePollCount < 2 && System.nanoTime() - deadlineNs < 0);
     grpcServer

@@ -1,5 +1,6 @@
 package io.raftgraph.cli.cluster;
 
+import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.cli.common.CredentialOptions;
 import io.raftgraph.cli.common.OutputOptions;
 import io.raftgraph.engine.metadata.Placement;
@@ -134,6 +135,11 @@ final class ClusterStartCommand implements Runnable {
     }
     cluster.startNodes(nodeIds);
     if (!cluster.isClusterMapAvailable()) {
+      if (cluster.getNodeIds().stream().allMatch(cluster::isRunning)) {
+        throw new CommandException(
+            "all nodes run, but none is in a cluster, as after an interrupted creation; run 'raftgraph admin init', or stop them and delete "
+                + cluster.getDirectory());
+      }
       output
           .getErrorWriter()
           .println(

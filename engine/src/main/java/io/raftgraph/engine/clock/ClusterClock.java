@@ -90,6 +90,7 @@ public final class ClusterClock {
   private volatile long deletionLimitOffsetMs;
 
   private volatile long backwardStepMs;
+  private volatile long timeBeforeStepMs;
   private volatile boolean isSynchronized;
   private volatile boolean isConfirmed;
   private volatile boolean isPublishable;
@@ -195,6 +196,11 @@ public final class ClusterClock {
    */
   public long convertPastTime(long timeMs, long nowMs) {
     return Math.min(nowMs, timeMs - nowMs > TOLERANCE_MS ? timeMs - backwardStepMs : timeMs);
+  }
+
+  /** Returns the cluster time just before its last step, or 0. */
+  public long getTimeBeforeStepMs() {
+    return timeBeforeStepMs;
   }
 
   /** Returns whether peers may inherit cluster time. */
@@ -328,6 +334,7 @@ public final class ClusterClock {
   private void stepTime(long offsetMs, long nowMs) {
     LOG.warn(
         "Cluster time steps by {} ms to the median of the wall clocks", offsetMs - clusterOffsetMs);
+    timeBeforeStepMs = nowMs + clusterOffsetMs;
     backwardStepMs = Math.max(0, clusterOffsetMs - offsetMs);
     clusterOffsetMs = offsetMs;
     lastAgreementMs = nowMs;

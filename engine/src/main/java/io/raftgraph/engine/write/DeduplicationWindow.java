@@ -95,9 +95,13 @@ final class DeduplicationWindow {
       leader.getEvaluator().resetFutureTimes(MAX_SKEW_MS);
       long loggedTimeMs = leader.getState().getLoggedTimeMs();
       long nowMs = clock.getTimeMs();
+      // An idle shard has not logged the time before the step, but clients have seen it.
+      long endMs =
+          Math.max(
+              loggedTimeMs - nowMs > MAX_SKEW_MS ? loggedTimeMs : 0, clock.getTimeBeforeStepMs());
       // A longer step also repeats times whose outcomes have already expired.
-      if (loggedTimeMs - nowMs > MAX_SKEW_MS && loggedTimeMs - nowMs <= windowMs) {
-        new RepeatedTimeRange(nowMs - MAX_SKEW_MS, loggedTimeMs + retryMarginMs)
+      if (endMs > nowMs && endMs - nowMs <= windowMs) {
+        new RepeatedTimeRange(nowMs - MAX_SKEW_MS, endMs + retryMarginMs)
             .logRange(leader, windowMs + retryMarginMs + MAX_SKEW_MS);
       }
     }

@@ -157,7 +157,8 @@ final class RequestIdClaims {
     }
   }
 
-  private void endOutage(int homeShard) {
+  /** Must be called for each reply of {@code homeShard} to a claim or a write. */
+  void endOutage(int homeShard) {
     Outage outage = outages[homeShard];
     if (outage != null) {
       outage.hasEnded = true;

@@ -132,6 +132,7 @@ final class WriteOperation {
   }
 
   void readReplyHeader(ShardPart part, WireReader reply) {
+    coordinator.getClaims().endOutage(part.getShard());
     // Shards order concurrent copies of a request differently. One shard decides, so that exactly
     // one copy is not a duplicate.
     isDuplicate |= reply.readBoolean() && part.getShard() == parts.getFirst().getShard();

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -94,6 +95,7 @@ public final class GrpcServer {
   private final Set<BatchListener> batchStreams = ConcurrentHashMap.newKeySet();
   private final ConnectionLimiter limiter =
       ConnectionLimiter.createForClients(GrpcConnection::countStreams);
+  private final LongAdder openUnaryCallCount = new LongAdder();
   private List<LingeringClose> closingConnections = List.of();
   private volatile boolean acceptsBatches;
 
@@ -121,7 +123,8 @@ public final class GrpcServer {
                             method,
                             call,
                             GrpcConnection.of(call),
-                            DeadlineHeader.parseTimeMs(headers.get(DeadlineHeader.KEY)))));
+                            DeadlineHeader.parseTimeMs(headers.get(DeadlineHeader.KEY)),
+                            openUnaryCallCount)));
       }
     }
     NettyServerBuilder builder = createBuilder(api, limiter);
@@ -184,6 +187,11 @@ public final class GrpcServer {
     health.setStatus(
         HealthStatusManager.SERVICE_NAME_ALL_SERVICES,
         isReady ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
+  }
+
+  /** A call is open until its trailers are written to the socket. */
+  public boolean hasOpenUnaryCalls() {
+    return openUnaryCallCount.sum() > 0;
   }
 
   /** Refuses new connections and calls. Open calls continue until the loops stop. */

@@ -12,6 +12,7 @@ import io.raftgraph.server.api.ApiMethod;
 import io.raftgraph.server.api.RequestDispatcher;
 import io.raftgraph.server.api.SendBudget;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Passes the request of a unary call to the loop of its connection, and sends the answer. */
 final class UnaryListener extends ServerCall.Listener<byte[]> {
@@ -21,6 +22,7 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   private final GrpcConnection connection;
   private final SendBudget budget;
   private final long deadlineTimeMs;
+  private final LongAdder openCallCount;
   private int reservedBytes;
   private boolean hasRequest;
 
@@ -29,13 +31,16 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
       ApiMethod method,
       ServerCall<byte[], Slice> call,
       GrpcConnection connection,
-      long deadlineTimeMs) {
+      long deadlineTimeMs,
+      LongAdder openCallCount) {
+    this.openCallCount = openCallCount;
     this.deadlineTimeMs = deadlineTimeMs;
     this.dispatcher = dispatcher;
     this.method = method;
     this.call = call;
     this.connection = connection;
     this.budget = connection.getSendBudget();
+    openCallCount.increment();
     call.request(1);
   }
 
@@ -80,11 +85,12 @@ final class UnaryListener extends ServerCall.Listener<byte[]> {
   @Override
   public void onComplete() {
     budget.release(reservedBytes);
+    openCallCount.decrement();
   }
 
   @Override
   public void onCancel() {
-    budget.release(reservedBytes);
+    onComplete();
   }
 
   @Override

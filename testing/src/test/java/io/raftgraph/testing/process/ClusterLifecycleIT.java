@@ -89,6 +89,20 @@ class ClusterLifecycleIT {
   }
 
   @Test
+  void startCommandFailsIfNoNodeIsInACluster() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1))) {
+      cluster.getLauncher().destroy();
+      Path clusterDirectory = cluster.getLauncher().getDirectory();
+
+      CommandResult result = CommandResult.run("cluster", "start", "--dir=" + clusterDirectory);
+      LocalCluster.open(clusterDirectory, ClientCredentials.NONE).destroy();
+
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.errorOutput()).contains("none is in a cluster");
+    }
+  }
+
+  @Test
   void startCommandKeepsThePidsThatAnotherHasRecorded() {
     try (TestCluster cluster = TestCluster.start(directory)) {
       cluster.killNodes(2, 3);

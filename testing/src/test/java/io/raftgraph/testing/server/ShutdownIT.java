@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.raftgraph.client.Elements;
@@ -28,9 +29,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShutdownIT {
   private static final int EDGE_COUNT = 200;
@@ -45,7 +48,7 @@ class ShutdownIT {
   void stoppingNodeSendsAllOfAnAdmittedResponse(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1));
         Socket socket = new Socket()) {
-      writeEdges(cluster);
+      writeEdges(cluster, EDGE_COUNT, 50_000);
       String body =
           "{\"start\":[{\"label\":\"account\",\"key\":\"hub\"}],\"steps\":[{}],\"result\":\"EDGES\",\"edge_properties\":[\"note\"]}";
       URI uri = cluster.getHttpUri(1, "/v1/traverse");
@@ -70,7 +73,7 @@ class ShutdownIT {
   @Test
   void stoppingNodeSendsTheLastMessageOfABatchStream(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1))) {
-      writeEdges(cluster);
+      writeEdges(cluster, EDGE_COUNT, 50_000);
       VertexId marker = Elements.createVertexId("account", "marker");
       BatchRequest.Builder batch = BatchRequest.newBuilder();
       batch
@@ -118,12 +121,16 @@ class ShutdownIT {
     }
   }
 
-  @Test
-  void stoppingNodeSendsAllOfAGrpcResponseOverASlowLink(@TempDir Path directory) throws Exception {
+  /** A large response waits in the kernel, and small ones wait for flow control. */
+  @ParameterizedTest
+  @CsvSource({"1, 70, 50000, 5242880", "1000, 1, 3000, 65536"})
+  void stoppingNodeSendsAllGrpcResponsesOverASlowLink(
+      int callCount, int edgeCount, int valueLength, int windowBytes, @TempDir Path directory)
+      throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1));
         ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         Socket nodeSocket = new Socket()) {
-      writeEdges(cluster);
+      writeEdges(cluster, edgeCount, valueLength);
       URI uri = URI.create("//" + cluster.getLauncher().getNode(1).grpcAddress());
       nodeSocket.setReceiveBufferSize(CHUNK_BYTES);
       nodeSocket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
@@ -132,25 +139,32 @@ class ShutdownIT {
               .addStart(HUB)
               .setResult(TraverseRequest.Result.EDGES)
               .addEdgeProperties("note");
-      request.addStepsBuilder().setLimit(BATCH_EDGE_COUNT);
+      request.addStepsBuilder();
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(proxy.getLocalSocketAddress())
               .usePlaintext()
-              .flowControlWindow(5 << 20)
+              .flowControlWindow(windowBytes)
               .build();
-      var response =
-          GraphServiceGrpc.newFutureStub(channel)
-              .withDeadlineAfter(TestCluster.TIMEOUT)
-              .traverse(request.build());
+      channel.getState(/* requestConnection= */ true);
       try (Socket clientSocket = proxy.accept()) {
-        AtomicLong responseBytes = new AtomicLong();
-        startSlowCopy(clientSocket, nodeSocket, new AtomicLong());
-        startSlowCopy(nodeSocket, clientSocket, responseBytes);
-        await().atMost(TestCluster.TIMEOUT).until(() -> responseBytes.get() > CHUNK_BYTES);
+        startSlowCopy(clientSocket, nodeSocket);
+        startSlowCopy(nodeSocket, clientSocket);
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> channel.getState(false) == ConnectivityState.READY);
+        var stub = GraphServiceGrpc.newFutureStub(channel).withDeadlineAfter(TestCluster.TIMEOUT);
+        var responses =
+            Stream.generate(request::build).limit(callCount).map(stub::traverse).toList();
+        VertexId marker = Elements.createVertexId("account", "marker");
+        var write = stub.write(Mutations.createRequest(Mutations.putVertex(marker, Map.of())));
+        await().atMost(TestCluster.TIMEOUT).until(() -> cluster.getClient().get(marker).getFound());
 
         cluster.stopNodes(1);
 
-        assertThat(response.get().getEdgesCount()).isEqualTo(BATCH_EDGE_COUNT);
+        write.get();
+        assertThat(responses)
+            .allSatisfy(
+                response -> assertThat(response.get().getEdgesCount()).isEqualTo(edgeCount));
       } finally {
         channel.shutdownNow();
       }
@@ -158,7 +172,7 @@ class ShutdownIT {
   }
 
   /** Copies at most 1.6 MB/s, and closes {@code target} once {@code source} has ended. */
-  private static void startSlowCopy(Socket source, Socket target, AtomicLong copiedBytes) {
+  private static void startSlowCopy(Socket source, Socket target) {
     Thread.ofPlatform()
         .daemon()
         .start(
@@ -169,7 +183,6 @@ class ShutdownIT {
                     int length;
                     while ((length = source.getInputStream().read(chunk)) >= 0) {
                       target.getOutputStream().write(chunk, 0, length);
-                      copiedBytes.addAndGet(length);
                       Thread.sleep(
                           Duration.ofMillis(20).multipliedBy(length).dividedBy(CHUNK_BYTES));
                     }
@@ -178,12 +191,13 @@ class ShutdownIT {
                 }));
   }
 
-  private static void writeEdges(TestCluster cluster) {
-    for (int index = 0; index < EDGE_COUNT; index++) {
+  private static void writeEdges(TestCluster cluster, int edgeCount, int valueLength) {
+    for (int index = 0; index < edgeCount; index++) {
       cluster
           .getClient()
           .write(
-              Mutations.putEdge(HUB, "paid", HUB, "k" + index, Map.of("note", "x".repeat(50_000))));
+              Mutations.putEdge(
+                  HUB, "paid", HUB, "k" + index, Map.of("note", "x".repeat(valueLength))));
     }
   }
 

@@ -213,6 +213,17 @@ final class ClockErrorTest {
         .hasMessageContaining("older than write.deduplication.window");
   }
 
+  @Test
+  void idleShardKeepsAnOutcomeThatWasStampedBeforeABackwardStep() {
+    cluster.runFor(Duration.ofMinutes(4));
+    setClockErrors(3, Duration.ofMinutes(-2));
+    cluster.runFor(Duration.ofSeconds(70));
+    WriteRequest payment = sendStampedPayment();
+    cluster.runFor(Duration.ofMinutes(6));
+
+    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+  }
+
   private WriteRequest sendStampedPayment() {
     WriteRequest payment =
         createPayment("stamped").toBuilder().setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build();

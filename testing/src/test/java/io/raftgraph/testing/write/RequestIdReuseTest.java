@@ -197,15 +197,47 @@ final class RequestIdReuseTest {
       }
       cluster.runFor(Duration.ofSeconds(10));
       cluster.pauseNode(leader, Duration.ofSeconds(5));
-      List<CompletableFuture<byte[]>> responses = new ArrayList<>();
-      for (int id = 0; id < ID_COUNT; id++) {
-        responses.add(cluster.send(leader, createRequest(id, 0).build()));
-      }
-      cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
 
-      responses.forEach(
-          response -> assertThatThrownBy(response::join).hasMessageContaining("REQUEST_ID_REUSED"));
+      assertAllIdsReused(cluster, leader);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10_010, 10_130, 10_250, 10_370})
+  void acknowledgedWriteEndsTheOutageOfItsShard(int downtimeMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
+      cluster.crashNode(
+          (leader + 1) % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
+      for (int id = 0; id < ID_COUNT; id++) {
+        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
+      }
+      cluster.runFor(Duration.ofMillis(downtimeMs));
+      CompletableFuture<byte[]> write;
+      do {
+        write =
+            cluster.send(
+                leader,
+                createRequest(2 * ID_COUNT, 0, 1, 2, 3, 4).setRequestIdIsUnique(true).build());
+        cluster.runUntil(write::isDone);
+      } while (write.isCompletedExceptionally());
+
+      assertAllIdsReused(cluster, leader);
+    }
+  }
+
+  private static void assertAllIdsReused(BlockingCluster cluster, int nodeId) {
+    List<CompletableFuture<byte[]>> responses = new ArrayList<>();
+    for (int id = 0; id < ID_COUNT; id++) {
+      responses.add(cluster.send(nodeId, createRequest(id, 0).build()));
+    }
+    cluster.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone));
+    responses.forEach(
+        response -> assertThatThrownBy(response::join).hasMessageContaining("REQUEST_ID_REUSED"));
   }
 
   @Test
