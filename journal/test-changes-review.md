@@ -8,7 +8,7 @@ Reviewed by: independent test reviewer (model), through commit `e9e3d810`. [Late
 | `Convergence` | The 60 s cover backfills again, and corrupt segments are no longer excused. The wait for the scrub gave the final reads up to 33 s more; they now end before it. That wait starts again if the damaged node restarts, as the scrub's interval does |
 | `Simulation` | Was weaker: a reported loss of expirable history passed without disk damage. Restored |
 | `RepairSourceTest` | Covers outages of 1 to 6 s, but would have passed if all copied a snapshot. The outage of 1 s must copy segments again. The former demand for that at 3 s was wrong |
-| `ExamplesIT`, `test_examples.py` | Not reviewed. Each waited 60 s for a lease of 60 s, and failed once pins lasted 1 to 2 s longer. Their lease is now 15 s |
+| `ExamplesIT`, `test_examples.py` | Reviewed [below](#third-review). Each waited 60 s for a lease of 60 s, and failed once pins lasted 1 to 2 s longer. Their lease is now 15 s |
 | `RepairIT`, sources | As strict, unless a node was measured as slow, as in 1 of 3 runs. `RepairSourceTest` has no such exception |
 | `RepairIT`, resumed transfer | Was as strict as before, but wrong: its snapshot could have only 2 MB, and in 2 of 6 runs the copy ended before the last fault. It now copies a larger one, and also resumes after both sources have a newer snapshot. The reviewer wrote this change |
 | `GroupExpiryTest` | Was weaker: it allowed one generation per second of joins. The members now expire together and cost exactly one |
@@ -41,3 +41,23 @@ Reviewed by: second independent test reviewer (model), from commit `e9e3d810` th
 | `DiskDamage`, `Simulation`, `GroupExpiryTest`, `ErasureDeadlineTest`, `ClusterLifecycleIT`, `SnapshotRestartTest` | Stricter |
 | All other changed lines | As strict: extracted methods, new parameters, and faults that are off by default |
 | The 33 `@ExpectedFailure` tests | Each has a row in the README's known issues. Each row has such a test, except the one on latency near capacity, which benchmarks show |
+
+## Third review
+
+Reviewed by: third independent test reviewer (model), from commit `8187edd5` through `eb3fe747`. No test was deleted. This reviewer wrote
+the corrections below, and each passed in one run.
+
+| Test or checker | Verdict |
+|---|---|
+| `ExamplesIT`, `test_examples.py` | A timeout equal to the lease was wrong, since a snapshot must hold the log that long. But the lease of 15 s was weaker: it let a pin outlast its lease by 45 s. The timeout is now the lease and 5 s. `StreamPinTest.completedSnapshotHoldsTheLogForOneDefaultLease` checks the default lease in simulated time: the floor rises after 59 to 62 s |
+| `StreamPinTest`, outage | Its assertions are stricter, but the consumer that disconnects during the outage was gone. Both cases now run. No earlier test reaches the new maximum time of 180 s |
+| `ClientRoutingTest`, removed seed | Was weaker: it passed even if the client never received the older map. The seed must now have sent it |
+| `OverrideFailureTest`, blocked move | A correct replacement: no move starts to a stopped node any more, so the destination stops after the start. It now also asserts that the move is still in progress |
+| `RevocationIT` | The intended behaviour changed, and it refuses more. A new test covers the former exemption, which needs a setting |
+| `StoredDataImportIT` | Stricter for keys. For `1.1` and `1.10` the intended behaviour changed: the second command is refused until `--equal-values` decides. Both edges are still asserted |
+| `MainTest` | As strict: a refused `cluster start` leaves exactly its lock file |
+| `ShutdownIT`, slow link | As strict: the large response has the same size, rate and window. The stop follows a marker write instead of the first 32 KiB |
+| `Convergence`, `CertificatesIT`, `ConsumerGroupIT` | The second reviewer's corrections are stricter. 200 of 200 seeds with disk damage passed |
+| `RandomizedClusterTest` | The earlier seeds draw the same random values; joint configurations have additional seeds |
+| `DeletionOverrideTest`, `EarlyDeletionTest`, `MoveFailureTest`, `ReplacedHistoryTest`, `ClusterLifecycleIT`, `test_routing.py` | Stricter: expected failures must now pass with unchanged bodies, or assertions were added |
+| All other changed lines | As strict: new tests, extracted methods, and options that are off by default |

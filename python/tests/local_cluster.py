@@ -77,10 +77,10 @@ def start_command(*arguments, output):
     return subprocess.Popen([*_COMMAND, *arguments], stdout=output)
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT_MS / 1000
+def wait_until(condition, timeout_ms=TIMEOUT_MS):
+    deadline = time.monotonic() + timeout_ms / 1000
     while not condition():
-        assert time.monotonic() < deadline, "the condition did not hold within TIMEOUT_MS"
+        assert time.monotonic() < deadline, f"the condition did not hold within {timeout_ms=}"
         time.sleep(0.02)
 
 

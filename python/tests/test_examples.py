@@ -39,8 +39,8 @@ def test_scoring_service_counts_a_repeated_transfer_once(cluster):
 def test_search_index_recovers_from_an_expired_token_and_drops_deleted_vertices(tmp_path):
     database_file = tmp_path / "index.db"
     options = ["--nodes=1", "--set=log.retention.size=256KiB", "--set=log.segment.size=64KiB"]
-    # A snapshot holds the log for one lease, which by default equals TIMEOUT_MS.
-    options.append("--set=stream.snapshot.lease=15s")
+    lease_ms = 15_000
+    options.append(f"--set=stream.snapshot.lease={lease_ms}ms")
     with (
         run_cluster(tmp_path / "cluster", *options) as cluster,
         Client(cluster.get_addresses(), timeout_ms=TIMEOUT_MS) as client,
@@ -60,7 +60,8 @@ def test_search_index_recovers_from_an_expired_token_and_drops_deleted_vertices(
         [result] = client.write(mutations=[delete_vertex(vertex=("shop", keys[1]))])["results"]
         shard = result["shard"]
         [token] = query_column(database_file, f"SELECT token FROM tokens WHERE shard = {shard}")
-        wait_until(lambda: is_expired(client, shard, token))
+        # A snapshot holds the log for one lease, and then until the leader has deleted its pin.
+        wait_until(lambda: is_expired(client, shard, token), timeout_ms=lease_ms + 5000)
         assert update_and_search_index() == [f"shop:{keys[2]}"]
 
 

@@ -57,7 +57,8 @@ class ClientRoutingTest {
     RoutingResponse.Builder current = client.getTopology().routing().toBuilder();
     current.getClusterMapBuilder().setVersion(2);
     AtomicReference<RoutingResponse> seedRouting = new AtomicReference<>(current.build());
-    FakeNode seed = new FakeNode(4, seedRouting::get);
+    AtomicReference<RoutingResponse> sentRouting = new AtomicReference<>();
+    FakeNode seed = new FakeNode(4, () -> sentRouting.updateAndGet(previous -> seedRouting.get()));
     try (RaftGraphClient seededClient = RaftGraphClient.connect(seed.getAddress())) {
       nodes.forEachNode(FakeNode::crash);
       current.getClusterMapBuilder().setVersion(1);
@@ -68,6 +69,7 @@ class ClientRoutingTest {
                   seededClient.call(
                       ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance()))
           .hasMessageStartingWith("UNAVAILABLE");
+      assertThat(sentRouting).hasValue(seedRouting.get());
       assertThat(seededClient.getTopology().routing().getClusterMap().getVersion()).isEqualTo(2);
     } finally {
       seed.crash();

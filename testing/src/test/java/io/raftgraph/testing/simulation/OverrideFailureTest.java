@@ -87,6 +87,9 @@ class OverrideFailureTest {
 
       assertThat(shard.getReplica(survivor).getRaft().configuration().voters())
           .containsOnly(1, 2, 3);
+      assertThat(survivor.process.getTopology().getPlacement(0).getLeavingNode())
+          .as("the leaving node of the blocked move")
+          .isEqualTo(1);
     }
   }
 

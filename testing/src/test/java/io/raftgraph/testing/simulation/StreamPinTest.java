@@ -217,17 +217,42 @@ class StreamPinTest {
   }
 
   @Test
-  void snapshotLastsForALeaseAfterAnOutageOfItsShard() {
+  void completedSnapshotHoldsTheLogForOneDefaultLease() {
+    try (ScriptedStreams sizeLimited =
+        new ScriptedStreams(3, Map.of("log.retention.size", "4KiB", "log.segment.size", "1KiB"))) {
+      sizeLimited.putVertex("row");
+      sizeLimited.readToEnd(createRequest(From.SNAPSHOT));
+      long leaseEndNs = sizeLimited.scheduler.getNowNs() + 60 * SECOND_NS;
+      for (int index = 0; index < 20; index++) {
+        sizeLimited.putVertex("k" + index, "x".repeat(1000));
+      }
+
+      sizeLimited.scheduler.runFor(leaseEndNs - SECOND_NS - sizeLimited.scheduler.getNowNs());
+      assertThat(getFloorSequence(sizeLimited)).isLessThanOrEqualTo(2);
+      sizeLimited.scheduler.runFor(3 * SECOND_NS);
+      assertThat(getFloorSequence(sizeLimited)).isGreaterThan(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotLastsForALeaseAfterAnOutageOfItsShard(boolean disconnectsDuringOutage) {
     writeChanges(5);
     RecordingSubscriber consumer =
         subscribeUntil(createRequest(From.SNAPSHOT), StreamBatch.Type.SNAPSHOT_ROWS);
-    consumer.disconnect();
+    if (!disconnectsDuringOutage) {
+      consumer.disconnect();
+    }
     writeChanges(10);
     List<Runnable> healers =
         streams.cluster.getMachines().stream()
             .map(streams.cluster.network::isolateMachine)
             .toList();
-    scheduler.runFor(4 * LEASE_NS);
+    scheduler.runFor(3 * LEASE_NS);
+    if (disconnectsDuringOutage) {
+      consumer.disconnect();
+    }
+    scheduler.runFor(LEASE_NS);
     healers.forEach(Runnable::run);
     scheduler.runFor(LEASE_NS * 11 / 12);
 
@@ -343,6 +368,10 @@ class StreamPinTest {
   }
 
   private long getFloorSequence() {
+    return getFloorSequence(streams);
+  }
+
+  private static long getFloorSequence(ScriptedStreams streams) {
     return RetentionFloor.read(streams.findLeader(0).process.findReplica(0).getState()).sequence();
   }
 

@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
  * tokens.
  */
 class ExamplesIT {
+  private static final int LEASE_SECONDS = 15;
+
+  /** A snapshot holds the log for one lease, and then until the leader has deleted its pin. */
+  private static final Duration EXPIRY_TIMEOUT = Duration.ofSeconds(LEASE_SECONDS + 5);
 
   private TestCluster cluster;
 
@@ -41,8 +46,7 @@ class ExamplesIT {
             directory,
             options ->
                 options
-                    // A snapshot holds the log for one lease, which by default equals the timeout.
-                    .putSetting("stream.snapshot.lease", "15s")
+                    .putSetting("stream.snapshot.lease", LEASE_SECONDS + "s")
                     .putSetting("log.retention.size", "256KiB")
                     .putSetting("log.segment.size", "64KiB"));
   }
@@ -96,6 +100,7 @@ class ExamplesIT {
               Mutations.putVertex(vertices.get(3), Map.of("padding", " ".repeat(50_000 + count))));
     }
     waitUntilAsserted(
+        EXPIRY_TIMEOUT,
         () ->
             assertThat(extractValues(readLines(cluster, 1, "token=" + token), "/error/code"))
                 .containsExactly("TOKEN_EXPIRED"));

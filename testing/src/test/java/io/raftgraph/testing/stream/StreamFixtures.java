@@ -22,10 +22,11 @@ final class StreamFixtures {
   private StreamFixtures() {}
 
   static void waitUntilAsserted(ThrowingRunnable assertion) {
-    Awaitility.await()
-        .atMost(TestCluster.TIMEOUT)
-        .pollInterval(Duration.ofMillis(30))
-        .untilAsserted(assertion);
+    waitUntilAsserted(TestCluster.TIMEOUT, assertion);
+  }
+
+  static void waitUntilAsserted(Duration timeout, ThrowingRunnable assertion) {
+    Awaitility.await().atMost(timeout).pollInterval(Duration.ofMillis(30)).untilAsserted(assertion);
   }
 
   /** Returns {@code count} vertex ids of {@code shard}. */
