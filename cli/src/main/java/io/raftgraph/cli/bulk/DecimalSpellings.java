@@ -8,12 +8,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The text of the JSON decimals that rows store as strings. A derived key hashes only their numeric
- * value, so {@code 1.1} and {@code 1.10} give one edge id.
+ * The text of the decimals that rows store as strings. A derived key hashes a JSON decimal in its
+ * normalized form, so {@code 1.10}, {@code 1.1} and the string {@code "1.1"} give one edge id.
  */
 final class DecimalSpellings implements AutoCloseable {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final Pattern JSON_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][+-]?\\d+)?");
+  private static final Pattern JSON_DECIMAL =
+      Pattern.compile("-?\\d++(?=[.eE])(\\.\\d+)?([eE][+-]?\\d+)?");
 
   /** The key is a hash of the edge id, the property name and the numeric value. */
   private final MappedLongMap textHashes = new MappedLongMap();
@@ -48,7 +49,7 @@ final class DecimalSpellings implements AutoCloseable {
 
   private static Stream<Property> streamNumbers(List<Property> properties) {
     return properties.stream()
-        .filter(property -> JSON_NUMBER.matcher(property.getStringValue()).matches());
+        .filter(property -> JSON_DECIMAL.matcher(getText(property)).matches());
   }
 
   private static long hashNumber(long edgeId, Property property) {
@@ -56,11 +57,18 @@ final class DecimalSpellings implements AutoCloseable {
         .hashStream()
         .putLong(edgeId)
         .putString(property.getName())
-        .putDouble(Double.parseDouble(property.getStringValue()))
+        .putDouble(Double.parseDouble(getText(property)))
         .getAsLong();
   }
 
   private static long hashText(Property property) {
-    return HASHER.hashCharsToLong(property.getStringValue());
+    return HASHER.hashCharsToLong(getText(property));
+  }
+
+  /** A {@code string[]} column stores a decimal as a list of one string. */
+  private static String getText(Property property) {
+    return property.getListValue().getValuesCount() == 1
+        ? property.getListValue().getValues(0).getStringValue()
+        : property.getStringValue();
   }
 }

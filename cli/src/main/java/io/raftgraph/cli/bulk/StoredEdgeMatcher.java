@@ -100,7 +100,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private void addRow(EdgeRow row) {
     timestamps.accept(row.edge().getTimestampMs());
     long id = hashId(toEdge(row.edge()));
-    if (rowEdgeIds.getAndAdd(id, 1) == 0 && row.row().types().contains(FieldType.DOUBLE)) {
+    if (rowEdgeIds.getAndAdd(id, 1) == 0) {
       spellings.addRow(id, row.edge().getPropertiesList());
     }
   }

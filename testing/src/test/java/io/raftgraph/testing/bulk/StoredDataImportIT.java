@@ -289,6 +289,27 @@ class StoredDataImportIT {
   }
 
   @Test
+  void decimalTextDoesNotOverwriteTheEdgeOfAJsonDecimal() throws IOException {
+    importVersions("quoted", "1.10").requireSuccess();
+    assertAmbiguous(importVersions("quoted", "\"1.1\""));
+    assertAmbiguous(importEdges("quoted", "from,to,version\nann,bob,1.1"));
+    assertThat(readVersions("quoted")).containsExactly("1.10");
+
+    importVersions("quoted", "\"1.1\"", "--equal-values=separate").requireSuccess();
+    for (String versions : List.of("\"1.1\"", "1.10", "\"1.1\" 1.10", "1.10 \"1.1\"")) {
+      importVersions("quoted", versions).requireSuccess();
+      assertThat(readVersions("quoted")).containsExactlyInAnyOrder("1.1", "1.10");
+    }
+  }
+
+  @Test
+  void jsonDecimalInAStringArrayColumnIsNotOverwritten() throws IOException {
+    String prefix = "{\"from\":\"ann\",\"to\":\"bob\",\"versions\":";
+    importEdges("listed", prefix + "1.10}", "--type=versions:string[]").requireSuccess();
+    assertAmbiguous(importEdges("listed", prefix + "1.1}", "--type=versions:string[]"));
+  }
+
+  @Test
   void mergeReplacesTheSpellingOfAJsonDecimal() throws IOException {
     importVersions("respelled", "1.1").requireSuccess();
     assertAmbiguous(importVersions("respelled", "1.10"));
