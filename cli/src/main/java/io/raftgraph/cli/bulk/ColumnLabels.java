@@ -8,6 +8,9 @@ import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +18,64 @@ import java.util.Set;
 
 /**
  * Relates a table's columns to the labels whose elements have them, according to a {@link
- * RowSample}.
+ * RowSample} and {@link #addAllPairs}.
  */
 final class ColumnLabels {
   private final Map<ElementLabel, List<SampledElement>> elementsByLabel = new LinkedHashMap<>();
 
+  private final TableLayout.ElementMapping mapping;
+
   /** {@code identity} is a valid put without properties. */
-  private record SampledElement(Row row, Mutation identity) {}
+  private record SampledElement(Row row, ElementLabel label, Mutation identity) {}
 
   ColumnLabels(TableLayout.ElementMapping mapping, RowSample sample) {
+    this.mapping = mapping;
+    readElements(sample.getRowsByIndex().values()).forEach(this::addElement);
+  }
+
+  /** Reads all of {@code table}, and samples the first row of each pair of a label and a column. */
+  void addAllPairs(Table table) {
+    Map<ElementLabel, BitSet> columnsByLabel = new HashMap<>();
+    ParallelPass.mapFile(
+        table,
+        (rows, _) -> selectNewPairs(readElements(rows), new HashMap<>()),
+        elements -> selectNewPairs(elements, columnsByLabel).forEach(this::addElement));
+  }
+
+  /**
+   * Adds the columns of {@code elements} to {@code columnsByLabel}; returns those that added one.
+   */
+  private static List<SampledElement> selectNewPairs(
+      List<SampledElement> elements, Map<ElementLabel, BitSet> columnsByLabel) {
+    List<SampledElement> selected = new ArrayList<>();
+    for (SampledElement element : elements) {
+      BitSet columns = columnsByLabel.computeIfAbsent(element.label, _ -> new BitSet());
+      int previousCount = columns.cardinality();
+      for (int index = 0; index < element.row.values().size(); index++) {
+        if (!columns.get(index) && element.row.hasValue(index)) {
+          columns.set(index);
+        }
+      }
+      if (columns.cardinality() > previousCount) {
+        selected.add(
+            new SampledElement(RowSample.copyRow(element.row), element.label, element.identity));
+      }
+    }
+    return selected;
+  }
+
+  private void addElement(SampledElement element) {
+    elementsByLabel.computeIfAbsent(element.label, _ -> new ArrayList<>()).add(element);
+  }
+
+  /** Omits the rows without a valid identity. Thread-safe. */
+  private List<SampledElement> readElements(Collection<Row> rows) {
+    List<SampledElement> elements = new ArrayList<>();
     MutationValidator validator = new MutationValidator();
-    for (Row row : sample.getRowsByIndex().values()) {
+    for (Row row : rows) {
+      if (row.syntaxError() != null) {
+        continue;
+      }
       try {
         Mutation identity = readIdentity(mapping, row);
         validator.validate(Slice.of(identity.toByteArray()), 0);
@@ -33,13 +83,13 @@ final class ColumnLabels {
             identity.hasPutEdge()
                 ? identity.getPutEdge().getLabel()
                 : identity.getPutVertex().getVertex().getLabel();
-        elementsByLabel
-            .computeIfAbsent(new ElementLabel(identity.hasPutEdge(), label), _ -> new ArrayList<>())
-            .add(new SampledElement(row, identity));
+        elements.add(
+            new SampledElement(row, new ElementLabel(identity.hasPutEdge(), label), identity));
       } catch (InvalidRowException | RaftGraphException _) {
         // The conversion rejects and reports this row.
       }
     }
+    return elements;
   }
 
   void loadStoredTypes(List<Column> columns, KnownTypes knownTypes) {

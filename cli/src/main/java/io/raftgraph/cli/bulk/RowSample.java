@@ -47,7 +47,7 @@ final class RowSample {
   }
 
   /** The fields of {@code row} may refer to the text of its whole chunk. */
-  private static Row copyRow(Row row) {
+  static Row copyRow(Row row) {
     return new Row(row.line(), List.copyOf(row.values()), row.types(), null);
   }
 }

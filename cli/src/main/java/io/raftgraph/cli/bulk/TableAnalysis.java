@@ -32,6 +32,7 @@ final class TableAnalysis {
   private @Nullable Column timestamp;
   private long rowCount;
   private final boolean hasIgnoredColumns;
+  private final boolean mayHaveSeveralLabels;
 
   /** {@code indexRows} adds the chunk's rows to the indexes, and must run in file order. */
   private record AnalyzedChunk(TableStatistics statistics, RowSample sample, Runnable indexRows) {}
@@ -51,6 +52,7 @@ final class TableAnalysis {
       timestamp = requireColumn(file, columns, options.timestampColumn);
       columns.remove(timestamp);
     }
+    mayHaveSeveralLabels = options.getMappedFiles().isEmpty();
     hasIgnoredColumns =
         !options.ignoredColumns.isEmpty()
             || layout.table().headers().stream()
@@ -123,6 +125,11 @@ final class TableAnalysis {
   /** Chooses the types, and adds them to {@code knownTypes}. The label index must be complete. */
   TableSource createSource(KnownTypes knownTypes, Consumer<String> warnings) {
     ColumnLabels labels = new ColumnLabels(layout.element(), sample);
+    if (mayHaveSeveralLabels
+        && !properties.isEmpty()
+        && sample.getRowsByIndex().size() < rowCount) {
+      labels.addAllPairs(layout.table());
+    }
     labels.loadStoredTypes(
         properties.stream()
             .filter(

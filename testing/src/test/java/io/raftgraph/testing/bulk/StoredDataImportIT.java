@@ -411,6 +411,30 @@ class StoredDataImportIT {
   }
 
   @Test
+  void typeOfAVertexLabelOutsideTheSampleIsChecked() throws IOException {
+    runImport("~id,~label,mcc:Int\nk0,kiosk,5411", List.of()).requireSuccess();
+    // With "kiosk", the sample has the label but not its column.
+    for (String otherLabel : List.of("visitor", "kiosk")) {
+      String otherRow = "v," + otherLabel + ",,x\nw,guest,,x\n";
+      String content = "~id,~label,mcc:String,note\nfirst,guest,,\nk1,kiosk,5411,\n";
+      assertThat(runImport(content + otherRow.repeat(2500), List.of()).errorOutput())
+          .contains("the property is integer");
+    }
+  }
+
+  @Test
+  void typeOfAnEdgeLabelOutsideTheSampleIsChecked() throws IOException {
+    importEdges("refunded", "from,to,mcc\nann,bob,5411").requireSuccess();
+    String otherRow = "1,ann,bob,viewed,\n";
+    String content = "~id,~from,~to,~label,mcc:String\n" + otherRow + "2,ann,bob,refunded,5411\n";
+    assertThat(
+            runImport(content + otherRow.repeat(5000), List.of("--vertex-label=account"))
+                .errorOutput())
+        .contains("the property is integer");
+    assertThat(readEdges("refunded")).hasSize(1);
+  }
+
+  @Test
   @ExpectedFailure("Equal keyless rows of two import commands become one edge")
   void equalRowsOfTwoCommandsAreSeparateEdges() throws IOException {
     importEdges("tipped", "from,to\nann,bob\nann,monday").requireSuccess();
