@@ -161,7 +161,9 @@ final class MutationEvaluator {
     edgeChange.key.wrap(mutation.key);
     edgeChange.timestampMs = timestampMs;
     edgeChange.edgeVersion = entry.nextSequence() + overrides.getVersionOffset();
-    boolean isErased = after == null && before != null && deletions.isBeingErased(mutation, before);
+    // An absent out half may have been erased, and its in half then still has the erased values.
+    boolean isErased =
+        after == null && (before == null || deletions.isBeingErased(mutation, before));
     PendingGraph.setImages(edgeChange, before, after, isErased ? Cause.ERASURE : mutation.cause);
     graph.appendEdgeChange(edgeChange);
     if (state.getShardOf(mutation.target) == state.getShard()) {

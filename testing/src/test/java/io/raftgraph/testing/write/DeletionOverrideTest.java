@@ -42,6 +42,18 @@ final class DeletionOverrideTest {
   }
 
   @Test
+  void repairOfALostDeleteOfAnInHalfStreamsNoErasedValue() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    writeMutation(1, Mutations.withErasure(Mutations.deleteVertex(SOURCE)));
+    overrideShard(TARGET_SHARD);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertEdgeCount(0);
+    assertThat(cluster.getChanges(TARGET_SHARD)).noneMatch(Change::hasBefore);
+  }
+
+  @Test
   void repairKeepsAnEdgeThatIsPutAgainWithEqualProperties() {
     loseDeleteOfOutHalf();
     putEdge(SURVIVOR_ID, 1);
