@@ -6,7 +6,7 @@
 - Fix: Members with one residue get distinct unused ones, in the order of their ids. Refusing such placements would not have
   helped existing clusters. Two replicas that disagree about the members can still choose one epoch, if an id is 128 or more and no
   reachable node knows of the first override. So the 9 bits of the term below the epoch hold the id divided by 128, and Raft, repair,
-  reads, mirrors and tokens compare both. Nothing changes for ids below 128. An overridden shard has 2^23 terms per history.
+  reads, mirrors and tokens compare both. Nothing changes for ids below 128. An overridden shard has 2^22 terms per history.
 - Open: Two such histories still share the epoch in bookmarks, versions and metadata versions, and half edges are repaired only
   after the first. Those formats have 15 bits, which cannot separate 65,535 node ids without a message between them: two ids must share
   an epoch, and each of the two nodes sees the same whether or not the other was overridden. More bits would exceed the 53 that keep versions exact in JSON.

@@ -29,6 +29,12 @@ public final class HistoryEpochs {
 
   private static final int QUOTIENT_MASK = (1 << (EPOCH_SHIFT - QUOTIENT_SHIFT)) - 1;
 
+  /**
+   * Set in the terms of an override that started a new generation. Release 0.2.0 took the next
+   * epoch with the node's residue, so its consecutive overrides can share a generation.
+   */
+  private static final long NEW_GENERATION_FLAG = 1L << (QUOTIENT_SHIFT - 1);
+
   private HistoryEpochs() {}
 
   /** Returns 0 for the first history, and a higher number after each override. */
@@ -65,7 +71,8 @@ public final class HistoryEpochs {
    */
   public static boolean areConcurrent(long term, long otherTerm) {
     return getHistoryNumber(term) != getHistoryNumber(otherTerm)
-        && getGeneration(term) == getGeneration(otherTerm);
+        && getGeneration(term) == getGeneration(otherTerm)
+        && ((term | otherTerm) & NEW_GENERATION_FLAG) != 0;
   }
 
   /**
@@ -94,7 +101,9 @@ public final class HistoryEpochs {
     int minEpoch = getGeneration(highestTerm) * NODE_ID_MODULUS + 1;
     int residue = selectResidue(nodeId, otherMembers);
     int epoch = minEpoch + Math.floorMod(residue - minEpoch, NODE_ID_MODULUS);
-    return getFirstTerm(epoch) + ((long) (nodeId / NODE_ID_MODULUS) << QUOTIENT_SHIFT);
+    return getFirstTerm(epoch)
+        + ((long) (nodeId / NODE_ID_MODULUS) << QUOTIENT_SHIFT)
+        + NEW_GENERATION_FLAG;
   }
 
   /**

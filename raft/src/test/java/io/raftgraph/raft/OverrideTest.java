@@ -94,6 +94,21 @@ class OverrideTest {
     assertThat(cluster.replicas.get(2).historyReplaced).isTrue();
   }
 
+  /** Release 0.2.0 took the next epoch with the node's residue, also in the same generation. */
+  @Test
+  void noticeStopsTheFirstOfTwoOverridesByAnEarlierRelease() {
+    cluster.disks.get(1).hardState =
+        new HardState(HistoryEpochs.getFirstTerm(1), 1, false, HardState.Stage.ESTABLISHED);
+    cluster.restartReplica(1);
+    long secondTerm = HistoryEpochs.getFirstTerm(3);
+
+    cluster.getNode(1).observeLeaderTerm(HistoryEpochs.selectOverrideTerm(2, List.of(1, 3), 0));
+    assertThat(cluster.getNode(1).getHighestSeenTerm()).isEqualTo(HistoryEpochs.getFirstTerm(1));
+
+    cluster.getNode(1).observeLeaderTerm(secondTerm);
+    assertThat(cluster.getNode(1).getHighestSeenTerm()).isEqualTo(secondTerm);
+  }
+
   @Test
   void membersWithIdsOfOneResidueStartDifferentEpochs() {
     List<Integer> voters = List.of(1, 128, 129, 256, 257);
