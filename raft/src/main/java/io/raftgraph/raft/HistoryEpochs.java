@@ -76,6 +76,15 @@ public final class HistoryEpochs {
   }
 
   /**
+   * Returns whether the half edges of {@code epoch} need a repair after that of {@code
+   * repairedEpoch}. Within a generation, the lower epoch can be the later override.
+   */
+  public static boolean needsRepair(int epoch, int repairedEpoch) {
+    return epoch != repairedEpoch
+        && getGeneration(getFirstTerm(epoch)) >= getGeneration(getFirstTerm(repairedEpoch));
+  }
+
+  /**
    * A generation has one epoch per residue. An override takes the one after the last that it knows.
    */
   private static int getGeneration(long term) {

@@ -21,6 +21,7 @@ import io.raftgraph.protocol.v1.DeleteEdges;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -121,7 +122,8 @@ public final class Deletions {
     boolean mayHalvesDiffer =
         hasInHalves
             && (isRepairPending
-                || repairedEpoch < leader.getEvaluator().getOverrideState().getEpoch());
+                || HistoryEpochs.needsRepair(
+                    leader.getEvaluator().getOverrideState().getEpoch(), repairedEpoch));
     WireReader copy = new WireReader(request.array(), request.position(), request.remaining());
     BitSet targets =
         MutationSummary.read(copy, new MutationView(), leader.getState()).targetShards();

@@ -3,6 +3,7 @@ package io.raftgraph.engine.mirror;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
+import io.raftgraph.raft.HistoryEpochs;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -83,7 +84,7 @@ public final class InboundFlush {
         ShardCall.of(
             request -> request.writeVarint(shard).writeBoolean(awaitsBacklog),
             reply -> {
-              repairingSources.set(source, reply.readVarint32() < epoch);
+              repairingSources.set(source, HistoryEpochs.needsRepair(epoch, reply.readVarint32()));
               if (reply.readBoolean()) {
                 onCallEnded(source, number);
               } else {

@@ -10,6 +10,7 @@ import io.raftgraph.engine.shard.LeaderScope;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Replicas;
 import io.raftgraph.engine.shard.Waiter;
+import io.raftgraph.graph.state.OverrideState;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.raft.HistoryEpochs;
@@ -75,8 +76,7 @@ final class HalfEdgeRepair {
     List<Integer> shards = new ArrayList<>();
     epochs.forEach(
         (shard, epoch) -> {
-          if (leader.getEvaluator().getOverrideState().getRepairedEpoch(shard) < epoch
-              && passEpochs.putIfAbsent(shard, epoch) == null) {
+          if (isPassDue(shard, epoch) && passEpochs.putIfAbsent(shard, epoch) == null) {
             shards.add(shard);
           }
         });
@@ -84,6 +84,13 @@ final class HalfEdgeRepair {
       passCount++;
       checkPage(shards, ByteString.EMPTY);
     }
+  }
+
+  private boolean isPassDue(int shard, int epoch) {
+    OverrideState overrides = leader.getEvaluator().getOverrideState();
+    // The routing can still name a concurrent history of the leader's own shard.
+    return (shard != leader.getShard() || epoch >= overrides.getEpoch())
+        && HistoryEpochs.needsRepair(epoch, overrides.getRepairedEpoch(shard));
   }
 
   private void checkPage(List<Integer> shards, ByteString position) {

@@ -10,6 +10,7 @@ import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
+import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireReader;
@@ -34,10 +35,7 @@ final class ConcurrentOverrideTest {
   void overrideFollowsAnEpochThatOnlyOtherShardsHaveStored() {
     List<Integer> replicaIds =
         cluster.cluster.findNewestTopology().orElseThrow().getReplicaNodes(0);
-    Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
-    Runnable storeEpoch = () -> neighbor.getEvaluator().getOverrideState().setRepairedEpoch(0, 100);
-    neighbor.getLoop().execute(() -> neighbor.awaitWritable(Waiter.of(storeEpoch, () -> {})));
-    cluster.runFor(PHASE_DURATION);
+    storeRepairOfLostEpochInNeighbor();
     replicaIds.subList(0, 2).forEach(id -> cluster.crashNode(id, Duration.ofHours(1)));
     cluster.runFor(PHASE_DURATION);
 
@@ -45,6 +43,31 @@ final class ConcurrentOverrideTest {
 
     assertThat(HistoryEpochs.getEpoch(cluster.getReplica(replicaIds.getLast(), 0).getTerm()))
         .isGreaterThan(100);
+  }
+
+  @Test
+  void overrideWithALowerEpochThanALostOneIsRepaired() {
+    storeRepairOfLostEpochInNeighbor();
+    loseInHalf();
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(countEdges(0, EdgeDirection.IN)).isOne();
+  }
+
+  @Test
+  void erasureWaitsForTheRepairOfALowerEpoch() {
+    storeRepairOfLostEpochInNeighbor();
+    int survivorId = loseInHalf();
+
+    cluster.call(
+        survivorId,
+        Mutations.createRequest(
+            Mutations.withErasure(
+                Mutations.deleteVertex(BlockingCluster.findVertex("account", 0)))),
+        WriteResponse.parser());
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(countEdges(1, EdgeDirection.OUT)).isZero();
   }
 
   @Test
@@ -176,6 +199,30 @@ final class ConcurrentOverrideTest {
     cluster.runFor(PHASE_DURATION);
   }
 
+  private void storeRepairOfLostEpochInNeighbor() {
+    Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
+    Runnable storeEpoch = () -> neighbor.getEvaluator().getOverrideState().setRepairedEpoch(0, 100);
+    neighbor.getLoop().execute(() -> neighbor.awaitWritable(Waiter.of(storeEpoch, () -> {})));
+    cluster.runFor(PHASE_DURATION);
+  }
+
+  /** Overrides shard 0 on a replica that lacks an in half from shard 1, and returns its node. */
+  private int loseInHalf() {
+    int survivorId = cluster.findLeader(0).orElseThrow();
+    putVertex(survivorId);
+    cluster.isolateNode(survivorId);
+    cluster.runFor(PHASE_DURATION);
+    putEdge(survivorId % NODE_COUNT + 1, 1, 0);
+    cluster.forceLeader(survivorId, 0);
+    cluster.healNetwork();
+    return survivorId;
+  }
+
+  private long countEdges(int shard, EdgeDirection direction) {
+    Replica leader = cluster.getReplica(cluster.findLeader(shard).orElseThrow(), shard);
+    return leader.getState().getGraph().getEdgeCount(direction);
+  }
+
   private void storeLostEpochInNeighbor() {
     Replica neighbor = cluster.getReplica(cluster.findLeader(1).orElseThrow(), 1);
     long lostTerm = HistoryEpochs.getFirstTerm(100);
@@ -188,13 +235,17 @@ final class ConcurrentOverrideTest {
   }
 
   private void putEdge(int nodeId) {
+    putEdge(nodeId, 0, 1);
+  }
+
+  private void putEdge(int nodeId, int sourceShard, int targetShard) {
     cluster.call(
         nodeId,
         Mutations.createRequest(
             Mutations.putEdge(
-                BlockingCluster.findVertex("account", 0),
+                BlockingCluster.findVertex("account", sourceShard),
                 "paid",
-                BlockingCluster.findVertex("account", 1),
+                BlockingCluster.findVertex("account", targetShard),
                 "",
                 Map.of())),
         WriteResponse.parser());
