@@ -9,6 +9,6 @@
   A first version changed the step's message but not the probe that shares its type; the simulator showed that.
 - Second cause: An erasure could start between the repair's check for running deletes and its rewrite. The target's shard now
   makes that check, requests the rewrite, and defers deletes of the vertex until it has the mirror (`EdgeRewrites`). The source checks again when it rewrites.
-- Limit, by reading: The deferral is in the leader's memory. A rewrite request that is delayed beyond an election in the target's shard, or beyond its
+- Open, with an expected failure that injects the request: The deferral is in the leader's memory. A rewrite request that is delayed beyond an election in the target's shard, or beyond its
   8 s timeout, can still meet a new erasure. See also [the repair](bug-repair-recreates-erased-vertex.md).
 - Test: `DeletionOverrideTest`. A delete that never ends was suspected too, but did not show.

@@ -4,6 +4,9 @@ import static io.raftgraph.testing.simulation.BlockingCluster.findVertex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raftgraph.client.Mutations;
+import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.graph.state.Deletion;
 import io.raftgraph.graph.state.ShardState;
@@ -13,6 +16,7 @@ import io.raftgraph.protocol.v1.Mutation;
 import io.raftgraph.protocol.v1.VertexId;
 import io.raftgraph.protocol.v1.WriteRequest;
 import io.raftgraph.protocol.v1.WriteResponse;
+import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.testing.ExpectedFailure;
 import io.raftgraph.testing.simulation.BlockingCluster;
 import java.time.Duration;
@@ -27,6 +31,7 @@ final class DeletionOverrideTest {
   private static final int SOURCE_SHARD = 0;
   private static final int TARGET_SHARD = 1;
   private static final int SURVIVOR_ID = 3;
+  private static final MessageType REWRITE_EDGES = new MessageType(74);
   private static final VertexId SOURCE = findVertex("account", SOURCE_SHARD);
   private static final VertexId TARGET = findVertex("account", TARGET_SHARD);
   private static final Mutation ERASE_TARGET =
@@ -51,6 +56,23 @@ final class DeletionOverrideTest {
 
     assertEdgeCount(0);
     assertThat(cluster.getChanges(TARGET_SHARD)).noneMatch(Change::hasBefore);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a put that overwrites a stale in half has its erased values as the before-image")
+  void repairOfAnErasedEdgeThatIsPutAgainStreamsNoErasedValue() {
+    putEdge(1, 1);
+    isolateSurvivor();
+    var erasedImage = cluster.getChanges(TARGET_SHARD).getLast().getAfter();
+    writeMutation(1, Mutations.withErasure(Mutations.deleteVertex(SOURCE)));
+    putEdge(1, 2);
+    overrideShard(TARGET_SHARD);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getChanges(TARGET_SHARD))
+        .extracting(Change::getBefore)
+        .doesNotContain(erasedImage);
   }
 
   @Test
@@ -105,7 +127,44 @@ final class DeletionOverrideTest {
     checkErasureAcrossOverride(SOURCE_SHARD);
   }
 
+  /** Sends the request that a deposed leader of the target's shard has left in the network. */
+  @Test
+  @ExpectedFailure("a delayed rewrite gives an edge a new version, which a running erasure skips")
+  void erasureIncludesAnEdgeWhoseRewriteIsDelayed() {
+    startErasureOfManyEdges();
+    ShardCall rewrite = ShardCall.of(DeletionOverrideTest::writeRewriteRequest, _ -> {}, _ -> {});
+    EngineLoop loop =
+        cluster.getReplica(cluster.findLeader(SOURCE_SHARD).orElseThrow(), SOURCE_SHARD).getLoop();
+    long deadlineNs = loop.getNowNs() + Duration.ofSeconds(8).toNanos();
+    loop.execute(
+        () -> loop.getCalls().callLeader(SOURCE_SHARD, REWRITE_EDGES, deadlineNs, rewrite));
+
+    assertTargetIsErased();
+  }
+
+  private static void writeRewriteRequest(WireWriter output) {
+    output.writeBoolean(true).writeVarint(0);
+    for (int index = 0; index < 2000; index += 100) {
+      output
+          .writeBoolean(true)
+          .writeBytes(SOURCE.toByteArray())
+          .writeString("paid")
+          .writeBytes(TARGET.toByteArray())
+          .writeString("p" + index)
+          .writeLong(0);
+    }
+  }
+
   private void checkErasureAcrossOverride(int overriddenShard) {
+    startErasureOfManyEdges();
+    cluster.isolateNode(SURVIVOR_ID);
+    cluster.runFor(Duration.ofSeconds(10));
+    overrideShard(overriddenShard);
+
+    assertTargetIsErased();
+  }
+
+  private void startErasureOfManyEdges() {
     for (int batch = 0; batch < 4; batch++) {
       cluster.write(
           IntStream.range(500 * batch, 500 * (batch + 1))
@@ -119,11 +178,6 @@ final class DeletionOverrideTest {
                 .getReplica(SURVIVOR_ID, TARGET_SHARD)
                 .getState()
                 .hasSystemValues(Deletion.KEY_PREFIX));
-    cluster.isolateNode(SURVIVOR_ID);
-    cluster.runFor(Duration.ofSeconds(10));
-    overrideShard(overriddenShard);
-
-    assertTargetIsErased();
   }
 
   @Test
