@@ -56,6 +56,17 @@ def test_heartbeats_do_not_accumulate_while_the_application_is_busy(client):
         assert list_keys(read_batches(consumer, len(keys))) == keys
 
 
+def test_heartbeats_leave_a_slow_application_idle_time(client):
+    with client.start_consumer(start="LATEST", shards=[0]) as consumer:
+        next(consumer)
+        start_time_s = time.monotonic()
+        time.sleep(0.5)
+        next(consumer)
+        time.sleep(0.5)
+        next(consumer)
+        assert time.monotonic() - start_time_s > 2.5
+
+
 def test_consumer_returns_the_credit_of_fields_with_default_values(client, monkeypatch):
     # Each batch has at least 2 such bytes, so 300 batches of one shard exceed this window.
     monkeypatch.setattr(_subscription, "_WINDOW_BYTES", 512)

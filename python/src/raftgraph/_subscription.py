@@ -27,6 +27,10 @@ SubscribeRequest = _schema.get_message_class("SubscribeRequest")
 
 # How far a node may send ahead of the application.
 _WINDOW_BYTES = 512 << 10
+# After a batch, heartbeats are skipped for this multiple of its latency in the client. Otherwise
+# those of idle shards could take nearly all the time of a slow application.
+_HEARTBEAT_PAUSE_FACTOR = 4
+_MAX_HEARTBEAT_PAUSE_S = 10
 _WARNING_FAILURE_COUNT = 10
 _MIN_MOVE_INTERVAL_S = 1.0
 _MAX_MOVE_INTERVAL_S = 32.0
@@ -116,6 +120,7 @@ class Subscription:
         self._failure_count = 0
         self._moves = MoveLimiter()
         self._unhandled_bytes = 0
+        self._heartbeat_pause_end_s = time.monotonic()
         self._last_heartbeat: Delivery | None = None
         self._credit_bytes = 0
         self._send_command: Callable[..., None] | None = None
@@ -192,8 +197,15 @@ class Subscription:
         self._verify_sequences(batch)
         self._position = {"token": batch.token}
         self._failure_count = 0
-        self._unhandled_bytes += len(encoded_batch)
         self._credit_bytes -= len(encoded_batch)
+        if (
+            batch.type == StreamBatch.HEARTBEAT
+            and not (batch.snapshot_lease_ms or self._renewal)
+            and time.monotonic() < self._heartbeat_pause_end_s
+        ):
+            self._return_credit()
+            return
+        self._unhandled_bytes += len(encoded_batch)
         if lease_ms := batch.snapshot_lease_ms:
             self._leased_token = batch.token
             self._leased_batch_count += 1
@@ -206,6 +218,7 @@ class Subscription:
             batch.last_sequence,
             len(encoded_batch),
             lease_ms,
+            time.monotonic(),
         )
         delivery = Delivery(self.shard, encoded_batch, on_handled)
         self._queue_delivery(delivery, batch.type == StreamBatch.HEARTBEAT)
@@ -236,8 +249,16 @@ class Subscription:
         self._sequence = batch.last_sequence
 
     def _finish_batch(
-        self, batch_type: int, token: str, sequence: int, byte_count: int, lease_ms: int
+        self,
+        batch_type: int,
+        token: str,
+        sequence: int,
+        byte_count: int,
+        lease_ms: int,
+        receipt_time_s: float,
     ) -> None:
+        pause_s = _HEARTBEAT_PAUSE_FACTOR * (time.monotonic() - receipt_time_s)
+        self._heartbeat_pause_end_s = time.monotonic() + min(pause_s, _MAX_HEARTBEAT_PAUSE_S)
         if lease_ms:
             self._leased_batch_count -= 1
         elif self._leased_batch_count == 0:
@@ -255,10 +276,14 @@ class Subscription:
         self._handled_sequence = sequence
         self.handled_token = token
         self._unhandled_bytes -= byte_count
-        free_bytes = _WINDOW_BYTES - self._unhandled_bytes - self._credit_bytes
         if batch_type == StreamBatch.END:
             self.ended.set()
-        elif free_bytes >= _WINDOW_BYTES // 2 and self._send_command:
+        else:
+            self._return_credit()
+
+    def _return_credit(self) -> None:
+        free_bytes = _WINDOW_BYTES - self._unhandled_bytes - self._credit_bytes
+        if free_bytes >= _WINDOW_BYTES // 2 and self._send_command:
             self._credit_bytes += free_bytes
             self._send_command(credit_bytes=free_bytes)
 

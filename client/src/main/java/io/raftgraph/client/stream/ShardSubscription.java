@@ -1,5 +1,6 @@
 package io.raftgraph.client.stream;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.v1.ErrorCode;
@@ -27,6 +28,11 @@ final class ShardSubscription {
   /** How far the node may send ahead of the handler. */
   private static final int WINDOW_BYTES = 512 << 10;
 
+  /** After a batch, heartbeats are skipped for this multiple of its latency in the client. */
+  private static final int HEARTBEAT_PAUSE_FACTOR = 4;
+
+  private static final long MAX_HEARTBEAT_PAUSE_NS = Duration.ofSeconds(10).toNanos();
+
   private final ConsumerContext context;
   private final int shard;
   private final long epoch;
@@ -47,6 +53,7 @@ final class ShardSubscription {
   private int nodeId;
   private int failureCount;
   private long firstFailureNs;
+  private long heartbeatPauseEndNs = System.nanoTime();
   private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
@@ -158,22 +165,46 @@ final class ShardSubscription {
     if (isHandlerRunning) {
       // A copy, because the credit does not cover the other shards' batches in the response.
       queueBatch(Arrays.copyOfRange(response, offset, offset + length));
+    } else if (canSkipBatch(response, offset, length)) {
+      returnCredit(length);
+      handleQueuedEvent();
     } else {
+      long startNs = System.nanoTime();
       runHandler(
-          () -> dispatcher.dispatchBatch(response, offset, length), () -> finishBatch(length));
+          () -> dispatcher.dispatchBatch(response, offset, length),
+          () -> finishBatch(length, startNs));
+    }
+  }
+
+  /** Otherwise the heartbeats of idle shards could take nearly all the time of a slow handler. */
+  private boolean canSkipBatch(byte[] response, int offset, int length) {
+    if (System.nanoTime() - heartbeatPauseEndNs >= 0
+        || failureCount > 0
+        || dispatcher.getBatchToken() == null
+        || dispatcher.hasSnapshotLease()
+        || !isHeartbeat(new WireReader(response, offset, length))) {
+      return false;
+    }
+    try {
+      return StreamBatch.parser().parseFrom(response, offset, length).getPreferredNodesCount() == 0;
+    } catch (InvalidProtocolBufferException e) {
+      // The dispatcher reports it.
+      return false;
     }
   }
 
   /** A heartbeat replaces the preceding one, or a slow handler would fall behind on idle shards. */
   private void queueBatch(byte[] batch) {
-    if (!queuedBatches.isEmpty() && isHeartbeat(batch) && isHeartbeat(queuedBatches.getLast())) {
+    if (!queuedBatches.isEmpty()
+        && isHeartbeat(new WireReader(batch))
+        && isHeartbeat(new WireReader(queuedBatches.getLast()))) {
       returnCredit(queuedBatches.removeLast().length);
     }
     queuedBatches.add(batch);
   }
 
-  private static boolean isHeartbeat(byte[] batch) {
-    return BatchDispatcher.findVarintField(new WireReader(batch), StreamBatch.TYPE_FIELD_NUMBER)
+  private static boolean isHeartbeat(WireReader batch) {
+    return BatchDispatcher.findVarintField(batch, StreamBatch.TYPE_FIELD_NUMBER)
         == StreamBatch.Type.HEARTBEAT_VALUE;
   }
 
@@ -186,12 +217,15 @@ final class ShardSubscription {
     }
   }
 
-  private void finishBatch(int byteCount) {
+  private void finishBatch(int byteCount, long startNs) {
     if (dispatcher.getLastType() == StreamBatch.Type.ERROR) {
       handleError(new RaftGraphException(dispatcher.getLastError()));
       return;
     }
     failureCount = 0;
+    long nowNs = System.nanoTime();
+    heartbeatPauseEndNs =
+        nowNs + Math.min(HEARTBEAT_PAUSE_FACTOR * (nowNs - startNs), MAX_HEARTBEAT_PAUSE_NS);
     started.complete(null);
     if (!dispatcher.hasSnapshotLease()) {
       snapshotLease.stopRenewals();
@@ -202,7 +236,13 @@ final class ShardSubscription {
     returnCredit(byteCount);
     if (dispatcher.getLastType() == StreamBatch.Type.END) {
       stop();
-    } else if (!queuedBatches.isEmpty()) {
+    } else {
+      handleQueuedEvent();
+    }
+  }
+
+  private void handleQueuedEvent() {
+    if (!queuedBatches.isEmpty()) {
       byte[] batch = queuedBatches.remove();
       onBatch(batch, 0, batch.length);
     } else if (deferredError != null) {
