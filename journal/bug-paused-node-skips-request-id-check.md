@@ -1,7 +1,8 @@
-# A node that was paused during an outage applied reused ids after it
+# Reused ids were applied just after an outage of their home shard
 
 - Found by: independent tester of the core (model).
-- Showed as: 10 of 10 reused ids were applied, although every shard had a majority.
-- Cause: `RequestIdClaims` trusted probes from before the pause.
-- Fix: An outage without a recent probe is discarded and measured again. An acknowledged write also ends the outage of its shard: without a pause, 36 of 120 reused ids were applied before the next probe.
-- Test: `RequestIdReuseTest.nodeThatWasPausedDuringAnOutageChecksIdsAfterIt` and `acknowledgedWriteEndsTheOutageOfItsShard`.
+- Showed as: 10 of 10 reused ids were applied by a node that had been paused, although every shard had a majority. Without a pause, 36 of 120 were applied right after the recovery.
+- Cause: `RequestIdClaims` skipped a claim on the evidence of earlier probes alone.
+- Fix: An outage without a recent probe is measured again, and each write gives its own claim up to 20 ms. Ending the outage with any acknowledged write was tried and undone: 17 of 120 were still applied, probably because each loop has its own state.
+- Test: `RequestIdReuseTest.idsAreCheckedAsSoonAsAnOutageHasEnded`.
+- Cost: While its id's home shard is down, a write with a caller's own id takes up to 20 ms more.

@@ -57,6 +57,7 @@ public final class ChangeConsumer implements AutoCloseable {
             executor,
             new NodeCalls(),
             new RetryScheduler(client.getExecutor()),
+            new HeartbeatLimiter(),
             new AtomicBoolean(),
             new ConcurrentLinkedQueue<>(),
             this::fail);

@@ -29,6 +29,7 @@ record ConsumerContext(
     Executor handlerExecutor,
     NodeCalls calls,
     RetryScheduler retries,
+    HeartbeatLimiter heartbeats,
     AtomicBoolean hasHandlerFailed,
     Queue<CompletableFuture<?>> runningHandlerCalls,
     Consumer<Throwable> onFailure) {

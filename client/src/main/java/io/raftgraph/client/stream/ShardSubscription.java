@@ -28,11 +28,6 @@ final class ShardSubscription {
   /** How far the node may send ahead of the handler. */
   private static final int WINDOW_BYTES = 512 << 10;
 
-  /** After a batch, heartbeats are skipped for this multiple of its latency in the client. */
-  private static final int HEARTBEAT_PAUSE_FACTOR = 4;
-
-  private static final long MAX_HEARTBEAT_PAUSE_NS = Duration.ofSeconds(10).toNanos();
-
   private final ConsumerContext context;
   private final int shard;
   private final long epoch;
@@ -53,7 +48,7 @@ final class ShardSubscription {
   private int nodeId;
   private int failureCount;
   private long firstFailureNs;
-  private long heartbeatPauseEndNs = System.nanoTime();
+  private long lastBatchNs;
   private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
@@ -169,16 +164,14 @@ final class ShardSubscription {
       returnCredit(length);
       handleQueuedEvent();
     } else {
-      long startNs = System.nanoTime();
       runHandler(
-          () -> dispatcher.dispatchBatch(response, offset, length),
-          () -> finishBatch(length, startNs));
+          () -> dispatcher.dispatchBatch(response, offset, length), () -> finishBatch(length));
     }
   }
 
   /** Otherwise the heartbeats of idle shards could take nearly all the time of a slow handler. */
   private boolean canSkipBatch(byte[] response, int offset, int length) {
-    if (System.nanoTime() - heartbeatPauseEndNs >= 0
+    if (!context.heartbeats().canSkipHeartbeat(lastBatchNs)
         || failureCount > 0
         || dispatcher.getBatchToken() == null
         || dispatcher.hasSnapshotLease()
@@ -201,6 +194,7 @@ final class ShardSubscription {
       returnCredit(queuedBatches.removeLast().length);
     }
     queuedBatches.add(batch);
+    context.heartbeats().recordQueueLength(queuedBatches.size());
   }
 
   private static boolean isHeartbeat(WireReader batch) {
@@ -217,15 +211,13 @@ final class ShardSubscription {
     }
   }
 
-  private void finishBatch(int byteCount, long startNs) {
+  private void finishBatch(int byteCount) {
     if (dispatcher.getLastType() == StreamBatch.Type.ERROR) {
       handleError(new RaftGraphException(dispatcher.getLastError()));
       return;
     }
     failureCount = 0;
-    long nowNs = System.nanoTime();
-    heartbeatPauseEndNs =
-        nowNs + Math.min(HEARTBEAT_PAUSE_FACTOR * (nowNs - startNs), MAX_HEARTBEAT_PAUSE_NS);
+    lastBatchNs = System.nanoTime();
     started.complete(null);
     if (!dispatcher.hasSnapshotLease()) {
       snapshotLease.stopRenewals();

@@ -39,6 +39,9 @@ final class RequestIdClaims {
    */
   private static final long CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Each write waits this long during an outage, which may have ended since the last probe. */
+  private static final long OUTAGE_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** A leaderless home shard is skipped after this many probes, which outlast an election. */
   private static final int LEADERLESS_PROBE_COUNT = 4;
 
@@ -157,8 +160,7 @@ final class RequestIdClaims {
     }
   }
 
-  /** Must be called for each reply of {@code homeShard} to a claim or a write. */
-  void endOutage(int homeShard) {
+  private void endOutage(int homeShard) {
     Outage outage = outages[homeShard];
     if (outage != null) {
       outage.hasEnded = true;
@@ -193,12 +195,15 @@ final class RequestIdClaims {
         refuseOperation(createTimeoutError(operation));
         return;
       }
+      boolean isFirstPoll = previousPollNs == Long.MIN_VALUE;
       boolean isSkipped = canSkipClaim(operation);
       previousPollNs = loop.getNowNs();
       if (!isCallPending) {
         sendCall(isSkipped ? loop.getNowNs() + PROBE_INTERVAL_NS : operation.getDeadlineNs());
       }
-      if (isSkipped) {
+      if (isSkipped && isFirstPoll) {
+        loop.schedule(Math.min(OUTAGE_CLAIM_TIMEOUT_NS, pollIntervalNs), this::onTimer);
+      } else if (isSkipped) {
         uncheckedCounter.increment();
         resumeOperation(false);
       } else {

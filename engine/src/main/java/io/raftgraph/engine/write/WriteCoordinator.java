@@ -109,10 +109,6 @@ final class WriteCoordinator {
     return clock.getSynchronizedTimeMs();
   }
 
-  RequestIdClaims getClaims() {
-    return claims;
-  }
-
   void onCompleted(WriteOperation operation) {
     inFlightBytes -= operation.getByteCount() + REQUEST_OVERHEAD_BYTES;
   }

@@ -132,7 +132,6 @@ final class WriteOperation {
   }
 
   void readReplyHeader(ShardPart part, WireReader reply) {
-    coordinator.getClaims().endOutage(part.getShard());
     // Shards order concurrent copies of a request differently. One shard decides, so that exactly
     // one copy is not a duplicate.
     isDuplicate |= reply.readBoolean() && part.getShard() == parts.getFirst().getShard();

@@ -184,8 +184,9 @@ final class RequestIdReuseTest {
     }
   }
 
-  @Test
-  void nodeThatWasPausedDuringAnOutageChecksIdsAfterIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsAreCheckedAsSoonAsAnOutageHasEnded(boolean isCoordinatorPaused) {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       for (int id = 0; id < ID_COUNT; id++) {
         sendWrite(cluster, 1, createRequest(id, 1));
@@ -196,35 +197,11 @@ final class RequestIdReuseTest {
         cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
       }
       cluster.runFor(Duration.ofSeconds(10));
-      cluster.pauseNode(leader, Duration.ofSeconds(5));
-
-      assertAllIdsReused(cluster, leader);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {10_010, 10_130, 10_250, 10_370})
-  void acknowledgedWriteEndsTheOutageOfItsShard(int downtimeMs) {
-    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
-      for (int id = 0; id < ID_COUNT; id++) {
-        sendWrite(cluster, 1, createRequest(id, 1));
+      if (isCoordinatorPaused) {
+        cluster.pauseNode(leader, Duration.ofSeconds(5));
+      } else {
+        cluster.runFor(Duration.ofSeconds(2));
       }
-      int leader = cluster.findLeader(0).orElseThrow();
-      cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
-      cluster.crashNode(
-          (leader + 1) % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
-      for (int id = 0; id < ID_COUNT; id++) {
-        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
-      }
-      cluster.runFor(Duration.ofMillis(downtimeMs));
-      CompletableFuture<byte[]> write;
-      do {
-        write =
-            cluster.send(
-                leader,
-                createRequest(2 * ID_COUNT, 0, 1, 2, 3, 4).setRequestIdIsUnique(true).build());
-        cluster.runUntil(write::isDone);
-      } while (write.isCompletedExceptionally());
 
       assertAllIdsReused(cluster, leader);
     }
