@@ -318,6 +318,41 @@ class StoredDataImportIT {
   }
 
   @Test
+  void mergedRowKeepsAnEdgeThatHasAnAddedProperty() throws IOException {
+    String content = "from,to,amount\nann,bob,12.5";
+    importEdges("flagged", content + "0").requireSuccess();
+    importEdges("flagged", content, "--equal-values=merge").requireSuccess();
+    updateEdges("flagged", Map.of("zone", "eu"));
+    List<Edge> expectedEdges = readEdges("flagged");
+
+    importEdges("flagged", content, "--equal-values=merge").requireSuccess();
+    assertThat(readEdges("flagged")).isEqualTo(expectedEdges);
+    assertAmbiguous(importEdges("flagged", content));
+    importEdges("flagged", content, "--equal-values=separate").requireSuccess();
+    assertThat(readEdges("flagged")).hasSize(2);
+  }
+
+  @Test
+  void separatedDecimalKeepsAnEdgeThatHasAnAddedProperty() throws IOException {
+    importVersions("zoned", "1.10").requireSuccess();
+    importVersions("zoned", "1.1", "--equal-values=separate").requireSuccess();
+    updateEdges("zoned", Map.of("zone", "eu"));
+    importVersions("zoned", "1.1", "--equal-values=separate").requireSuccess();
+    assertThat(readVersions("zoned")).containsExactlyInAnyOrder("1.1", "1.10");
+  }
+
+  @Test
+  @ExpectedFailure("A merged keyless row is doubled once one of its stored values has changed")
+  void mergedRowKeepsAnEdgeThatHasAChangedValue() throws IOException {
+    String content = "from,to,amount\nann,bob,12.5";
+    importEdges("corrected", content + "0").requireSuccess();
+    importEdges("corrected", content, "--equal-values=merge").requireSuccess();
+    updateEdges("corrected", Map.of("amount", 13.5));
+    importEdges("corrected", content, "--equal-values=merge").requireSuccess();
+    assertThat(readEdges("corrected")).hasSize(1);
+  }
+
+  @Test
   @Timeout(60)
   void importReadsLargeStoredEdgesInPages() throws IOException {
     importEdges("mailed", "from,to,body\n" + ("ann,eve," + "z".repeat(20_000) + "\n").repeat(4000))
@@ -467,6 +502,12 @@ class StoredDataImportIT {
         versions.replaceAll("(\\S+) ?", "{\"from\":\"ann\",\"to\":\"bob\",\"version\":$1}\n"),
         Stream.concat(Stream.of("--type=version:string"), Stream.of(extraOptions))
             .toArray(String[]::new));
+  }
+
+  private static void updateEdges(String label, Map<String, ?> properties) {
+    for (Edge edge : readEdges(label)) {
+      cluster.getClient().write(Mutations.putEdge(ANN, label, BOB, edge.getKey(), 0, properties));
+    }
   }
 
   private static List<String> readVersions(String label) {
