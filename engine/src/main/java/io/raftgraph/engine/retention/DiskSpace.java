@@ -97,7 +97,10 @@ public final class DiskSpace {
     long reserveBytes = getReserveBytes();
     spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
-    isFull = freeBytes < reserveBytes || storage.getWal().isStalled();
+    isFull =
+        freeBytes < reserveBytes
+            || fileSystem.hasRecentSpaceError()
+            || storage.getWal().isStalled();
     isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || storage.getWal().isStalled();
     if (isFull != wasFull) {
       LOG.warn(

@@ -60,6 +60,11 @@ public abstract class ShardCall {
   /** Handles the handler's error, or NO_QUORUM or UNAVAILABLE if no replica answered in time. */
   protected abstract void onFailure(ErrorDetail error);
 
+  /** Returns the node of the latest attempt. */
+  public final int getNodeId() {
+    return nodeId;
+  }
+
   /** Returns whether an attempt got no answer, so that it may have taken effect or still may. */
   public final boolean hasAmbiguousAttempt() {
     return unansweredCount > 0;

@@ -100,6 +100,16 @@ public final class ShardCalls {
   }
 
   /**
+   * Like {@link #callAnyReplica}, but tries {@code firstNode} first, unless it is {@link
+   * Topology#NO_NODE}.
+   */
+  public void callNodeThenAnyReplica(
+      int firstNode, int shard, MessageType type, long deadlineNs, ShardCall call) {
+    call.nodeId = firstNode;
+    callAnyReplica(shard, type, deadlineNs, call);
+  }
+
+  /**
    * Calls the loop of {@code nodeId} that owns {@code shard}, once. A redirect or a disconnect
    * fails the call with UNAVAILABLE.
    */

@@ -2,11 +2,13 @@ package io.raftgraph.engine.stream;
 
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.ShardCall;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.ErrorDetail;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.protocol.wire.WireWriter;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Asks a replica for the changes or snapshot rows after {@code position}.
@@ -46,10 +48,38 @@ record FetchRequest(
 
   /** Sends this request to the local replica or, if that cannot serve it, to the others in turn. */
   void send(EngineLoop loop, Consumer<FetchReply> onReply, Consumer<ErrorDetail> onFailure) {
+    sendToNodeFirst(loop, Topology.NO_NODE, (reply, _) -> onReply.accept(reply), onFailure);
+  }
+
+  /** Passes the node of the last attempt to {@code onReply}. */
+  void sendToNodeFirst(
+      EngineLoop loop,
+      int firstNode,
+      ObjIntConsumer<FetchReply> onReply,
+      Consumer<ErrorDetail> onFailure) {
     ShardCall call =
-        ShardCall.of(this::writeTo, reply -> onReply.accept(FetchReply.readFrom(reply)), onFailure);
+        new ShardCall() {
+          @Override
+          protected void writeRequest(WireWriter output) {
+            writeTo(output);
+          }
+
+          @Override
+          protected void onReply(WireReader reply) {
+            onReply.accept(FetchReply.readFrom(reply), getNodeId());
+          }
+
+          @Override
+          protected void onFailure(ErrorDetail error) {
+            onFailure.accept(error);
+          }
+        };
     loop.getCalls()
-        .callAnyReplica(
-            position.shard(), StreamCalls.FETCH, loop.getNowNs() + StreamCalls.TIMEOUT_NS, call);
+        .callNodeThenAnyReplica(
+            firstNode,
+            position.shard(),
+            StreamCalls.FETCH,
+            loop.getNowNs() + StreamCalls.TIMEOUT_NS,
+            call);
   }
 }

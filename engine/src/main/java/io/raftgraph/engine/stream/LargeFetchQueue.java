@@ -1,10 +1,14 @@
 package io.raftgraph.engine.stream;
 
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.protocol.v1.ErrorCode;
 import io.raftgraph.protocol.v1.ErrorDetail;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the large batches that the subscriptions of one loop fetch from other nodes at once, so
@@ -12,8 +16,10 @@ import java.util.SequencedSet;
  */
 final class LargeFetchQueue {
   private static final int SLOTS_PER_NODE = 8;
+  private static final long MAX_FAST_FETCH_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final SequencedSet<Subscription> waitingSubscriptions = new LinkedHashSet<>();
+  private final Map<Integer, Integer> fastNodesByShard = new HashMap<>();
   private int freeSlotCount;
 
   LargeFetchQueue(int loopCount) {
@@ -28,6 +34,23 @@ final class LargeFetchQueue {
 
   void removeSubscription(Subscription subscription) {
     waitingSubscriptions.remove(subscription);
+  }
+
+  /**
+   * Returns a replica that answers fast, or {@link Topology#NO_NODE}. A slow one would occupy all
+   * slots.
+   */
+  int getFastNode(int shard) {
+    return fastNodesByShard.getOrDefault(shard, Topology.NO_NODE);
+  }
+
+  /** Records a fetch that first tried {@code firstNode}, and that {@code lastNode} answered. */
+  void recordFetch(int shard, int firstNode, int lastNode, long durationNs) {
+    if (durationNs <= MAX_FAST_FETCH_NS) {
+      fastNodesByShard.put(shard, lastNode);
+    } else {
+      fastNodesByShard.remove(shard, firstNode);
+    }
   }
 
   void releaseSlot() {

@@ -181,10 +181,14 @@ public final class Subscription {
   /** Repeats a fetch whose reply was too large, with a slot of the {@link LargeFetchQueue}. */
   void fetchLargeBatch() {
     LargeFetchQueue queue = service.getLargeFetchQueue();
+    int firstNode = queue.getFastNode(getShard());
+    long startNs = loop.getNowNs();
     createFetch()
-        .send(
+        .sendToNodeFirst(
             loop,
-            reply -> {
+            firstNode,
+            (reply, lastNode) -> {
+              queue.recordFetch(getShard(), firstNode, lastNode, loop.getNowNs() - startNs);
               queue.releaseSlot();
               handleReply(reply);
             },

@@ -59,6 +59,14 @@ public interface FileSystem {
 
   long getFreeBytes();
 
+  /**
+   * Returns whether an allocation failed in the last seconds. It can lack inodes or quota while
+   * bytes are free.
+   */
+  default boolean hasRecentSpaceError() {
+    return false;
+  }
+
   long getTotalBytes();
 
   /** Deletes {@code path} and everything below it. */

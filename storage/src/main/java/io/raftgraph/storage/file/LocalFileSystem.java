@@ -37,6 +37,7 @@ public final class LocalFileSystem implements FileSystem {
   /** With less free space, any failure to allocate is taken for one of {@link #SPACE_ERRORS}. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
+  private static final long SPACE_ERROR_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long DESCRIPTOR_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int RETRIES_PER_LOG_MESSAGE = 1000;
 
@@ -57,6 +58,7 @@ public final class LocalFileSystem implements FileSystem {
   final LargeWrites largeWrites = new LargeWrites();
 
   private final Path root;
+  private volatile long spaceErrorEndNs = System.nanoTime();
 
   /** By directory, because finding a block size reads the mount table. A failure is not cached. */
   private final Map<Path, OpenOption> directOptions = new ConcurrentHashMap<>();
@@ -217,6 +219,11 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasRecentSpaceError() {
+    return System.nanoTime() - spaceErrorEndNs < 0;
+  }
+
+  @Override
   public long getFreeBytes() {
     return root.toFile().getUsableSpace();
   }
@@ -280,6 +287,9 @@ public final class LocalFileSystem implements FileSystem {
       boolean full =
           isCausedBy(cause, SPACE_ERRORS)
               || (getTotalBytes() > 0 && getFreeBytes() < FULL_THRESHOLD_BYTES);
+      if (full) {
+        spaceErrorEndNs = System.nanoTime() + SPACE_ERROR_LIFETIME_NS;
+      }
       throw full ? new StorageFullException(path, cause) : e;
     }
   }

@@ -30,24 +30,26 @@ class LocalFileSystemTest {
   @EnumSource(names = {"ENOSPC", "EDQUOT"})
   void lackOfInodesOrQuotaIsAFullDiskAlthoughBytesAreFree(
       ErrorNumber error, @TempDir Path directory) {
-    assertThatThrownBy(() -> failAllocation(directory, error))
+    LocalFileSystem fileSystem = new LocalFileSystem(directory);
+    assertThat(fileSystem.hasRecentSpaceError()).isFalse();
+    assertThatThrownBy(() -> failAllocation(fileSystem, error))
         .isInstanceOf(StorageFullException.class);
+    assertThat(fileSystem.hasRecentSpaceError()).isTrue();
   }
 
   @ParameterizedTest
   @EnumSource(names = {"EBADMSG", "EUCLEAN"})
   void damagedInodeIsReportedWithItsPathAndTheRemedy(ErrorNumber error, @TempDir Path directory) {
-    assertThatThrownBy(() -> failAllocation(directory, error))
+    assertThatThrownBy(() -> failAllocation(new LocalFileSystem(directory), error))
         .isExactlyInstanceOf(UncheckedIOException.class)
         .hasMessageContainingAll(directory.resolve("wal").toString(), "run fsck");
   }
 
-  private static void failAllocation(Path directory, ErrorNumber error) {
-    new LocalFileSystem(directory)
-        .allocate(
-            "wal",
-            () -> {
-              throw new IOException(error.getDescription());
-            });
+  private static void failAllocation(LocalFileSystem fileSystem, ErrorNumber error) {
+    fileSystem.allocate(
+        "wal",
+        () -> {
+          throw new IOException(error.getDescription());
+        });
   }
 }

@@ -40,6 +40,30 @@ class RelayedStreamTest {
   }
 
   @Test
+  void largeChangesComeFromAReplicaWithAFastLink() {
+    try (ScriptedStreams streams = new ScriptedStreams(4, Map.of())) {
+      Machine relay =
+          streams.cluster.getMachines().stream()
+              .filter(machine -> machine.process.findReplica(0) == null)
+              .findFirst()
+              .orElseThrow();
+      SubscribeRequest.Builder request =
+          SubscribeRequest.newBuilder().setFrom(SubscribeRequest.From.LATEST);
+      List<RecordingSubscriber> subscribers =
+          Stream.generate(() -> streams.subscribe(relay, request)).limit(60).toList();
+      streams.cluster.network.bulkBytesPerSecond = 1_000_000;
+      streams.cluster.network.unlimitedSenderId = streams.findLeader(0).nodeId;
+
+      for (int index = 0; index < 10; index++) {
+        streams.putVertex("k" + index, "x".repeat(100_000));
+        streams.scheduler.runFor(Scheduler.SECOND_NS);
+      }
+
+      assertThat(subscribers).extracting(subscriber -> subscriber.changes.size()).containsOnly(10);
+    }
+  }
+
+  @Test
   void largeChangeDoesNotUseTheLinkOfRaftMessages() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       cluster.write(
