@@ -25,8 +25,9 @@ import io.raftgraph.storage.file.FileSystem;
 import io.raftgraph.storage.file.SmallFiles;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +54,11 @@ final class EngineStarter {
   private final ServerConfig config;
   private final NodeConfig nodeConfig;
   private final Platform platform;
-  private final long initNonce;
-  private final boolean hasRestartedSincePrepare;
+  private final long initNonce = new SecureRandom().nextLong();
+
+  /** The nonces of earlier processes, any of which may have founded a cluster and saved writes. */
+  private final List<Long> earlierNonces;
+
   private final CompletableFuture<Supplier<Engine>> decision = new CompletableFuture<>();
   private final CompletableFuture<Boolean> serving = new CompletableFuture<>();
   private long joinAllowedAtNs = System.nanoTime();
@@ -69,9 +73,7 @@ final class EngineStarter {
     this.config = config;
     this.nodeConfig = new NodeConfig(config.getNodeId(), loopCount, config.settings());
     this.platform = platform;
-    OptionalLong storedNonce = readNonce(platform.getFileSystem());
-    hasRestartedSincePrepare = storedNonce.isPresent();
-    initNonce = storedNonce.orElseGet(new SecureRandom()::nextLong);
+    earlierNonces = readNonces(platform.getFileSystem());
     Engine.loadClusterMap(nodeConfig, platform)
         .ifPresent(map -> selectCluster(map, () -> Engine.open(nodeConfig, platform)));
   }
@@ -166,8 +168,10 @@ final class EngineStarter {
     boolean isMember =
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
     isMemberOfSeedCluster |= isMember;
-    if (isMember && map.getInitNoncesList().contains(initNonce)) {
-      foundCluster(map, isOlderThanCluster(map));
+    Optional<Long> ownNonce =
+        map.getInitNoncesList().stream().filter(this::canFoundCluster).findAny();
+    if (isMember && ownNonce.isPresent()) {
+      foundCluster(map, ownNonce.get(), isOlderThanCluster(map, ownNonce.get()));
     } else if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
       selectCluster(map, () -> Engine.join(nodeConfig, platform, map));
     }
@@ -176,10 +180,10 @@ final class EngineStarter {
   private synchronized void prepareInit(PrepareInitRequest request, RequestContext context) {
     requireUndecided();
     reserveForNodes(new TreeSet<>(request.getNodesList()));
-    SmallFiles.write(
-        platform.getFileSystem(),
-        NONCE_FILE,
-        ByteBuffer.allocate(Long.BYTES).putLong(initNonce).array());
+    // An earlier nonce stays stored, because another node may have accepted a map with it.
+    ByteBuffer nonces = ByteBuffer.allocate((earlierNonces.size() + 1) * Long.BYTES);
+    earlierNonces.forEach(nonces::putLong);
+    SmallFiles.write(platform.getFileSystem(), NONCE_FILE, nonces.putLong(initNonce).array());
     // Otherwise repeated calls would keep an emptied node out of its cluster.
     if (!isMemberOfSeedCluster) {
       joinAllowedAtNs = System.nanoTime() + INIT_WINDOW_NS;
@@ -210,7 +214,7 @@ final class EngineStarter {
     if (!request.getClusterMap().equals(foundingMap)) {
       requireUndecided();
     }
-    if (request.getNonce() != initNonce
+    if (!canFoundCluster(request.getNonce())
         || !request.getClusterMap().getNodesList().contains(config.createNodeInfo())) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
@@ -218,42 +222,47 @@ final class EngineStarter {
               + config.getNodeId()
               + " has lost its data directory since PrepareInit, or is not in cluster_map");
     }
-    foundCluster(request.getClusterMap(), true);
+    foundCluster(request.getClusterMap(), request.getNonce(), true);
     serving.thenRunAsync(
         () -> context.respond(InitResponse.getDefaultInstance()),
         ServerLoop.getCurrent().getIoLoop());
   }
 
-  private void foundCluster(ClusterMap map, boolean isNewCluster) {
+  private boolean canFoundCluster(long nonce) {
+    return nonce == initNonce || earlierNonces.contains(nonce);
+  }
+
+  private void foundCluster(ClusterMap map, long nonce, boolean isNewCluster) {
     if (!decision.isDone()) {
       foundingMap = map;
       isFounder = isNewCluster;
       selectCluster(
           map,
           () ->
-              isOlderThanCluster(map)
+              isOlderThanCluster(map, nonce)
                   ? Engine.create(nodeConfig, platform, map)
                   : Engine.resumeCreation(nodeConfig, platform, map));
     }
   }
 
   /** Returns whether {@code map} is the first, and was prepared with this process. */
-  private boolean isOlderThanCluster(ClusterMap map) {
-    return !hasRestartedSincePrepare
+  private boolean isOlderThanCluster(ClusterMap map, long nonce) {
+    return nonce == initNonce
         && map.getVersion() == 1
         && map.getNodesList().contains(config.createNodeInfo());
   }
 
-  private static OptionalLong readNonce(FileSystem fileSystem) {
+  private static List<Long> readNonces(FileSystem fileSystem) {
+    List<Long> nonces = new ArrayList<>();
     try {
       byte[] content = SmallFiles.read(fileSystem, NONCE_FILE);
-      return content == null
-          ? OptionalLong.empty()
-          : OptionalLong.of(ByteBuffer.wrap(content).getLong());
+      for (int offset = 0; content != null && offset < content.length; offset += Long.BYTES) {
+        nonces.add(ByteBuffer.wrap(content).getLong(offset));
+      }
     } catch (CorruptFileException e) {
       LOG.warn("Ignoring the damaged file {}: {}", NONCE_FILE, e.getMessage());
-      return OptionalLong.empty();
     }
+    return nonces;
   }
 
   private synchronized void selectCluster(ClusterMap map, Supplier<Engine> engineFactory) {

@@ -131,14 +131,50 @@ class ClusterLifecycleIT {
       sendInit(launcher, 1, requests);
       cluster.startNodes(2);
 
-      assertThat(
-              Polling.waitUntil(
-                  Duration.ofSeconds(5),
-                  () ->
-                      cluster.getClient().getStatus().getShardsList().stream()
-                          .allMatch(shard -> shard.getLeader() != 0)))
-          .as("every shard has a leader")
-          .isTrue();
+      assertThat(waitForLeaders(cluster)).as("every shard has a leader").isTrue();
+    }
+  }
+
+  @Test
+  void replicatedGroupsAreFoundedAfterRestartsAndAnotherPreparation() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(3))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 3);
+      restartNodes(launcher);
+      prepareRunningNodes(launcher, 3);
+      restartNodes(launcher);
+
+      sendInit(launcher, 1, requests);
+
+      launcher.awaitComplete();
+    }
+  }
+
+  @Test
+  void initAfterAnAbandonedOneAndARestartCreatesAClusterThatExpiresEdges() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(1))) {
+      LocalCluster launcher = cluster.getLauncher();
+      prepareInit(launcher, 1);
+      restartNodes(launcher);
+
+      sendInit(launcher, 1, prepareRunningNodes(launcher, 1));
+
+      launcher.awaitComplete();
+      String edge =
+          """
+          {"source": {"label": "account", "key": "a"}, "label": "transfer",
+           "target": {"label": "account", "key": "b"}, "key": "1"}\
+          """;
+      String write = "{\"mutations\": [{\"put_edge\": " + edge + "}]}";
+      assertThat(cluster.sendPost(1, "/v1/write", write).statusCode()).isEqualTo(200);
+      String policy = "{\"label\": \"transfer\", \"ttl_ms\": 2000}";
+      assertThat(cluster.sendPost(1, "/v1/set_edge_ttl", policy).statusCode()).isEqualTo(200);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.sendPost(1, "/v1/get", "{\"edge\": " + edge + "}").body())
+                      .containsPattern("\"found\": ?false"));
     }
   }
 
@@ -199,10 +235,27 @@ class ClusterLifecycleIT {
     }
   }
 
+  private static boolean waitForLeaders(TestCluster cluster) {
+    return Polling.waitUntil(
+        Duration.ofSeconds(5),
+        () ->
+            cluster.getClient().getStatus().getShardsList().stream()
+                .allMatch(shard -> shard.getLeader() != 0));
+  }
+
+  private static void restartNodes(LocalCluster launcher) {
+    launcher.killNodes(launcher.getNodeIds());
+    launcher.startNodes(launcher.getNodeIds());
+  }
+
   /** Empties and prepares all nodes, and returns their requests in the order of their ids. */
   private static List<InitRequest> prepareInit(LocalCluster launcher, int replicaCount) {
     launcher.destroy();
     launcher.startNodes(launcher.getNodeIds());
+    return prepareRunningNodes(launcher, replicaCount);
+  }
+
+  private static List<InitRequest> prepareRunningNodes(LocalCluster launcher, int replicaCount) {
     ClientBuilder client = launcher.createClientBuilder();
     List<String> addresses = launcher.getGrpcAddresses();
     List<Long> nonces =
