@@ -10,4 +10,4 @@
   disk that was copied just after the founding, and it elects only unanimously.
 - Test: `ClusterLifecycleIT`.
 - Limits: The empty cluster must be wiped if all nodes of a group lose their disks before they found it, if its placement changes before
-  that, or if no seed of a node has the map.
+  that, or if no seed of a node has the map. With [one replica](bug-restored-nonce-founds-empty-shard.md), a restart counts as a lost disk.

@@ -169,7 +169,7 @@ final class EngineStarter {
         map.getNodesList().stream().anyMatch(node -> node.getId() == config.getNodeId());
     isMemberOfSeedCluster |= isMember;
     Optional<Long> ownNonce =
-        map.getInitNoncesList().stream().filter(this::canFoundCluster).findAny();
+        map.getInitNoncesList().stream().filter(nonce -> canFoundCluster(map, nonce)).findAny();
     if (isMember && ownNonce.isPresent()) {
       foundCluster(map, ownNonce.get(), isOlderThanCluster(map, ownNonce.get()));
     } else if (isMember && System.nanoTime() - joinAllowedAtNs >= 0) {
@@ -214,13 +214,13 @@ final class EngineStarter {
     if (!request.getClusterMap().equals(foundingMap)) {
       requireUndecided();
     }
-    if (!canFoundCluster(request.getNonce())
+    if (!canFoundCluster(request.getClusterMap(), request.getNonce())
         || !request.getClusterMap().getNodesList().contains(config.createNodeInfo())) {
       throw new RaftGraphException(
           ErrorCode.INVALID_ARGUMENT,
           "node "
               + config.getNodeId()
-              + " has lost its data directory since PrepareInit, or is not in cluster_map");
+              + " is not in cluster_map, or since PrepareInit has lost its data directory or, with replica_count 1, restarted");
     }
     foundCluster(request.getClusterMap(), request.getNonce(), true);
     serving.thenRunAsync(
@@ -228,8 +228,12 @@ final class EngineStarter {
         ServerLoop.getCurrent().getIoLoop());
   }
 
-  private boolean canFoundCluster(long nonce) {
-    return nonce == initNonce || earlierNonces.contains(nonce);
+  /**
+   * After a restart, the disk may be a copy from before saved writes. Only another replica can then
+   * refuse an empty log, so a lone replica is founded only by the process that made {@code nonce}.
+   */
+  private boolean canFoundCluster(ClusterMap map, long nonce) {
+    return nonce == initNonce || (earlierNonces.contains(nonce) && map.getReplicaCount() > 1);
   }
 
   private void foundCluster(ClusterMap map, long nonce, boolean isNewCluster) {

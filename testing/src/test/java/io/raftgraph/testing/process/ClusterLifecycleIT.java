@@ -15,6 +15,7 @@ import io.raftgraph.protocol.v1.InitRequest;
 import io.raftgraph.protocol.v1.NodeServiceGrpc;
 import io.raftgraph.protocol.v1.PrepareInitRequest;
 import io.raftgraph.server.config.NodeDirectories;
+import io.raftgraph.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,7 @@ class ClusterLifecycleIT {
   }
 
   @Test
+  @ExpectedFailure("with one replica, a node that restarts during admin init founds no group")
   void nodeThatRestartsDuringInitStillFoundsItsGroups() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
       LocalCluster launcher = cluster.getLauncher();
@@ -147,6 +149,27 @@ class ClusterLifecycleIT {
       sendInit(launcher, 1, requests);
 
       launcher.awaitComplete();
+    }
+  }
+
+  @Test
+  void loneReplicaThatReturnsToItsPreparedDiskDoesNotStartEmpty() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+      Path dataDirectory = Path.of(launcher.getNode(2).dataDirectory());
+      byte[] nonceFile = Files.readAllBytes(dataDirectory.resolve("init.nonce"));
+      sendInit(launcher, 1, requests);
+      launcher.awaitComplete();
+      cluster.killNodes(2);
+      // As after a reboot, no witness shows the loss.
+      Directories.deleteTree(NodeDirectories.getDefaultWitnessDirectory(dataDirectory));
+      Directories.deleteTree(dataDirectory);
+      Files.write(Files.createDirectories(dataDirectory).resolve("init.nonce"), nonceFile);
+
+      cluster.startNodes(2);
+
+      assertThat(waitForLeaders(cluster)).as("every shard has a leader").isFalse();
     }
   }
 
