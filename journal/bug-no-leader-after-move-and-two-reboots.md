@@ -7,5 +7,6 @@
 - Fix: A proposal counts only if its holder's committed configuration is the newest one. Any other holder lacks a committed entry, so no
   candidate wins with that log.
 - Test: `MembershipTest.recoveryDoesNotWaitForVoterOfOverwrittenConfiguration`.
-- Limit, by reasoning: If the others instead undo the move, and both lose the commit point of that one entry in a reboot, the promotion
+- Limit: If the others instead undo the move, and both lose the commit point of that one entry in a reboot, the promotion
   still looks like a successor, and they wait for its destination.
+  `MembershipTest.recoveryDoesNotWaitForDestinationOfUndoneMove` shows that, as an expected failure.

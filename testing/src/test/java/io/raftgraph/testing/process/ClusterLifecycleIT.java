@@ -138,6 +138,22 @@ class ClusterLifecycleIT {
   }
 
   @Test
+  @ExpectedFailure("admin init does not end if all nodes of a shard lose their disks during it")
+  void nodeThatLosesItsDiskDuringInitStillFoundsItsGroups() {
+    try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(2))) {
+      LocalCluster launcher = cluster.getLauncher();
+      List<InitRequest> requests = prepareInit(launcher, 1);
+      cluster.killNodes(2);
+      Directories.deleteTree(Path.of(launcher.getNode(2).dataDirectory()));
+
+      sendInit(launcher, 1, requests);
+      cluster.startNodes(2);
+
+      assertThat(waitForLeaders(cluster)).as("every shard has a leader").isTrue();
+    }
+  }
+
+  @Test
   void replicatedGroupsAreFoundedAfterRestartsAndAnotherPreparation() {
     try (TestCluster cluster = TestCluster.start(directory, options -> options.setNodeCount(3))) {
       LocalCluster launcher = cluster.getLauncher();
