@@ -160,7 +160,9 @@ final class NodeConnection implements BatchStream.Listener {
     boolean sentStalled = endStalledAttempts(sentCalls, true, nowMs);
     if (unsentStalled || sentStalled) {
       tracker.refreshTopology();
-      if (!probing && (!established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS)) {
+      if (!probing
+          && (!established || nowMs - receiveTimeMs >= STALL_THRESHOLD_MS)
+          && !mayBeUploading(nowMs)) {
         probeNode();
       }
     }
@@ -314,6 +316,18 @@ final class NodeConnection implements BatchStream.Listener {
       }
     }
     return stalled;
+  }
+
+  /** Returns whether an upload explains the node's silence. A probe would wait behind it. */
+  private boolean mayBeUploading(long nowMs) {
+    long uploadEndMs = receiveTimeMs;
+    for (PendingCall call : sentCalls) {
+      long uploadTimeoutMs = call.getUploadTimeoutMs();
+      if (uploadTimeoutMs > 0) {
+        uploadEndMs = Math.max(uploadEndMs, call.attemptTimeMs) + uploadTimeoutMs;
+      }
+    }
+    return established && nowMs < uploadEndMs;
   }
 
   /** Distinguishes a slow call from a paused or unreachable node. */

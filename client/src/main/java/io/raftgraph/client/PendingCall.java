@@ -11,6 +11,8 @@ final class PendingCall {
   private static final int OVERHEAD_BYTES = 256;
   private static final long MAX_BACKOFF_MS = 500;
   private static final int UNPACED_RETRY_COUNT = 2;
+  private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
+  private static final int MIN_UPLOAD_BYTES_PER_MS = 50;
 
   /** Retries end before the server's default deduplication window of 5 minutes does. */
   private static final long MAX_RETRY_PERIOD_MS = Duration.ofMinutes(4).toMillis();
@@ -130,6 +132,16 @@ final class PendingCall {
   ErrorDetail createUnansweredError(String message) {
     return Errors.createDetail(
         type == CallType.WRITE ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message);
+  }
+
+  /**
+   * Returns for how long this attempt's upload may delay a probe. A first attempt gets 0, so that
+   * it leaves a dropped connection early. So does a small request, because many would add up.
+   */
+  long getUploadTimeoutMs() {
+    return failureCount > 0 && request.length >= MIN_LARGE_REQUEST_BYTES
+        ? request.length / MIN_UPLOAD_BYTES_PER_MS
+        : 0;
   }
 
   boolean hasFailedRepeatedly() {
