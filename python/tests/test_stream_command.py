@@ -1,6 +1,7 @@
 """`raftgraph stream` with a socket pair as its output, which a Java test cannot create."""
 
 import socket
+import time
 
 import pytest
 from local_cluster import TIMEOUT_MS, start_command, wait_until, write_vertices
@@ -38,3 +39,24 @@ def test_only_lines_that_remain_in_a_socket_are_printed_again(
     assert run_stream(arguments, reads_all=False) == (1, 0)
     assert run_stream(arguments, reads_all=True) == (0, 5)
     assert run_stream(arguments, reads_all=True) == (0, 0)
+
+
+def test_reader_that_shuts_down_its_socket_with_unread_lines_fails_the_stream(
+    cluster, client, tmp_path
+):
+    write_vertices(client, "shutdown", range(5))
+    arguments = ["stream", "--from=earliest", "--no-follow", "--labels=shutdown"]
+    arguments += [f"--address={cluster.get_addresses()}", f"--resume-file={tmp_path}/tokens"]
+    reader, writer = socket.socketpair()
+    with reader, writer, start_command(*arguments, output=writer) as process:
+        try:
+            reader.settimeout(TIMEOUT_MS / 1000)
+            wait_until(lambda: reader.recv(1 << 16, socket.MSG_PEEK).count(CHANGE_MARKER) == 5)
+            # A write after the shutdown would fail the stream by itself.
+            time.sleep(2)
+            reader.shutdown(socket.SHUT_RDWR)
+            assert process.wait(TIMEOUT_MS / 1000) == 1
+        finally:
+            process.kill()
+
+    assert run_stream(arguments, reads_all=True) == (0, 5)

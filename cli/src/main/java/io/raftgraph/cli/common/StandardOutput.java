@@ -122,16 +122,21 @@ public final class StandardOutput extends PrintWriter implements DurableOutput {
 
   /**
    * A reader that closes its socket also empties the queue. If bytes were unread, that sets an
-   * error, which either the poll or a write receives.
+   * error, which either the poll or a write receives. A shutdown keeps the queue and reports only
+   * POLLHUP.
    */
   private void waitUntilSent(long byteCount) throws IOException {
     boolean isSent;
+    boolean isClosed = false;
     do {
       isSent = writtenBytes.get() - readSocketQueueSize() >= byteCount;
       int events = pollErrors(isSent ? 0 : POLL_INTERVAL_MS);
-      if ((events & POLLERR) != 0 || (events != 0 && hasUnfinishedWrite.get())) {
+      if ((events & POLLERR) != 0
+          || (events != 0 && hasUnfinishedWrite.get())
+          || (isClosed && !isSent)) {
         throw new IOException(READER_ENDED_MESSAGE);
       }
+      isClosed = events != 0;
     } while (!isSent);
   }
 
