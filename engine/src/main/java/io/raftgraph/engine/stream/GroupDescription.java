@@ -134,6 +134,11 @@ final class GroupDescription {
       long commitTimeMs = input.readMessage(Change.parser()).getCommitTimeMs();
       row.setLagMs(Math.max(0, clock.getTimeMs() - commitTimeMs));
     }
-    row.setExpiresInMs(Math.max(0, retentionMs - row.getLagMs()));
+    // A snapshot's pin holds the log beyond retentionMs, one lease at a time.
+    long leaseMs =
+        ResumeToken.decode(row.getToken()).isInSnapshot()
+            ? loop.getSettings().get(StreamSettings.SNAPSHOT_LEASE).toMillis()
+            : 0;
+    row.setExpiresInMs(Math.max(leaseMs, retentionMs - row.getLagMs()));
   }
 }

@@ -23,6 +23,10 @@ class GroupLagTest {
 
   @BeforeEach
   void startSnapshot() {
+    startSnapshot(streams);
+  }
+
+  private static void startSnapshot(ScriptedStreams streams) {
     streams.putVertex("row");
     streams.scheduler.runFor(10 * SECOND_NS);
     streams.readToEnd(
@@ -41,11 +45,28 @@ class GroupLagTest {
   }
 
   @Test
+  void snapshotTokenHasALeaseLeftOnceItsLagExceedsTheRetentionTime() {
+    try (ScriptedStreams cluster = new ScriptedStreams(3, Map.of("log.retention.time", "2s"))) {
+      startSnapshot(cluster);
+      cluster.putVertex("later");
+      cluster.scheduler.runFor(5 * SECOND_NS);
+
+      DescribeGroupResponse.Shard shard = cluster.describeGroup(GROUP).getShards(0);
+
+      assertThat(shard.getExpired()).isFalse();
+      assertThat(shard.getLagMs()).isGreaterThan(2000);
+      assertThat(shard.getExpiresInMs()).isEqualTo(60_000);
+    }
+  }
+
+  @Test
   void expiredTokenIsAProblemUntilItsGroupIsDeleted() {
     streams.leaveGroup(GROUP, "member");
     streams.putVertex("later");
     streams.scheduler.runFor(180 * SECOND_NS);
     assertThat(streams.describeGroup(GROUP).getShards(0).getExpired()).isTrue();
+    // The alert ConsumerTokenExpiring depends on this value.
+    assertThat(streams.describeGroup(GROUP).getShards(0).getExpiresInMs()).isZero();
 
     assertThat(listProblems())
         .extracting(Problem::getDescription)
