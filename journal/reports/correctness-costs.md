@@ -21,3 +21,15 @@ bin/raftgraph bench payments --profile box --rate 30000 --scale 0.005 --warm-up 
 The last two runs missed their latency limits on a busy host. In the three runs on a quiet host, 0.3.0 used 2 to 7% more server CPU and 7 to 8% more
 client CPU than the one run of 0.2.0. It had more late checks in each pair, as did `ef2b7078` in three earlier pairs (520-529 µs against 501-536).
 These runs do not measure deletes, imports, single replicas, HTTPS or caller-chosen request ids.
+
+The same command for `ac2247c2`, a later build. No run had a violation. The host was busy, and less so in each run, so the latencies show no difference between the builds.
+
+| Field | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 | 0.2.0 | 0.3.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| `passed` | false | false | false | false | false | true |
+| `server_cpu_us_per_payment` | 514 | 520 | 514 | 526 | 517 | 515 |
+| `generator_cpu_us_per_payment` | 93 | 100 | 93 | 103 | 97 | 105 |
+| Write p99, ms | 38.7 | 54.5 | 41.2 | 31.6 | 28.8 | 19.7 |
+| Check p99, ms | 30.3 | 43.5 | 30.3 | 24.1 | 20.5 | 15.6 |
+| `timely_check_percent` | 99.898 | 99.367 | 99.819 | 99.881 | 99.991 | 99.992 |
+| Wait for the host's CPUs, s | 364 | 353 | 267 | 200 | 150 | 34 |

@@ -171,7 +171,7 @@ final class ShardSubscription {
 
   /** Otherwise the heartbeats of idle shards could take nearly all the time of a slow handler. */
   private boolean canSkipBatch(byte[] response, int offset, int length) {
-    if (!context.heartbeats().canSkipHeartbeat(lastBatchNs)
+    if (!context.heartbeats().hasBacklog()
         || failureCount > 0
         || dispatcher.getBatchToken() == null
         || dispatcher.hasSnapshotLease()
@@ -179,7 +179,8 @@ final class ShardSubscription {
       return false;
     }
     try {
-      return StreamBatch.parser().parseFrom(response, offset, length).getPreferredNodesCount() == 0;
+      return StreamBatch.parser().parseFrom(response, offset, length).getPreferredNodesCount() == 0
+          && !context.heartbeats().tryPassHeartbeat(lastBatchNs);
     } catch (InvalidProtocolBufferException e) {
       // The dispatcher reports it.
       return false;

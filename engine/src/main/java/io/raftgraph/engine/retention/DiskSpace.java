@@ -97,11 +97,9 @@ public final class DiskSpace {
     long reserveBytes = getReserveBytes();
     spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
-    isFull =
-        freeBytes < reserveBytes
-            || fileSystem.hasRecentSpaceError()
-            || storage.getWal().isStalled();
-    isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || storage.getWal().isStalled();
+    boolean hasFailedAllocation = fileSystem.hasRecentSpaceError() || storage.getWal().isStalled();
+    isFull = freeBytes < reserveBytes || hasFailedAllocation;
+    isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || hasFailedAllocation;
     if (isFull != wasFull) {
       LOG.warn(
           "The disk has {} bytes free; puts are {}",
