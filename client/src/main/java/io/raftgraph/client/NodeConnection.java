@@ -322,7 +322,7 @@ final class NodeConnection implements BatchStream.Listener {
   private boolean mayBeUploading(long nowMs) {
     long uploadEndMs = receiveTimeMs;
     for (PendingCall call : sentCalls) {
-      long uploadTimeoutMs = call.getUploadTimeoutMs();
+      long uploadTimeoutMs = call.getUploadTimeoutMs(receiveTimeMs);
       if (uploadTimeoutMs > 0) {
         uploadEndMs = Math.max(uploadEndMs, call.attemptTimeMs) + uploadTimeoutMs;
       }

@@ -62,6 +62,7 @@ final class PendingCall {
   int attemptNode;
 
   private int failureCount;
+  private long firstFailureTimeMs = Long.MAX_VALUE;
 
   private boolean wasOverloaded;
 
@@ -137,9 +138,12 @@ final class PendingCall {
   /**
    * Returns for how long this attempt's upload may delay a probe. A first attempt gets 0, so that
    * it leaves a dropped connection early. So does a small request, because many would add up.
+   *
+   * @param receiveTimeMs when the connection last received data. Unless that was after this call's
+   *     first failure, the result is also 0: the same fault may have dropped this connection.
    */
-  long getUploadTimeoutMs() {
-    return failureCount > 0 && request.length >= MIN_LARGE_REQUEST_BYTES
+  long getUploadTimeoutMs(long receiveTimeMs) {
+    return receiveTimeMs > firstFailureTimeMs && request.length >= MIN_LARGE_REQUEST_BYTES
         ? request.length / MIN_UPLOAD_BYTES_PER_MS
         : 0;
   }
@@ -159,6 +163,7 @@ final class PendingCall {
 
   /** Records a failed attempt. Returns the backoff before the next one, or -1 if there is none. */
   long recordFailure(ErrorDetail failure, long nowMs) {
+    firstFailureTimeMs = Math.min(firstFailureTimeMs, nowMs);
     error = AttemptErrors.mergeErrors(error, failure);
     wasOverloaded = failure.getCode() == ErrorCode.OVERLOADED;
     int exponent = failureCount++ + (wasOverloaded ? 6 : 0);

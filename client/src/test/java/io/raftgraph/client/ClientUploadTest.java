@@ -51,6 +51,26 @@ class ClientUploadTest {
   }
 
   @Test
+  void retryOfALargeWriteLeavesDroppedIdleConnections() {
+    for (int shard = 0; shard < 3; shard++) {
+      client.writeAsync(Mutations.putVertex(FakeNodes.findVertexInShard(shard), Map.of())).join();
+    }
+    nodes.getNode(2).paused = true;
+    nodes.getNode(3).paused = true;
+    AtomicInteger callCount = new AtomicInteger();
+    FakeNode leader = nodes.getNode(1);
+    leader.responder =
+        call ->
+            callCount.incrementAndGet() == 1
+                ? FakeNode.createFailure(ErrorCode.UNAVAILABLE)
+                : leader.createSuccess(call);
+    nodes.forEachNode(node -> node.batches.clear());
+
+    assertThat(sendWrite(1_000_000)).succeedsWithin(TIMEOUT);
+    assertThat(nodes.getCalls().size()).isGreaterThan(leader.getCalls().size());
+  }
+
+  @Test
   void manySmallRetriesLeaveAPausedNode() {
     AtomicInteger pausedNodeId = new AtomicInteger();
     nodes.forEachNode(
