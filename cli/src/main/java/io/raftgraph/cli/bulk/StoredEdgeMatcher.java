@@ -3,8 +3,6 @@ package io.raftgraph.cli.bulk;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.raftgraph.cli.bulk.TableSource.EdgeRow;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Property;
@@ -30,8 +28,6 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final DerivedKeys keys;
   private final @Nullable EqualValues equalValues;
   private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
-  private final SetMultimap<String, TableSource> tablesByLabel = HashMultimap.create();
-  private final SetMultimap<String, String> columnNamesByLabel = HashMultimap.create();
 
   /** The edge ids that the rows have before any is assigned. */
   private final MappedLongMap rowEdgeIds = new MappedLongMap();
@@ -74,7 +70,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   /** {@code tables} are all tables of the import that have derived keys, in import order. */
   void assignStoredKeys(List<TableSource> tables) {
-    tables.forEach(table -> table.readEdges(rows -> rows.forEach(row -> addRow(table, row))));
+    tables.forEach(table -> table.readEdges(rows -> rows.forEach(this::addRow)));
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
     tables.forEach(table -> assignCandidates(table, this::takeByText));
     if (equalValues != EqualValues.SEPARATE) {
@@ -101,10 +97,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
         .forEach(MappedLongMap::close);
   }
 
-  private void addRow(TableSource table, EdgeRow row) {
-    if (tablesByLabel.put(row.edge().getLabel(), table)) {
-      columnNamesByLabel.putAll(row.edge().getLabel(), table.getPropertyTypes().keySet());
-    }
+  private void addRow(EdgeRow row) {
     timestamps.accept(row.edge().getTimestampMs());
     long id = hashId(toEdge(row.edge()));
     if (rowEdgeIds.getAndAdd(id, 1) == 0) {
@@ -195,7 +188,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
       throw createAmbiguityError(
           table,
           row,
-          "has, in every column, the values of a stored edge that was imported from a row with other text");
+          "has the values of a stored edge that was imported from a row with other text");
     }
     return candidate;
   }
@@ -296,20 +289,14 @@ final class StoredEdgeMatcher implements AutoCloseable {
     return hashEndpoints(edge).putString(edge.getKey()).getAsLong();
   }
 
-  private long hashValuesAndText(Edge edge) {
+  private static long hashValuesAndText(Edge edge) {
     return HASHER.hashLongLongToLong(hashValues(edge), DerivedKeys.readRowHash(edge.getKey()));
   }
 
-  /**
-   * Covers everything but the key and the properties without a column, which an application may
-   * have added. An integer and a double with the same value are equal.
-   */
-  private long hashValues(Edge edge) {
+  /** Covers everything but the key. An integer and a double with the same value are equal. */
+  private static long hashValues(Edge edge) {
     long propertyHashSum = 0;
     for (Property property : edge.getPropertiesList()) {
-      if (!columnNamesByLabel.containsEntry(edge.getLabel(), property.getName())) {
-        continue;
-      }
       HashStream64 hash = HASHER.hashStream().putString(property.getName());
       switch (property.getKindCase()) {
         case INTEGER_VALUE -> hash.putString(Long.toString(property.getIntegerValue()));
