@@ -499,6 +499,40 @@ class StoredDataImportIT {
   }
 
   @Test
+  @ExpectedFailure("Keyless JSON rows that differ only as an empty string and null share a key")
+  void rowWithAnEmptyStringDoesNotOverwriteTheEdgeOfARowWithNull() throws IOException {
+    importVersions("blank", "null").requireSuccess();
+    importVersions("blank", "\"\"", "--equal-values=separate").requireSuccess();
+    assertThat(readProperties("blank")).containsExactlyInAnyOrder(Map.of(), Map.of("version", ""));
+  }
+
+  @Test
+  @ExpectedFailure("Keyless JSON rows that differ only as an empty string and null share a key")
+  void reorderedRowsWithAnEmptyStringAndNullKeepTheirEdges() throws IOException {
+    importVersions("reordered", "\"\" null").requireSuccess();
+    importVersions("reordered", "null \"\"").requireSuccess();
+    assertThat(readProperties("reordered"))
+        .containsExactlyInAnyOrder(Map.of(), Map.of("version", ""));
+  }
+
+  @Test
+  @ExpectedFailure("The types of an export are not compared with later files of the command")
+  void columnThatConflictsWithAnExportOfTheCommandIsRefused() throws IOException {
+    Path exportFile =
+        Files.writeString(
+            directory.resolve("typed.jsonl"),
+            """
+            {"raftgraph_export":1}
+            {"put_vertex":{"vertex":{"label":"meter","key":"a"},"properties":{"value":97}}}
+            {"end":{"vertex_count":1,"edge_count":0}}
+            """);
+    CommandResult result =
+        runImport("~id,~label,value\nb,meter,98", List.of(exportFile.toString()));
+    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("the property is integer");
+  }
+
+  @Test
   void exportAndCertificatesAreDurableWhenTheCommandEnds() throws IOException {
     Path exports = Files.createDirectory(directory.resolve("exports"));
     Path secrets = directory.resolve("secrets");
