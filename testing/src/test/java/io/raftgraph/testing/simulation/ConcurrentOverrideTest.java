@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.raftgraph.client.Mutations;
 import io.raftgraph.engine.mirror.InboundFlush;
 import io.raftgraph.engine.runtime.EngineLoop;
+import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.engine.shard.Replica;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.VerifyEdgesRequest;
+import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
 import io.raftgraph.protocol.wire.WireReader;
 import io.raftgraph.raft.HistoryEpochs;
@@ -68,6 +71,29 @@ final class ConcurrentOverrideTest {
     cluster.runFor(PHASE_DURATION);
 
     assertThat(countEdges(1, EdgeDirection.OUT)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "a returning override lacks the in halves that a later override's repair deleted")
+  void returningOverrideRestoresItsInHalves() {
+    int targetShard = restartFirstSurvivorAfterSecondRepair();
+
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("in halves").isOne();
+  }
+
+  @Test
+  void manualRepairRestoresTheInHalvesOfAReturningOverride() {
+    int targetShard = restartFirstSurvivorAfterSecondRepair();
+    assertThat(countEdges(0, EdgeDirection.OUT)).isOne();
+
+    cluster.call(
+        cluster.findLeader(0).orElseThrow(),
+        VerifyEdgesRequest.newBuilder().setShard(0).setRepair(true).build(),
+        VerifyEdgesResponse.parser());
+    cluster.runFor(PHASE_DURATION);
+
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).isOne();
   }
 
   @Test
@@ -216,6 +242,43 @@ final class ConcurrentOverrideTest {
     cluster.forceLeader(survivorId, 0);
     cluster.healNetwork();
     return survivorId;
+  }
+
+  /**
+   * Overrides shard 0 on a replica that has an edge, and then with a lower concurrent epoch on one
+   * that lacks it. Returns the shard of the edge's target, after the first survivor has restarted.
+   */
+  private int restartFirstSurvivorAfterSecondRepair() {
+    Topology topology = cluster.cluster.findNewestTopology().orElseThrow();
+    List<Integer> replicaIds = topology.getReplicaNodes(0);
+    // Nodes 2 and 3 are alone in their racks, so each shard is on both, and on node 1 or 4.
+    int firstSurvivorId = 3;
+    int secondSurvivorId = 2;
+    int lostNodeId = replicaIds.contains(1) ? 1 : 4;
+    int targetShard =
+        IntStream.range(1, BlockingCluster.SHARD_COUNT)
+            .filter(shard -> !topology.getReplicaNodes(shard).contains(lostNodeId))
+            .findFirst()
+            .orElseThrow();
+    putVertex(firstSurvivorId);
+    cluster.isolateNode(secondSurvivorId);
+    cluster.runFor(PHASE_DURATION);
+    putEdge(firstSurvivorId, 0, targetShard);
+    // Drains the outbox. After a mirror of the higher epoch, targetShard would refuse the lower.
+    cluster.runFor(PHASE_DURATION);
+    cluster.crashNode(lostNodeId, Duration.ofHours(1));
+    cluster.runFor(PHASE_DURATION);
+    cluster.forceLeader(firstSurvivorId, 0);
+    cluster.runFor(PHASE_DURATION);
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the first repair").isOne();
+
+    cluster.crashNode(firstSurvivorId, PHASE_DURATION.multipliedBy(3));
+    cluster.forceLeader(secondSurvivorId, 0);
+    cluster.healNetwork();
+    cluster.runFor(PHASE_DURATION.multipliedBy(2));
+    assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the second repair").isZero();
+    cluster.runFor(PHASE_DURATION.multipliedBy(4));
+    return targetShard;
   }
 
   private long countEdges(int shard, EdgeDirection direction) {
