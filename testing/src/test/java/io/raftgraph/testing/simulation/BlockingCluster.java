@@ -200,6 +200,10 @@ public final class BlockingCluster implements AutoCloseable {
     cluster.getMachine(nodeId).wallClockOffsetMs = error.toMillis();
   }
 
+  public void setNetworkDelay(int nodeId, Duration delay) {
+    cluster.getMachine(nodeId).extraNetworkDelayNs = delay.toNanos();
+  }
+
   public void pauseNode(int nodeId, Duration duration) {
     requireNonNull(cluster.getMachine(nodeId).process).pause(duration.toNanos());
   }

@@ -188,15 +188,7 @@ final class RequestIdReuseTest {
   @ValueSource(booleans = {false, true})
   void idsAreCheckedAsSoonAsAnOutageHasEnded(boolean isCoordinatorPaused) {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
-      for (int id = 0; id < ID_COUNT; id++) {
-        sendWrite(cluster, 1, createRequest(id, 1));
-      }
-      int leader = cluster.findLeader(0).orElseThrow();
-      cluster.pauseNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofSeconds(12));
-      for (int id = 0; id < ID_COUNT; id++) {
-        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
-      }
-      cluster.runFor(Duration.ofSeconds(10));
+      int leader = runUntilLateInOutage(cluster);
       if (isCoordinatorPaused) {
         cluster.pauseNode(leader, Duration.ofSeconds(5));
       } else {
@@ -205,6 +197,61 @@ final class RequestIdReuseTest {
 
       assertAllIdsReused(cluster, leader);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10_010, 10_130, 10_250, 10_370})
+  void idsAreCheckedOnceARestartedMajorityAcknowledgesAWrite(int downtimeMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
+      cluster.crashNode(
+          (leader + 1) % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
+      for (int id = 0; id < ID_COUNT; id++) {
+        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
+      }
+      cluster.runFor(Duration.ofMillis(downtimeMs));
+      CompletableFuture<byte[]> write;
+      do {
+        write =
+            cluster.send(
+                leader,
+                createRequest(2 * ID_COUNT, 0, 1, 2, 3, 4).setRequestIdIsUnique(true).build());
+        cluster.runUntil(write::isDone);
+      } while (write.isCompletedExceptionally());
+
+      assertAllIdsReused(cluster, leader);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("just after an outage, a claim that takes over 20 ms is still skipped")
+  void slowClaimIsAwaitedJustAfterAnOutage() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
+      int leader = runUntilLateInOutage(cluster);
+      cluster.runFor(Duration.ofMillis(1999));
+      cluster.setNetworkDelay(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(30));
+      cluster.runFor(Duration.ofMillis(1));
+
+      assertAllIdsReused(cluster, leader);
+    }
+  }
+
+  /** Uses all ids, and returns the leader of shard 0 when the next node has 2 s of a pause left. */
+  private static int runUntilLateInOutage(BlockingCluster cluster) {
+    for (int id = 0; id < ID_COUNT; id++) {
+      sendWrite(cluster, 1, createRequest(id, 1));
+    }
+    int leader = cluster.findLeader(0).orElseThrow();
+    cluster.pauseNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofSeconds(12));
+    for (int id = 0; id < ID_COUNT; id++) {
+      cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    return leader;
   }
 
   private static void assertAllIdsReused(BlockingCluster cluster, int nodeId) {
