@@ -13,6 +13,9 @@ import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.graph.state.MirrorBatchHeader;
 import io.raftgraph.graph.store.EdgeDirection;
 import io.raftgraph.protocol.v1.Change;
+import io.raftgraph.protocol.v1.Consistency;
+import io.raftgraph.protocol.v1.GetRequest;
+import io.raftgraph.protocol.v1.GetResponse;
 import io.raftgraph.protocol.v1.VerifyEdgesRequest;
 import io.raftgraph.protocol.v1.VerifyEdgesResponse;
 import io.raftgraph.protocol.v1.WriteResponse;
@@ -30,6 +33,10 @@ import org.junit.jupiter.api.Test;
 final class ConcurrentOverrideTest {
   private static final int NODE_COUNT = 4;
   private static final Duration PHASE_DURATION = Duration.ofSeconds(10);
+
+  // Nodes 2 and 3 are alone in their racks, so each shard is on both, and on node 1 or 4.
+  private static final int FIRST_SURVIVOR_ID = 3;
+  private static final int SECOND_SURVIVOR_ID = 2;
 
   @AutoClose
   private final BlockingCluster cluster = new BlockingCluster(1, NODE_COUNT, 3, Map.of());
@@ -94,6 +101,28 @@ final class ConcurrentOverrideTest {
     cluster.runFor(PHASE_DURATION);
 
     assertThat(countEdges(targetShard, EdgeDirection.IN)).isOne();
+  }
+
+  @Test
+  @ExpectedFailure("the repair of a lower epoch does not end, and blocks delete_vertex")
+  void repairOfALowerEpochDoesNotBlockDeletes() {
+    int intactShard = findIntactShard();
+    overrideWithLowerEpoch(() -> putEdge(FIRST_SURVIVOR_ID, 0, intactShard));
+    putVertex(SECOND_SURVIVOR_ID);
+
+    assertThatCode(() -> deleteVertex(SECOND_SURVIVOR_ID, "unconnected"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedFailure(
+      "after an override with a lower epoch, no replica satisfies new edges' bookmarks")
+  void lowerEpochSatisfiesTheBookmarkOfANewEdge() {
+    int intactShard = findIntactShard();
+    overrideWithLowerEpoch(() -> putEdge(FIRST_SURVIVOR_ID, intactShard, 0));
+    String bookmark = putEdge(SECOND_SURVIVOR_ID, intactShard, 0, "new").getBookmark();
+
+    assertThatCode(() -> readVertex(SECOND_SURVIVOR_ID, bookmark)).doesNotThrowAnyException();
   }
 
   @Test
@@ -249,36 +278,76 @@ final class ConcurrentOverrideTest {
    * that lacks it. Returns the shard of the edge's target, after the first survivor has restarted.
    */
   private int restartFirstSurvivorAfterSecondRepair() {
-    Topology topology = cluster.cluster.findNewestTopology().orElseThrow();
-    List<Integer> replicaIds = topology.getReplicaNodes(0);
-    // Nodes 2 and 3 are alone in their racks, so each shard is on both, and on node 1 or 4.
-    int firstSurvivorId = 3;
-    int secondSurvivorId = 2;
-    int lostNodeId = replicaIds.contains(1) ? 1 : 4;
-    int targetShard =
-        IntStream.range(1, BlockingCluster.SHARD_COUNT)
-            .filter(shard -> !topology.getReplicaNodes(shard).contains(lostNodeId))
-            .findFirst()
-            .orElseThrow();
-    putVertex(firstSurvivorId);
-    cluster.isolateNode(secondSurvivorId);
+    int lostNodeId = findLostNode();
+    int targetShard = findIntactShard();
+    putVertex(FIRST_SURVIVOR_ID);
+    cluster.isolateNode(SECOND_SURVIVOR_ID);
     cluster.runFor(PHASE_DURATION);
-    putEdge(firstSurvivorId, 0, targetShard);
+    putEdge(FIRST_SURVIVOR_ID, 0, targetShard);
     // Drains the outbox. After a mirror of the higher epoch, targetShard would refuse the lower.
     cluster.runFor(PHASE_DURATION);
     cluster.crashNode(lostNodeId, Duration.ofHours(1));
     cluster.runFor(PHASE_DURATION);
-    cluster.forceLeader(firstSurvivorId, 0);
+    cluster.forceLeader(FIRST_SURVIVOR_ID, 0);
     cluster.runFor(PHASE_DURATION);
     assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the first repair").isOne();
 
-    cluster.crashNode(firstSurvivorId, PHASE_DURATION.multipliedBy(3));
-    cluster.forceLeader(secondSurvivorId, 0);
+    cluster.crashNode(FIRST_SURVIVOR_ID, PHASE_DURATION.multipliedBy(3));
+    cluster.forceLeader(SECOND_SURVIVOR_ID, 0);
     cluster.healNetwork();
     cluster.runFor(PHASE_DURATION.multipliedBy(2));
     assertThat(countEdges(targetShard, EdgeDirection.IN)).as("after the second repair").isZero();
     cluster.runFor(PHASE_DURATION.multipliedBy(4));
     return targetShard;
+  }
+
+  /**
+   * Overrides shard 0, runs {@code writeInLostHistory} and stops that survivor permanently. Then
+   * overrides the shard with a lower epoch on a replica that was isolated.
+   */
+  private void overrideWithLowerEpoch(Runnable writeInLostHistory) {
+    cluster.crashNode(findLostNode(), Duration.ofHours(1));
+    cluster.isolateNode(SECOND_SURVIVOR_ID);
+    cluster.runFor(PHASE_DURATION);
+    cluster.forceLeader(FIRST_SURVIVOR_ID, 0);
+    writeInLostHistory.run();
+    cluster.runFor(PHASE_DURATION);
+    cluster.crashNode(FIRST_SURVIVOR_ID, Duration.ofHours(1));
+    cluster.forceLeader(SECOND_SURVIVOR_ID, 0);
+    cluster.healNetwork();
+    cluster.runFor(PHASE_DURATION.multipliedBy(3));
+  }
+
+  private int findLostNode() {
+    return cluster.cluster.findNewestTopology().orElseThrow().getReplicaNodes(0).contains(1)
+        ? 1
+        : 4;
+  }
+
+  private int findIntactShard() {
+    Topology topology = cluster.cluster.findNewestTopology().orElseThrow();
+    return IntStream.range(1, BlockingCluster.SHARD_COUNT)
+        .filter(shard -> !topology.getReplicaNodes(shard).contains(findLostNode()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void deleteVertex(int nodeId, String label) {
+    cluster.call(
+        nodeId,
+        Mutations.createRequest(Mutations.deleteVertex(BlockingCluster.findVertex(label, 0))),
+        WriteResponse.parser());
+  }
+
+  private void readVertex(int nodeId, String bookmark) {
+    cluster.call(
+        nodeId,
+        GetRequest.newBuilder()
+            .setVertex(BlockingCluster.findVertex("account", 0))
+            .setConsistency(Consistency.FOLLOWER)
+            .setBookmark(bookmark)
+            .build(),
+        GetResponse.parser());
   }
 
   private long countEdges(int shard, EdgeDirection direction) {
@@ -302,14 +371,18 @@ final class ConcurrentOverrideTest {
   }
 
   private void putEdge(int nodeId, int sourceShard, int targetShard) {
-    cluster.call(
+    putEdge(nodeId, sourceShard, targetShard, "");
+  }
+
+  private WriteResponse putEdge(int nodeId, int sourceShard, int targetShard, String edgeKey) {
+    return cluster.call(
         nodeId,
         Mutations.createRequest(
             Mutations.putEdge(
                 BlockingCluster.findVertex("account", sourceShard),
                 "paid",
                 BlockingCluster.findVertex("account", targetShard),
-                "",
+                edgeKey,
                 Map.of())),
         WriteResponse.parser());
   }
