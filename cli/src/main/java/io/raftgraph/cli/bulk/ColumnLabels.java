@@ -24,12 +24,14 @@ final class ColumnLabels {
   private final Map<ElementLabel, List<SampledElement>> elementsByLabel = new LinkedHashMap<>();
 
   private final TableLayout.ElementMapping mapping;
+  private final ValueParser parser;
 
   /** {@code identity} is a valid put without properties. */
   private record SampledElement(Row row, ElementLabel label, Mutation identity) {}
 
-  ColumnLabels(TableLayout.ElementMapping mapping, RowSample sample) {
+  ColumnLabels(TableLayout.ElementMapping mapping, RowSample sample, ValueParser parser) {
     this.mapping = mapping;
+    this.parser = parser;
     readElements(sample.getRowsByIndex().values()).forEach(this::addElement);
   }
 
@@ -45,14 +47,14 @@ final class ColumnLabels {
   /**
    * Adds the columns of {@code elements} to {@code columnsByLabel}; returns those that added one.
    */
-  private static List<SampledElement> selectNewPairs(
+  private List<SampledElement> selectNewPairs(
       List<SampledElement> elements, Map<ElementLabel, BitSet> columnsByLabel) {
     List<SampledElement> selected = new ArrayList<>();
     for (SampledElement element : elements) {
       BitSet columns = columnsByLabel.computeIfAbsent(element.label, _ -> new BitSet());
       int previousCount = columns.cardinality();
       for (int index = 0; index < element.row.values().size(); index++) {
-        if (!columns.get(index) && element.row.hasValue(index)) {
+        if (!columns.get(index) && hasValue(element.row, index)) {
           columns.set(index);
         }
       }
@@ -115,7 +117,11 @@ final class ColumnLabels {
   private boolean hasColumn(List<SampledElement> elements, Column column) {
     return !column.name().isEmpty()
         && (elementsByLabel.size() == 1
-            || elements.stream().anyMatch(element -> element.row.hasValue(column.index())));
+            || elements.stream().anyMatch(element -> hasValue(element.row, column.index())));
+  }
+
+  private boolean hasValue(Row row, int columnIndex) {
+    return row.hasValue(columnIndex) && !parser.isNullMarker(row.values().get(columnIndex));
   }
 
   private static Mutation readIdentity(TableLayout.ElementMapping mapping, Row row) {

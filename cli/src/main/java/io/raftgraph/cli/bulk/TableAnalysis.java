@@ -124,7 +124,7 @@ final class TableAnalysis {
 
   /** Chooses the types, and adds them to {@code knownTypes}. The label index must be complete. */
   TableSource createSource(KnownTypes knownTypes, Consumer<String> warnings) {
-    ColumnLabels labels = new ColumnLabels(layout.element(), sample);
+    ColumnLabels labels = new ColumnLabels(layout.element(), sample, parser);
     if (mayHaveSeveralLabels
         && !properties.isEmpty()
         && sample.getRowsByIndex().size() < rowCount) {

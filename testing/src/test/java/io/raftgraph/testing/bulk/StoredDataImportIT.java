@@ -479,6 +479,18 @@ class StoredDataImportIT {
   }
 
   @Test
+  void nullMarkerCausesNoTypeConflict() throws IOException {
+    runImport("~id,~label,code:Int\ns0,shop,5", List.of()).requireSuccess();
+    String content = "~id,~label,code:String\nfirst,buyer,x\ns1,shop,\\N\n";
+    // With these rows, the marker is outside the sample.
+    String otherRows = "b,buyer,x\n".repeat(5000);
+    runImport(content + otherRows, List.of()).requireSuccess();
+    runImport(content, List.of()).requireSuccess();
+    assertThat(runImport(content + "s2,shop,x\n" + otherRows, List.of()).errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
   void typeOfAnEdgeLabelOutsideTheSampleIsChecked() throws IOException {
     importEdges("refunded", "from,to,mcc\nann,bob,5411").requireSuccess();
     String otherRow = "1,ann,bob,viewed,\n";
