@@ -19,9 +19,11 @@ public final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BASE_RESERVE_BYTES = 1L << 30;
+  private static final long SPACE_ERROR_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final FileSystem fileSystem;
   private final NodeStorage storage;
+  private final Platform platform;
   private final long configuredReserveBytes;
   private final long walFileBytes;
   private final AtomicLongArray checkpointBytesByLoop;
@@ -33,9 +35,14 @@ public final class DiskSpace {
   /** Confined to the control loop. */
   private boolean isSampling;
 
+  // Used by one sample at a time.
+  private long spaceErrorCount;
+  private long lastSpaceErrorNs;
+
   public DiskSpace(Node node, NodeStorage storage) {
     fileSystem = node.getPlatform().getFileSystem();
     this.storage = storage;
+    platform = node.getPlatform();
     configuredReserveBytes = node.getConfig().settings().get(RetentionSettings.DISK_RESERVE);
     walFileBytes = node.getConfig().settings().get(ShardSettings.WAL_FILE_SIZE);
     checkpointBytesByLoop = new AtomicLongArray(node.getLoops().size());
@@ -97,7 +104,7 @@ public final class DiskSpace {
     long reserveBytes = getReserveBytes();
     spareBytes = Math.max(0, freeBytes - reserveBytes);
     boolean wasFull = isFull;
-    boolean hasFailedAllocation = fileSystem.hasRecentSpaceError() || storage.getWal().isStalled();
+    boolean hasFailedAllocation = hasRecentSpaceError() || storage.getWal().isStalled();
     isFull = freeBytes < reserveBytes || hasFailedAllocation;
     isExhausted = freeBytes < Math.min(walFileBytes, reserveBytes) || hasFailedAllocation;
     if (isFull != wasFull) {
@@ -106,6 +113,16 @@ public final class DiskSpace {
           freeBytes,
           isFull ? "refused" : "accepted again");
     }
+  }
+
+  private boolean hasRecentSpaceError() {
+    long errorCount = fileSystem.getSpaceErrorCount();
+    if (errorCount != spaceErrorCount) {
+      spaceErrorCount = errorCount;
+      lastSpaceErrorNs = platform.getMonotonicTimeNs();
+    }
+    return errorCount > 0
+        && platform.getMonotonicTimeNs() - lastSpaceErrorNs < SPACE_ERROR_LIFETIME_NS;
   }
 
   /** Neither a delete nor retention frees space before a checkpoint, so one must always fit. */

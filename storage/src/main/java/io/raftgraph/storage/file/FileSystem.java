@@ -60,11 +60,10 @@ public interface FileSystem {
   long getFreeBytes();
 
   /**
-   * Returns whether an allocation failed in the last seconds. It can lack inodes or quota while
-   * bytes are free.
+   * Returns how many allocations have failed. They can lack inodes or quota while bytes are free.
    */
-  default boolean hasRecentSpaceError() {
-    return false;
+  default long getSpaceErrorCount() {
+    return 0;
   }
 
   long getTotalBytes();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,6 @@ public final class LocalFileSystem implements FileSystem {
   /** With less free space, any failure to allocate is taken for one of {@link #SPACE_ERRORS}. */
   private static final long FULL_THRESHOLD_BYTES = 16 << 20;
 
-  private static final long SPACE_ERROR_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long DESCRIPTOR_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int RETRIES_PER_LOG_MESSAGE = 1000;
 
@@ -58,7 +58,7 @@ public final class LocalFileSystem implements FileSystem {
   final LargeWrites largeWrites = new LargeWrites();
 
   private final Path root;
-  private volatile long spaceErrorEndNs = System.nanoTime();
+  private final AtomicLong spaceErrorCount = new AtomicLong();
 
   /** By directory, because finding a block size reads the mount table. A failure is not cached. */
   private final Map<Path, OpenOption> directOptions = new ConcurrentHashMap<>();
@@ -219,8 +219,8 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean hasRecentSpaceError() {
-    return System.nanoTime() - spaceErrorEndNs < 0;
+  public long getSpaceErrorCount() {
+    return spaceErrorCount.get();
   }
 
   @Override
@@ -288,7 +288,7 @@ public final class LocalFileSystem implements FileSystem {
           isCausedBy(cause, SPACE_ERRORS)
               || (getTotalBytes() > 0 && getFreeBytes() < FULL_THRESHOLD_BYTES);
       if (full) {
-        spaceErrorEndNs = System.nanoTime() + SPACE_ERROR_LIFETIME_NS;
+        spaceErrorCount.incrementAndGet();
       }
       throw full ? new StorageFullException(path, cause) : e;
     }

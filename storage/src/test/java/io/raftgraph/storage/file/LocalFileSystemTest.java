@@ -31,10 +31,10 @@ class LocalFileSystemTest {
   void lackOfInodesOrQuotaIsAFullDiskAlthoughBytesAreFree(
       ErrorNumber error, @TempDir Path directory) {
     LocalFileSystem fileSystem = new LocalFileSystem(directory);
-    assertThat(fileSystem.hasRecentSpaceError()).isFalse();
+    assertThat(fileSystem.getSpaceErrorCount()).isZero();
     assertThatThrownBy(() -> failAllocation(fileSystem, error))
         .isInstanceOf(StorageFullException.class);
-    assertThat(fileSystem.hasRecentSpaceError()).isTrue();
+    assertThat(fileSystem.getSpaceErrorCount()).isOne();
   }
 
   @ParameterizedTest
