@@ -171,7 +171,7 @@ final class ShardSubscription {
 
   /** Otherwise the heartbeats of idle shards could take nearly all the time of a slow handler. */
   private boolean canSkipBatch(byte[] response, int offset, int length) {
-    if (!context.heartbeats().hasBacklog()
+    if (!context.heartbeats().canSkipHeartbeat(lastBatchNs)
         || failureCount > 0
         || dispatcher.getBatchToken() == null
         || dispatcher.hasSnapshotLease()
@@ -179,8 +179,7 @@ final class ShardSubscription {
       return false;
     }
     try {
-      return StreamBatch.parser().parseFrom(response, offset, length).getPreferredNodesCount() == 0
-          && !context.heartbeats().tryPassHeartbeat(lastBatchNs);
+      return StreamBatch.parser().parseFrom(response, offset, length).getPreferredNodesCount() == 0;
     } catch (InvalidProtocolBufferException e) {
       // The dispatcher reports it.
       return false;
