@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
     description = "Create a cluster from running, empty nodes. --address must list all of them.")
 final class InitCommand implements Runnable {
   private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(15);
 
   @Option(
       names = "--shards",
@@ -55,6 +56,9 @@ final class InitCommand implements Runnable {
           "the cluster was created, but after %d s some shards lack a leader or a replica; check that the nodes reach each other's peer.advertised_address, and run 'raftgraph status'"
               .formatted(READINESS_TIMEOUT.toSeconds()));
     }
+    // A node that started late takes over its shards, each of which then briefly lacks a leader.
+    Polling.waitUntil(
+        TRANSFER_TIMEOUT, () -> ClusterReadiness.hasPreferredLeaders(client, address, map));
     output.printMessage(
         map,
         () ->

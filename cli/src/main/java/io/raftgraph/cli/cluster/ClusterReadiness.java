@@ -4,10 +4,12 @@ import io.raftgraph.client.ClientBuilder;
 import io.raftgraph.protocol.Errors;
 import io.raftgraph.protocol.RaftGraphException;
 import io.raftgraph.protocol.ReplicaStatuses;
+import io.raftgraph.protocol.v1.ClusterMap;
 import io.raftgraph.protocol.v1.ClusterServiceGrpc;
 import io.raftgraph.protocol.v1.RoutingRequest;
 import io.raftgraph.protocol.v1.ShardStatus;
 import io.raftgraph.protocol.v1.StatusRequest;
+import io.raftgraph.protocol.v1.StatusResponse;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -23,17 +25,30 @@ public final class ClusterReadiness {
 
   /** Returns whether the node at {@code address} reports every shard as complete. */
   public static boolean isClusterComplete(ClientBuilder client, String address) {
-    return tryCall(
-            () ->
-                client.callNode(
-                    address,
-                    ClusterServiceGrpc.getStatusMethod(),
-                    StatusRequest.getDefaultInstance()))
+    return fetchStatus(client, address)
         .filter(
             status ->
                 isComplete(status.getMetadataGroup())
                     && status.getShardsList().stream().allMatch(ClusterReadiness::isComplete))
         .isPresent();
+  }
+
+  /** Returns whether each shard is led by its first node in {@code map}. */
+  public static boolean hasPreferredLeaders(ClientBuilder client, String address, ClusterMap map) {
+    return fetchStatus(client, address)
+        .filter(
+            status ->
+                status.getShardsList().stream()
+                    .allMatch(
+                        shard -> shard.getLeader() == map.getShards(shard.getShard()).getNodes(0)))
+        .isPresent();
+  }
+
+  private static Optional<StatusResponse> fetchStatus(ClientBuilder client, String address) {
+    return tryCall(
+        () ->
+            client.callNode(
+                address, ClusterServiceGrpc.getStatusMethod(), StatusRequest.getDefaultInstance()));
   }
 
   static boolean isListening(ClientBuilder client, String address) {
