@@ -19,6 +19,9 @@ final class DeduplicationWindow {
   /** Exceeds the tolerated clock difference and the tick interval of {@link PauseGuard}. */
   private static final long MIN_RETRY_MARGIN_MS = 3000;
 
+  /** Covers the age of an open log entry, whose time its outcomes get. */
+  private static final long SKEW_MARGIN_MS = 500;
+
   private final ClusterClock clock;
   private final long windowMs;
   private final long retryMarginMs;
@@ -70,6 +73,25 @@ final class DeduplicationWindow {
   }
 
   /**
+   * Keeps the next outcome until retries with {@code firstAttemptTimeMs}, as the client sent it,
+   * are refused. A time that is over one window ahead is ignored, which bounds the memory.
+   */
+  void extendForFutureAttempt(Replica leader, long firstAttemptTimeMs) {
+    long skewMs = firstAttemptTimeMs - clock.getTimeMs();
+    if (skewMs <= 0 || skewMs > windowMs + MAX_SKEW_MS) {
+      return;
+    }
+    AttemptTimeSkew logged = AttemptTimeSkew.read(leader);
+    if (!logged.covers(new AttemptTimeSkew(skewMs + SKEW_MARGIN_MS, firstAttemptTimeMs))) {
+      // The headroom lets the following requests of this client log nothing.
+      AttemptTimeSkew skew =
+          new AttemptTimeSkew(skewMs + 2 * SKEW_MARGIN_MS, firstAttemptTimeMs + retryMarginMs);
+      boolean hasEnded = logged.endMs() <= clock.getExpiryTimeMs() - windowMs;
+      (hasEnded ? skew : skew.merge(logged)).logSkew(leader);
+    }
+  }
+
+  /**
    * Must be called periodically on every replica. An outcome may have been logged with too early a
    * time, so a leader also keeps it until it has itself held it for the window.
    */
@@ -84,8 +106,11 @@ final class DeduplicationWindow {
       resetFutureTimes(replica);
       long heldThroughMs =
           outcomes.getLoggedTimeAt(nowNs - TimeUnit.MILLISECONDS.toNanos(windowMs));
+      long windowStartMs = clock.getExpiryTimeMs() - windowMs;
       long expiredThroughMs =
-          RepeatedTimeRange.read(replica).limitExpiryTime(clock.getExpiryTimeMs() - windowMs);
+          Math.min(
+              RepeatedTimeRange.read(replica).limitExpiryTime(windowStartMs),
+              AttemptTimeSkew.read(replica).limitExpiryTime(windowStartMs));
       replica.getEvaluator().expireOutcomes(Math.min(heldThroughMs, expiredThroughMs));
     }
   }

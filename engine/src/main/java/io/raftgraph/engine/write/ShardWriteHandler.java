@@ -94,6 +94,7 @@ final class ShardWriteHandler {
     boolean isIdReused = request.readBoolean();
     boolean isAgeUnknown = request.readBoolean();
     long firstAttemptTimeMs = request.readVarint();
+    long sentAttemptTimeMs = firstAttemptTimeMs + request.readVarint();
     long deadlineNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(request.readVarint());
     long writerId = request.readVarint();
     long writerEpoch = writerId == 0 ? 0 : request.readVarint();
@@ -120,6 +121,7 @@ final class ShardWriteHandler {
         refuseFencedWriter(leader, caller);
         return;
       }
+      window.extendForFutureAttempt(leader, isAgeUnknown ? 0 : sentAttemptTimeMs);
       // An in half that is restored after the deletion would recreate its vertex.
       boolean awaitsRepair = isFlushed && mirrors.getInboundFlush(leader).hasRepairingSource();
       outcome = awaitsRepair ? null : evaluateRequest(leader, identity, request);

@@ -86,6 +86,8 @@ final class WriteCoordinator {
     long timeoutNs = TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     operation.setWriter(request.writerId, request.writerEpoch);
     operation.setIdentity(identity, firstAttemptTimeMs, isAgeUnknown, loop.getNowNs() + timeoutNs);
+    operation.setAttemptTimeCorrection(
+        Math.max(0, request.firstAttemptTimeMs - firstAttemptTimeMs));
     if (request.isIdUnique || request.requestId.isEmpty()) {
       operation.callShards(false);
     } else {

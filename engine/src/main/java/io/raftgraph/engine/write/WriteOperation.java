@@ -32,6 +32,7 @@ final class WriteOperation {
   private final Bookmark.Encoder bookmark = new Bookmark.Encoder();
   private @Nullable RequestIdentity identity;
   private long firstAttemptTimeMs;
+  private long attemptTimeCorrectionMs;
   private long deadlineNs;
   private long writerId;
   private long writerEpoch;
@@ -71,6 +72,11 @@ final class WriteOperation {
   void setWriter(long writerId, long writerEpoch) {
     this.writerId = writerId;
     this.writerEpoch = writerEpoch;
+  }
+
+  /** Sets how much later than the converted time the client's {@code first_attempt_time_ms} is. */
+  void setAttemptTimeCorrection(long correctionMs) {
+    attemptTimeCorrectionMs = correctionMs;
   }
 
   void setIdentity(
@@ -124,7 +130,8 @@ final class WriteOperation {
     output.writeBoolean(isIdReused);
     output.writeBoolean(isAgeUnknown);
     long remainingNs = Math.max(0, deadlineNs - coordinator.getLoop().getNowNs());
-    output.writeVarint(firstAttemptTimeMs).writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
+    output.writeVarint(firstAttemptTimeMs).writeVarint(attemptTimeCorrectionMs);
+    output.writeVarint(TimeUnit.NANOSECONDS.toMillis(remainingNs));
     output.writeVarint(writerId);
     if (writerId != 0) {
       output.writeVarint(writerEpoch);

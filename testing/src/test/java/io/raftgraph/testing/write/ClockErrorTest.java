@@ -224,9 +224,31 @@ final class ClockErrorTest {
     assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void retryWhoseTimeIgnoredAnEarlierStepIsNeverAppliedAgain(int restartedNodeCount) {
+    cluster.runFor(RESTART_TIME);
+    setClockErrors(3, Duration.ofMinutes(-2));
+    cluster.runFor(Duration.ofMinutes(5));
+    WriteRequest payment = sendStampedPayment();
+    restartNodes(restartedNodeCount);
+
+    cluster.runFor(Duration.ofMinutes(6));
+    assertThat(cluster.call(payment, WriteResponse.parser()).getDuplicate()).isTrue();
+    // A client that is still ahead must not keep earlier outcomes for good.
+    sendStampedPayment("later");
+    cluster.runFor(Duration.ofMinutes(2));
+    assertThatThrownBy(() -> cluster.call(payment, WriteResponse.parser()))
+        .hasMessageContaining("older than write.deduplication.window");
+  }
+
   private WriteRequest sendStampedPayment() {
+    return sendStampedPayment("stamped");
+  }
+
+  private WriteRequest sendStampedPayment(String requestId) {
     WriteRequest payment =
-        createPayment("stamped").toBuilder().setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build();
+        createPayment(requestId).toBuilder().setFirstAttemptTimeMs(cluster.getTrueTimeMs()).build();
     cluster.call(payment, WriteResponse.parser());
     return payment;
   }
