@@ -3,6 +3,7 @@ package io.raftgraph.engine.write;
 import io.micrometer.core.instrument.Counter;
 import io.raftgraph.engine.runtime.EngineLoop;
 import io.raftgraph.engine.runtime.MessageType;
+import io.raftgraph.engine.runtime.PeerHealth;
 import io.raftgraph.engine.runtime.ShardCall;
 import io.raftgraph.engine.runtime.Topology;
 import io.raftgraph.graph.outcome.RequestIdentity;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * write, the {@link ClaimHandler} of the id's home shard commits its body hash. A write waits for
  * that during a failover, and skips it only if the home shard has no working majority.
  */
-final class RequestIdClaims {
+final class RequestIdClaims implements Topology.Listener {
   /** Empty request and reply. Shows whether a node is reachable. */
   private static final MessageType PING = new MessageType(53);
 
@@ -41,6 +42,9 @@ final class RequestIdClaims {
 
   /** Each write waits this long during an outage, which may have ended since the last probe. */
   private static final long OUTAGE_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** That wait grows by this many round trips between nodes. A claim needs two. */
+  private static final int OUTAGE_CLAIM_ROUND_TRIP_COUNT = 6;
 
   /** A leaderless home shard is skipped after this many probes, which outlast an election. */
   private static final int LEADERLESS_PROBE_COUNT = 4;
@@ -59,6 +63,26 @@ final class RequestIdClaims {
     uncheckedCounter = loop.getMeterRegistry().counter("raftgraph.write.unchecked.request.ids");
     outages = new Outage[loop.getTopology().getShardCount()];
     loop.getCalls().register(PING, (caller, _) -> caller.reply());
+    loop.getTopology().addListener(this);
+  }
+
+  /** Pings to a disconnected node fail, so only the next probe would show its return. */
+  @Override
+  public void onPeerConnected(int nodeId) {
+    for (Outage outage : outages) {
+      if (outage != null) {
+        outage.unansweredSinceNs.remove(nodeId);
+        pingNode(nodeId, outage);
+      }
+    }
+  }
+
+  /** An election needs a working majority. */
+  @Override
+  public void onLeaderChanged(int shard) {
+    if (shard < outages.length) {
+      endOutage(shard);
+    }
   }
 
   /** Claims the id of {@code operation}, and then lets it call its deciding shards. */
@@ -73,6 +97,17 @@ final class RequestIdClaims {
     new Claim(
             operation, Math.min(PROBE_INTERVAL_NS, timeoutNs / MIN_POLL_COUNT), homeShard, identity)
         .pollHomeShard(operation);
+  }
+
+  private long computeOutageClaimTimeoutNs() {
+    PeerHealth health = loop.getNode().getPeerHealth();
+    long roundTripNs =
+        loop.getTopology().getClusterMap().getNodesList().stream()
+            .filter(node -> health.getState(node.getId()) != PeerHealth.State.DOWN)
+            .mapToLong(node -> health.getLatencyNs(node.getId()))
+            .max()
+            .orElse(0);
+    return OUTAGE_CLAIM_TIMEOUT_NS + OUTAGE_CLAIM_ROUND_TRIP_COUNT * roundTripNs;
   }
 
   private boolean isLeaderless(int shard) {
@@ -202,7 +237,7 @@ final class RequestIdClaims {
         sendCall(isSkipped ? loop.getNowNs() + PROBE_INTERVAL_NS : operation.getDeadlineNs());
       }
       if (isSkipped && isFirstPoll) {
-        loop.schedule(Math.min(OUTAGE_CLAIM_TIMEOUT_NS, pollIntervalNs), this::onTimer);
+        loop.schedule(Math.min(computeOutageClaimTimeoutNs(), pollIntervalNs), this::onTimer);
       } else if (isSkipped) {
         uncheckedCounter.increment();
         resumeOperation(false);

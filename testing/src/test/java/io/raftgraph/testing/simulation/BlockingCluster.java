@@ -92,7 +92,7 @@ public final class BlockingCluster implements AutoCloseable {
     this(seed, NODE_COUNT, replicaCount, settings);
   }
 
-  BlockingCluster(long seed, int nodeCount, int replicaCount, Map<String, String> settings) {
+  public BlockingCluster(long seed, int nodeCount, int replicaCount, Map<String, String> settings) {
     scheduler = new Scheduler(new SplittableRandom(seed));
     Profile profile =
         new Profile(

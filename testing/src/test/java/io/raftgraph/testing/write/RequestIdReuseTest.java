@@ -210,25 +210,53 @@ final class RequestIdReuseTest {
       cluster.crashNode(leader % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
       cluster.crashNode(
           (leader + 1) % BlockingCluster.NODE_COUNT + 1, Duration.ofMillis(downtimeMs));
-      for (int id = 0; id < ID_COUNT; id++) {
-        cluster.send(leader, createRequest(ID_COUNT + id, 0).build());
-      }
-      cluster.runFor(Duration.ofMillis(downtimeMs));
-      CompletableFuture<byte[]> write;
-      do {
-        write =
-            cluster.send(
-                leader,
-                createRequest(2 * ID_COUNT, 0, 1, 2, 3, 4).setRequestIdIsUnique(true).build());
-        cluster.runUntil(write::isDone);
-      } while (write.isCompletedExceptionally());
+      runUntilAllShardsWrite(cluster, leader, Duration.ofMillis(downtimeMs));
 
       assertAllIdsReused(cluster, leader);
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10_010, 10_130, 10_250, 10_370})
+  void idsAreCheckedOnceAPausedMajorityAcknowledgesAWriteOnASlowNetwork(int pauseMs) {
+    try (BlockingCluster cluster = new BlockingCluster(1, 4, 3, Map.of())) {
+      IntStream.rangeClosed(1, 4)
+          .forEach(node -> cluster.setNetworkDelay(node, Duration.ofMillis(15)));
+      for (int id = 0; id < ID_COUNT; id++) {
+        sendWrite(cluster, 1, createRequest(id, 1));
+      }
+      int leader = cluster.findLeader(0).orElseThrow();
+      List<Integer> replicaNodes =
+          cluster.getReplica(leader, 0).getLoop().getTopology().getReplicaNodes(0);
+      int follower = replicaNodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
+      IntStream.rangeClosed(1, 4)
+          .filter(node -> node != leader && node != follower)
+          .forEach(node -> cluster.pauseNode(node, Duration.ofMillis(pauseMs)));
+      runUntilAllShardsWrite(cluster, leader, Duration.ofMillis(pauseMs));
+
+      assertAllIdsReused(cluster, leader);
+    }
+  }
+
+  /** Sends writes during an outage of {@code downtime}, and then one that all shards decide. */
+  private static void runUntilAllShardsWrite(
+      BlockingCluster cluster, int nodeId, Duration downtime) {
+    for (int id = 0; id < ID_COUNT; id++) {
+      cluster.send(nodeId, createRequest(ID_COUNT + id, 0).build());
+    }
+    cluster.runFor(downtime);
+    CompletableFuture<byte[]> write;
+    do {
+      write =
+          cluster.send(
+              nodeId,
+              createRequest(2 * ID_COUNT, 0, 1, 2, 3, 4).setRequestIdIsUnique(true).build());
+      cluster.runUntil(write::isDone);
+    } while (write.isCompletedExceptionally());
+  }
+
   @Test
-  @ExpectedFailure("just after an outage, a claim that takes over 20 ms is still skipped")
+  @ExpectedFailure("a claim is skipped if the network becomes slow just as an outage ends")
   void slowClaimIsAwaitedJustAfterAnOutage() {
     try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of())) {
       int leader = runUntilLateInOutage(cluster);
