@@ -46,7 +46,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (Files.exists(file) && !(overwrites && Files.isRegularFile(file))) {
       throw new CommandException(file + " exists; --overwrite replaces a regular file");
     }
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    Path target = PrivateFiles.resolveLinks(file);
+    Path directory = requireNonNull(target.toAbsolutePath().getParent());
     if (!Files.isDirectory(directory)) {
       throw new CommandException("no such directory: " + directory);
     }
@@ -58,7 +59,7 @@ public final class ExportCommand implements Callable<Integer> {
       counts = exportRows(client, Channels.newOutputStream(channel));
       channel.force(false);
     }
-    PrivateFiles.renameFile(temporaryFile, file);
+    PrivateFiles.renameFile(temporaryFile, target);
     output
         .getWriter()
         .println(

@@ -56,7 +56,7 @@ final class ProgressFile {
       RoutingResponse routing,
       PrintWriter errorOutput)
       throws IOException {
-    this.path = path;
+    this.path = PrivateFiles.resolveLinks(path);
     this.errorOutput = errorOutput;
     equalValues = options.equalValues;
     StringBuilder identity =

@@ -35,13 +35,9 @@ record TokenFile(int version, Map<Integer, String> tokens) {
 
   /** Replaces {@code file} atomically, so a crash leaves either the old or the new tokens. */
   static synchronized void saveTokens(Path file, Map<Integer, String> tokens) throws IOException {
-    Path target = file;
-    // toRealPath needs an existing target. loadTokens has already failed on a cycle of links.
-    while (Files.isSymbolicLink(target)) {
-      target = target.resolveSibling(Files.readSymbolicLink(target));
-    }
     PrivateFiles.replaceFile(
-        target, MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))));
+        PrivateFiles.resolveLinks(file),
+        MAPPER.writeValueAsBytes(new TokenFile(VERSION, new TreeMap<>(tokens))));
   }
 
   private static CommandException createFormatError(Path file) {

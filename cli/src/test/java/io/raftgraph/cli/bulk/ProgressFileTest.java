@@ -8,6 +8,7 @@ import io.raftgraph.protocol.v1.RoutingResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,29 @@ class ProgressFileTest {
   void writerIdDoesNotDependOnTheEqualValuesOption() throws IOException {
     assertThat(startRun(EqualValues.MERGE).createWriterFields().getWriterId())
         .isEqualTo(startRun(EqualValues.SEPARATE).createWriterFields().getWriterId());
+  }
+
+  @Test
+  void symbolicLinkIsNeitherReplacedNorDeleted() throws IOException {
+    Path target = directory.resolve("target.json");
+    Path link = Files.createSymbolicLink(directory.resolve("progress.json"), target.getFileName());
+
+    ProgressFile progress = startRun(null);
+    assertThat(target).isNotEmptyFile();
+    assertThat(createProgressFile(null).loadProgress()).isPresent();
+
+    progress.deleteFile();
+    assertThat(target).doesNotExist();
+    assertThat(link).isSymbolicLink();
+  }
+
+  @Test
+  void cycleOfSymbolicLinksIsRefused() throws IOException {
+    Files.createSymbolicLink(directory.resolve("progress.json"), Path.of("progress.json"));
+
+    assertThatThrownBy(() -> startRun(null))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("progress.json");
   }
 
   private ProgressFile startRun(@Nullable EqualValues equalValues) throws IOException {

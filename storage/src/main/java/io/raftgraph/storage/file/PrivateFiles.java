@@ -3,10 +3,12 @@ package io.raftgraph.storage.file;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -61,6 +63,23 @@ public final class PrivateFiles {
   public static void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncPath(target.toAbsolutePath().resolveSibling("."));
+  }
+
+  /**
+   * Follows symbolic links from {@code file}, so that a rename onto the result keeps them. Unlike
+   * with {@link Path#toRealPath}, the target need not exist.
+   */
+  public static Path resolveLinks(Path file) throws IOException {
+    if (!Files.isSymbolicLink(file)) {
+      return file;
+    }
+    try {
+      // Fails on a cycle, and on a link that fs.protected_symlinks forbids following.
+      Files.readAttributes(file, BasicFileAttributes.class);
+      return file.toRealPath();
+    } catch (NoSuchFileException _) {
+      return resolveLinks(file.resolveSibling(Files.readSymbolicLink(file)));
+    }
   }
 
   /** Creates or replaces {@code file} durably. A crash leaves the old or the new content. */
