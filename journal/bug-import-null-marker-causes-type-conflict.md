@@ -5,4 +5,4 @@
 - Cause: `ColumnLabels` counted a null marker as a value. Since d040c7cc it reads every row, so one such row anywhere in the file was enough.
 - Fix: `ColumnLabels` skips `\N` and the markers of `--null`, as the conversion does.
 - Test: `StoredDataImportIT.nullMarkerCausesNoTypeConflict`.
-- Not changed: by the code, the word `NULL` still counts as a value in this check, although it sets no property outside a string column. Whether it is a value depends on the column's type, which may in turn depend on the stored types. `--null NULL` makes it a marker.
+- Related: [the word `NULL` and empty columns](bug-import-empty-column-causes-type-conflict.md).

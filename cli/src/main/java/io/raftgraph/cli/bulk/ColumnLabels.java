@@ -24,13 +24,24 @@ final class ColumnLabels {
   private final Map<ElementLabel, List<SampledElement>> elementsByLabel = new LinkedHashMap<>();
 
   private final TableLayout.ElementMapping mapping;
+  private final List<Column> columns;
   private final ValueParser parser;
+
+  /** Whether rows choose their label. Otherwise the only label has every column. */
+  private final boolean mayHaveSeveralLabels;
 
   /** {@code identity} is a valid put without properties. */
   private record SampledElement(Row row, ElementLabel label, Mutation identity) {}
 
-  ColumnLabels(TableLayout.ElementMapping mapping, RowSample sample, ValueParser parser) {
+  ColumnLabels(
+      TableLayout.ElementMapping mapping,
+      List<Column> columns,
+      boolean mayHaveSeveralLabels,
+      RowSample sample,
+      ValueParser parser) {
     this.mapping = mapping;
+    this.columns = columns;
+    this.mayHaveSeveralLabels = mayHaveSeveralLabels;
     this.parser = parser;
     readElements(sample.getRowsByIndex().values()).forEach(this::addElement);
   }
@@ -51,14 +62,14 @@ final class ColumnLabels {
       List<SampledElement> elements, Map<ElementLabel, BitSet> columnsByLabel) {
     List<SampledElement> selected = new ArrayList<>();
     for (SampledElement element : elements) {
-      BitSet columns = columnsByLabel.computeIfAbsent(element.label, _ -> new BitSet());
-      int previousCount = columns.cardinality();
-      for (int index = 0; index < element.row.values().size(); index++) {
-        if (!columns.get(index) && hasValue(element.row, index)) {
-          columns.set(index);
+      BitSet indexes = columnsByLabel.computeIfAbsent(element.label, _ -> new BitSet());
+      int previousCount = indexes.cardinality();
+      for (Column column : columns) {
+        if (!indexes.get(column.index()) && parser.hasValue(element.row, column)) {
+          indexes.set(column.index());
         }
       }
-      if (columns.cardinality() > previousCount) {
+      if (indexes.cardinality() > previousCount) {
         selected.add(
             new SampledElement(RowSample.copyRow(element.row), element.label, element.identity));
       }
@@ -81,12 +92,7 @@ final class ColumnLabels {
       try {
         Mutation identity = readIdentity(mapping, row);
         validator.validate(Slice.of(identity.toByteArray()), 0);
-        String label =
-            identity.hasPutEdge()
-                ? identity.getPutEdge().getLabel()
-                : identity.getPutVertex().getVertex().getLabel();
-        elements.add(
-            new SampledElement(row, new ElementLabel(identity.hasPutEdge(), label), identity));
+        elements.add(new SampledElement(row, ElementLabel.of(identity), identity));
       } catch (InvalidRowException | RaftGraphException _) {
         // The conversion rejects and reports this row.
       }
@@ -94,12 +100,12 @@ final class ColumnLabels {
     return elements;
   }
 
-  void loadStoredTypes(List<Column> columns, KnownTypes knownTypes) {
+  void loadStoredTypes(List<Column> searchedColumns, KnownTypes knownTypes) {
     elementsByLabel.forEach(
         (label, elements) ->
             knownTypes.loadTypes(
                 label,
-                columns.stream()
+                searchedColumns.stream()
                     .filter(column -> hasColumn(elements, column))
                     .map(Column::name)
                     .toList(),
@@ -116,12 +122,8 @@ final class ColumnLabels {
 
   private boolean hasColumn(List<SampledElement> elements, Column column) {
     return !column.name().isEmpty()
-        && (elementsByLabel.size() == 1
-            || elements.stream().anyMatch(element -> hasValue(element.row, column.index())));
-  }
-
-  private boolean hasValue(Row row, int columnIndex) {
-    return row.hasValue(columnIndex) && !parser.isNullMarker(row.values().get(columnIndex));
+        && (!mayHaveSeveralLabels
+            || elements.stream().anyMatch(element -> parser.hasValue(element.row, column)));
   }
 
   private static Mutation readIdentity(TableLayout.ElementMapping mapping, Row row) {

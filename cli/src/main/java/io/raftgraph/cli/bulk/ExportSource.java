@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raftgraph.protocol.v1.Mutation;
+import io.raftgraph.protocol.v1.Property;
 import io.raftgraph.protocol.v1.PutEdge;
 import io.raftgraph.protocol.v1.PutVertex;
 import io.raftgraph.protocol.wire.WireWriter;
 import io.raftgraph.server.json.ProtoJson;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Reads a file in the {@link ExportFormat}. */
 final class ExportSource implements ImportSource, RowFormat {
@@ -85,6 +87,37 @@ final class ExportSource implements ImportSource, RowFormat {
           "expected put_vertex or put_edge, without increments or conditions");
     }
     output.writeRaw(mutation.toByteArray());
+  }
+
+  /** Adds the types that the valid rows give to {@code propertyNames} to {@code types}. */
+  void collectTypes(Set<String> propertyNames, KnownTypes types) {
+    if (propertyNames.isEmpty()) {
+      return;
+    }
+    ConversionPipeline.convertRows(
+        this,
+        0,
+        _ -> {},
+        rows -> {
+          for (ConvertedRow row : rows) {
+            if (row instanceof ConvertedRow.Accepted accepted) {
+              Mutation put = accepted.decodeMutation();
+              types.addTypes(KnownTypes.ElementLabel.of(put), selectValues(put, propertyNames));
+            }
+          }
+        });
+  }
+
+  /** Omits the properties that {@code put} removes. */
+  private static List<Property> selectValues(Mutation put, Set<String> propertyNames) {
+    List<Property> properties =
+        put.hasPutEdge()
+            ? put.getPutEdge().getPropertiesList()
+            : put.getPutVertex().getPropertiesList();
+    return properties.stream()
+        .filter(property -> propertyNames.contains(property.getName()))
+        .filter(property -> property.getKindCase() != Property.KindCase.KIND_NOT_SET)
+        .toList();
   }
 
   private void observeLines(List<Row> lines) {

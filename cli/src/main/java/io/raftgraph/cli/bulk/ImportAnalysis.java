@@ -1,5 +1,7 @@
 package io.raftgraph.cli.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.raftgraph.cli.common.CommandException;
 import io.raftgraph.protocol.v1.Change;
 import java.io.Closeable;
@@ -109,12 +111,23 @@ final class ImportAnalysis implements Closeable {
       tables.put(layout.table().file(), table);
     }
     indexes.labels().buildTable();
+    Set<String> propertyNames = new HashSet<>();
+    tables.values().forEach(table -> propertyNames.addAll(table.getPropertyNames()));
+    Map<InputFile, ExportSource> exports = new HashMap<>();
+    KnownTypes exportTypes = new KnownTypes(null);
+    for (InputFile file : files) {
+      if (!tables.containsKey(file)) {
+        exports.computeIfAbsent(file, ExportSource::new).collectTypes(propertyNames, exportTypes);
+      }
+    }
     KnownTypes knownTypes = new KnownTypes(graph);
     List<ImportSource> sources = new ArrayList<>();
     for (InputFile file : files) {
       TableAnalysis table = tables.get(file);
       sources.add(
-          table == null ? new ExportSource(file) : table.createSource(knownTypes, warnings));
+          table == null
+              ? requireNonNull(exports.get(file))
+              : table.createSource(knownTypes, exportTypes, warnings));
     }
     return sources;
   }

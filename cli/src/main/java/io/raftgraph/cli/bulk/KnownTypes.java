@@ -42,11 +42,17 @@ final class KnownTypes {
   private final Map<TypeKey, Set<FieldType>> typesByKey = new HashMap<>();
 
   /** The label of a vertex or of an edge. */
-  record ElementLabel(boolean isEdge, String name) {}
+  record ElementLabel(boolean isEdge, String name) {
+    static ElementLabel of(Mutation put) {
+      return put.hasPutEdge()
+          ? new ElementLabel(true, put.getPutEdge().getLabel())
+          : new ElementLabel(false, put.getPutVertex().getVertex().getLabel());
+    }
+  }
 
   private record TypeKey(ElementLabel label, String property) {}
 
-  /** {@code graph} is null in a dry run. */
+  /** With a null {@code graph}, as in a dry run, no stored types are read. */
   KnownTypes(@Nullable StoredGraph graph) {
     this.graph = graph;
   }
@@ -200,7 +206,7 @@ final class KnownTypes {
     return ScanVerticesRequest.newBuilder().setLabel(label).addAllProperties(properties);
   }
 
-  private void addTypes(ElementLabel label, List<Property> properties) {
+  void addTypes(ElementLabel label, List<Property> properties) {
     for (Property property : properties) {
       getTypes(label, property.getName())
           .add(

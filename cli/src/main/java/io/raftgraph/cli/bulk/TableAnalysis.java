@@ -122,9 +122,20 @@ final class TableAnalysis {
     new KeyWarnings(layout).reportWarnings(sample, warnings);
   }
 
-  /** Chooses the types, and adds them to {@code knownTypes}. The label index must be complete. */
-  TableSource createSource(KnownTypes knownTypes, Consumer<String> warnings) {
-    ColumnLabels labels = new ColumnLabels(layout.element(), sample, parser);
+  List<String> getPropertyNames() {
+    return properties.stream().map(Column::name).toList();
+  }
+
+  /**
+   * Chooses the types, and adds them to {@code knownTypes}. The label index must be complete.
+   *
+   * @param exportTypes separate from {@code knownTypes}, so that an export cannot hide a conflict
+   *     with the cluster
+   */
+  TableSource createSource(
+      KnownTypes knownTypes, KnownTypes exportTypes, Consumer<String> warnings) {
+    ColumnLabels labels =
+        new ColumnLabels(layout.element(), properties, mayHaveSeveralLabels, sample, parser);
     if (mayHaveSeveralLabels
         && !properties.isEmpty()
         && sample.getRowsByIndex().size() < rowCount) {
@@ -148,8 +159,11 @@ final class TableAnalysis {
       if (type == null) {
         continue;
       }
+      for (Set<FieldType> types : labels.getKnownTypes(column, exportTypes)) {
+        checkConflict(column, type, types, "an export of this command");
+      }
       for (Set<FieldType> types : typesByLabel) {
-        checkConflict(column, type, types);
+        checkConflict(column, type, types, "the cluster or an earlier file");
         types.add(type.getStoredType());
       }
       typedColumns.add(new Column(column.index(), column.name(), type, column.isSet()));
@@ -163,18 +177,20 @@ final class TableAnalysis {
             firstRowId, rowCount, sample, new KeyWarnings(layout), hasIgnoredColumns));
   }
 
-  private void checkConflict(Column column, ColumnType type, Set<FieldType> knownTypes) {
+  private void checkConflict(
+      Column column, ColumnType type, Set<FieldType> knownTypes, String origin) {
     if (!overriddenColumns.contains(column)
         && !knownTypes.isEmpty()
         && knownTypes.stream().noneMatch(type.getStoredType()::isComparableWith)) {
       throw file.createError(
-          ("column %1$s has the type %3$s, but the property is %4$s in the cluster or an earlier file, and no filter would match both;"
+          ("column %1$s has the type %3$s, but the property is %4$s in %5$s, and no filter would match both;"
                   + " add --type %2$s:%4$s, or import this file and the earlier data with --type %2$s:%3$s")
               .formatted(
                   quoteText(column.name()),
                   column.name(),
                   type,
-                  new ColumnType(knownTypes.iterator().next(), false)));
+                  new ColumnType(knownTypes.iterator().next(), false),
+                  origin));
     }
   }
 

@@ -297,13 +297,10 @@ final class TableSource implements ImportSource {
   }
 
   private @Nullable Object readValue(Row row, Column column) {
-    String text = column.readText(row);
-    if (!row.hasValue(column.index())
-        || parser.isNullMarker(text)
-        || ((text.isEmpty() || parser.isNullWord(text))
-            && !ColumnType.STRING.equals(column.type()))) {
+    if (!parser.hasValue(row, column)) {
       return null;
     }
+    String text = column.readText(row);
     try {
       return parser.parseValue(text, requireNonNull(column.type()));
     } catch (InvalidRowException e) {

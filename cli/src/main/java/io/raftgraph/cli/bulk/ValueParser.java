@@ -93,6 +93,18 @@ final class ValueParser {
     return recognizesNullWord && text.equalsIgnoreCase("NULL");
   }
 
+  /**
+   * Returns whether {@code row} sets the property of {@code column}; one without a type may hold
+   * strings.
+   */
+  boolean hasValue(Row row, Column column) {
+    String text = column.readText(row);
+    boolean mayHoldStrings = column.type() == null || column.type().equals(ColumnType.STRING);
+    return row.hasValue(column.index())
+        && !isNullMarker(text)
+        && (mayHoldStrings || !(text.isEmpty() || isNullWord(text)));
+  }
+
   /** Returns whether the point of {@code number} may separate thousands in this file. */
   boolean mayHaveGroupingPoint(String number) {
     return mayUseDecimalComma && matchesNumber(COMMA_NUMBER, number);

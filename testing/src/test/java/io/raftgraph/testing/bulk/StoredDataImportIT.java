@@ -528,20 +528,84 @@ class StoredDataImportIT {
   }
 
   @Test
-  @ExpectedFailure("The types of an export are not compared with later files of the command")
   void columnThatConflictsWithAnExportOfTheCommandIsRefused() throws IOException {
+    String export =
+"""
+{"raftgraph_export":1}
+{"put_vertex":{"vertex":{"label":"meter","key":"a"},"properties":{"value":97}}}
+{"put_edge":{"source":{"label":"meter","key":"a"},"label":"feeds","target":{"label":"meter","key":"a"},"properties":{"active":true}}}
+{"end":{"vertex_count":1,"edge_count":1}}
+""";
+    String exportFile = Files.writeString(directory.resolve("typed.jsonl"), export).toString();
+    String vertices = "~id,~label,value\nb,meter,98";
+    String vertexFile = Files.writeString(directory.resolve("meters.csv"), vertices).toString();
+
+    assertThat(runImport(vertices, List.of(exportFile)).errorOutput())
+        .contains("the property is integer in an export");
+    assertThat(runImport(export, List.of(vertexFile)).errorOutput())
+        .contains("the property is integer in an export");
+    assertThat(
+            runImport(
+                    "~id,~from,~to,~label,active\n1,a,a,feeds,yes",
+                    List.of("--vertex-label=meter", exportFile))
+                .errorOutput())
+        .contains("the property is boolean in an export");
+    assertThat(cluster.getClient().get(Elements.createVertexId("meter", "a")).getFound()).isFalse();
+
+    runImport("~id,~label,value\nb,gauge,98", List.of(exportFile)).requireSuccess();
+    runImport(vertices, List.of("--type=value:integer", exportFile)).requireSuccess();
+  }
+
+  @Test
+  void invalidRowOfAnExportCausesNoTypeConflict() throws IOException {
     Path exportFile =
         Files.writeString(
-            directory.resolve("typed.jsonl"),
+            directory.resolve("invalid.jsonl"),
             """
             {"raftgraph_export":1}
-            {"put_vertex":{"vertex":{"label":"meter","key":"a"},"properties":{"value":97}}}
-            {"end":{"vertex_count":1,"edge_count":0}}
+            {"put_vertex":{"vertex":{"label":"sensor","key":""},"properties":{"value":97}}}
+            {"put_vertex":
+            {"end":{"vertex_count":2,"edge_count":0}}
             """);
     CommandResult result =
-        runImport("~id,~label,value\nb,meter,98", List.of(exportFile.toString()));
-    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(1);
-    assertThat(result.errorOutput()).contains("the property is integer");
+        runImport("~id,~label,value\nb,sensor,x", List.of(exportFile.toString()));
+    assertThat(result.parseJson().get("rejected_count").asInt()).isEqualTo(2);
+    assertThat(result.parseJson().get("created_count").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void nullWordCausesATypeConflictOnlyInAStringColumn() throws IOException {
+    runImport("~id,~label,code,floor:Int\nd0,depot,x,1", List.of()).requireSuccess();
+    String content = "~id,~label,code:Int\nfirst,truck,1\nd1,depot,NULL\n";
+    runImport(content, List.of()).requireSuccess();
+    // Both depot rows are outside the sample.
+    assertThat(
+            runImport(content + "d2,depot,2\n" + "t,truck,1\n".repeat(5000), List.of())
+                .errorOutput())
+        .contains("the property is string");
+    assertThat(runImport("~id,~label,floor\nd1,depot,NULL", List.of()).errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
+  void emptyColumnOfASingleLabelFileCausesNoTypeConflict() throws IOException {
+    runImport("~id,~label,code:Int\nb0,branch,5", List.of()).requireSuccess();
+    String content = "~id,~label,code\nb1,branch,\n";
+    String otherRows = "b3,branch,\\N\n".repeat(5000);
+    runImport(content + otherRows, List.of()).requireSuccess();
+    assertThat(runImport(content + "b2,branch,x\n" + otherRows, List.of()).errorOutput())
+        .contains("the property is integer");
+  }
+
+  @Test
+  void exportReplacesTheTargetOfASymbolicLink() throws IOException {
+    Path target = Files.writeString(directory.resolve("target.jsonl"), "outdated");
+    Path link = Files.createSymbolicLink(directory.resolve("link.jsonl"), target.getFileName());
+    cluster.runCommand("export", "--overwrite", link.toString()).requireSuccess();
+    assertThat(link).isSymbolicLink();
+    try (Stream<String> lines = Files.lines(target)) {
+      assertThat(lines.findFirst()).hasValue("{\"raftgraph_export\":1}");
+    }
   }
 
   @Test
