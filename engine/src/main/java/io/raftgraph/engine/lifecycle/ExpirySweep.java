@@ -9,8 +9,10 @@ import io.raftgraph.engine.shard.TaskGuard;
 import io.raftgraph.engine.shard.Waiter;
 import io.raftgraph.protocol.v1.Change;
 import io.raftgraph.protocol.v1.EdgeTtl;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Schedules and throttles the {@link ExpiryScan}s of a shard during one term of leadership. */
 final class ExpirySweep {
@@ -19,8 +21,13 @@ final class ExpirySweep {
   private static final long MAX_PASS_INTERVAL_MS = TimeUnit.MINUTES.toMillis(5);
   private static final int PASSES_PER_TTL = 100;
 
-  /** Keeps expiry from filling the outbox for an unavailable shard. */
+  /** A slice waits for the target shards with this many unsaved bytes, which bounds the outbox. */
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
+
+  private static final long BACKLOG_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The shards that exceeded {@link #BACKLOG_TIMEOUT_NS}. Their edges stay for a later pass. */
+  private final BitSet stalledTargets = new BitSet();
 
   private final Replica leader;
   private final EngineLoop loop;
@@ -79,6 +86,7 @@ final class ExpirySweep {
     long minTtlMs = ttls.stream().mapToLong(EdgeTtl::getTtlMs).min().orElseThrow();
     long intervalMs = Math.min(minTtlMs / PASSES_PER_TTL, MAX_PASS_INTERVAL_MS);
     nextPassNs = loop.getNowNs() + TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    stalledTargets.clear();
     ExpiryScan scan = new ExpiryScan(leader.getState().getGraph(), ttls, null);
     loop.schedule(
         pacer.reserveSlice(ExpiryScan.MAX_SLICE_EDGES) - loop.getNowNs(), () -> runSlice(scan));
@@ -87,6 +95,45 @@ final class ExpirySweep {
   private void runSlice(ExpiryScan scan) {
     if (isClosed || scan.isComplete()) {
       endPass(scan);
+      return;
+    }
+    BitSet targets = findBackloggedTargets();
+    stalledTargets.and(targets);
+    targets.andNot(stalledTargets);
+    Runnable onTimeout =
+        () -> {
+          targets.and(findBackloggedTargets());
+          stalledTargets.or(targets);
+          confirmSlice(scan);
+        };
+    if (targets.isEmpty()) {
+      confirmSlice(scan);
+    } else {
+      mirrors
+          .getSender(leader)
+          .awaitSaved(
+              targets,
+              loop.getNowNs() + BACKLOG_TIMEOUT_NS,
+              Waiter.of(
+                  () -> loop.execute(() -> confirmSlice(scan)), () -> loop.execute(onTimeout)));
+    }
+  }
+
+  private BitSet findBackloggedTargets() {
+    BitSet targets = new BitSet();
+    if (!isClosed && leader.isWritable()) {
+      MirrorSender sender = mirrors.getSender(leader);
+      if (sender.getBacklogBytes() >= MAX_BACKLOG_BYTES) {
+        IntStream.range(0, leader.getState().getShardCount())
+            .filter(shard -> sender.getBacklogBytes(shard) >= MAX_BACKLOG_BYTES)
+            .forEach(targets::set);
+      }
+    }
+    return targets;
+  }
+
+  private void confirmSlice(ExpiryScan scan) {
+    if (isClosed) {
       return;
     }
     expiry.confirmTtls(
@@ -123,13 +170,11 @@ final class ExpirySweep {
   }
 
   private int deleteExpiredEdges(ExpiryScan scan) {
-    MirrorSender sender = mirrors.getSender(leader);
     EdgeDeleteBatch batch = new EdgeDeleteBatch(Change.Cause.EXPIRY);
     int edgeCount =
         scan.scanSlice(
             clock.getDeletionTimeMs(),
-            target ->
-                sender.getBacklogBytes(leader.getState().getShardOf(target)) < MAX_BACKLOG_BYTES,
+            target -> !stalledTargets.get(leader.getState().getShardOf(target)),
             batch);
     if (edgeCount > 0) {
       leader.getEvaluator().deleteEdgesAtVersions(batch.createReader());

@@ -105,6 +105,8 @@ final class ShardWriteHandler {
     RequestOutcome outcome = leader.getEvaluator().findOutcome(identity.key());
     if (outcome != null && outcome.identity().bodyHash() == identity.bodyHash()) {
       duplicateCounter.increment();
+      // A fenced writer may still learn its outcome.
+      var _ = WriterFences.acceptEpoch(leader, writerId, writerEpoch);
     } else if (outcome != null || isIdReused || hasRefusal(leader, identity)) {
       refuseReusedId(leader, caller, identity, firstAttemptTimeMs, isAgeUnknown);
       return;

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +132,71 @@ final class ExpiryTest {
                   scanOrder.getFirst(), "paid", vertices.getFirst(), "", 0, Map.of())));
       assertThatThrownBy(() -> cluster.call(ttl, EdgeTtl.parser()))
           .hasMessageContaining("would delete at least 1 stored edge ");
+    }
+  }
+
+  @Test
+  void onePassDeletesAllLargeEdgesOfAHub() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      writeLargeOldEdges(cluster, 0, 1);
+      IntStream.rangeClosed(1, NODE_COUNT)
+          .forEach(node -> cluster.setNetworkDelay(node, Duration.ofMillis(10)));
+
+      setMonthTtl(cluster);
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertThat(sumOverReplicas(cluster, ExpiryTest::countHalves)).isZero();
+    }
+  }
+
+  @Test
+  void stalledTargetNeitherFillsTheOutboxNorStopsThePass() {
+    try (BlockingCluster cluster = new BlockingCluster(1, 1, Map.of("expiry.loop.rate", "100"))) {
+      cluster.runFor(Duration.ofSeconds(5));
+      int metadataLeader = cluster.findLeader(SHARD_COUNT).orElseThrow();
+      Map<Boolean, List<Integer>> shardsByHealth =
+          IntStream.range(0, SHARD_COUNT)
+              .boxed()
+              .collect(
+                  Collectors.partitioningBy(
+                      shard -> cluster.findLeader(shard).orElseThrow() == metadataLeader));
+      int source = shardsByHealth.get(true).getFirst();
+      int target = shardsByHealth.get(false).getFirst();
+      writeLargeOldEdges(cluster, source, source);
+      writeLargeOldEdges(cluster, source, target);
+
+      setMonthTtl(cluster);
+      cluster.pauseNode(cluster.findLeader(target).orElseThrow(), Duration.ofMinutes(1));
+      cluster.runFor(Duration.ofSeconds(30));
+
+      GraphStore graph = cluster.getReplica(metadataLeader, source).getState().getGraph();
+      assertThat(graph.getEdgeCount(EdgeDirection.IN)).isZero();
+      assertThat(graph.getEdgeCount(EdgeDirection.OUT)).isBetween(270L, 299L);
+    }
+  }
+
+  private static void setMonthTtl(BlockingCluster cluster) {
+    cluster.call(
+        EdgeTtl.newBuilder()
+            .setLabel("paid")
+            .setTtlMs(Duration.ofDays(30).toMillis())
+            .setConfirmDeletes(true)
+            .build(),
+        EdgeTtl.parser());
+  }
+
+  private static void writeLargeOldEdges(
+      BlockingCluster cluster, int sourceShard, int targetShard) {
+    for (int number = 0; number < 300; number++) {
+      cluster.write(
+          List.of(
+              Mutations.putEdge(
+                  BlockingCluster.findVertex("account", sourceShard),
+                  "paid",
+                  BlockingCluster.findVertex("merchant", targetShard),
+                  "p" + number,
+                  number,
+                  Map.of("note", number + "x".repeat(16_000)))));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.raftgraph.testing.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.client.Mutations;
@@ -28,6 +29,20 @@ final class WriterFenceTest {
       cluster.runUntil(response::isDone);
 
       assertThatThrownBy(response::join).cause().hasMessageStartingWith("FENCED");
+    }
+  }
+
+  @Test
+  void duplicateWithAHigherEpochFencesTheEarlierRun() {
+    try (BlockingCluster cluster = new BlockingCluster(1, Map.of())) {
+      WriteRequest first = createRequest(1).toBuilder().setRequestId("batch-1").build();
+      cluster.call(first, WriteResponse.parser());
+      WriteRequest resent = first.toBuilder().setWriterEpoch(2).build();
+      assertThat(cluster.call(resent, WriteResponse.parser()).getDuplicate()).isTrue();
+
+      assertThatThrownBy(() -> cluster.call(createRequest(1), WriteResponse.parser()))
+          .hasMessageStartingWith("FENCED");
+      assertThat(cluster.call(first, WriteResponse.parser()).getDuplicate()).isTrue();
     }
   }
 
