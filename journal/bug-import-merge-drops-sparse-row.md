@@ -5,4 +5,4 @@
 - Cause: ffd8c450 omitted the stored properties without a column from the comparison. The columns of a JSON Lines file are the fields that occur in it, so a row's result depended on the other rows.
 - Fix: ffd8c450 was reverted, and the comparison covers all stored properties again. An edge does not record whether an application or an earlier import wrote a property.
 - Test: `StoredDataImportIT.sparseJsonRowDiffersFromAnEdgeThatHasMoreProperties`.
-- Cost: [the bug that ffd8c450 fixed](bug-import-repeat-doubles-annotated-edge.md) is open again.
+- Cost: [the bug that ffd8c450 fixed](bug-import-repeat-doubles-annotated-edge.md) needed another fix.

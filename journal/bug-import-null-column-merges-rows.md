@@ -5,4 +5,4 @@
 - Cause: ffd8c450 compared only the properties in `TableSource.getPropertyTypes()`. A column without a value has no type, so it was absent there.
 - Fix: ffd8c450 was reverted, and the comparison covers all stored properties again. Using the header's names would not have fixed [sparse JSON rows](bug-import-merge-drops-sparse-row.md).
 - Test: `StoredDataImportIT.rowOfAFileWithANullColumnDiffersFromAnEdgeThatHasTheProperty`.
-- Cost: [the bug that ffd8c450 fixed](bug-import-repeat-doubles-annotated-edge.md) is open again.
+- Cost: [the bug that ffd8c450 fixed](bug-import-repeat-doubles-annotated-edge.md) needed another fix.

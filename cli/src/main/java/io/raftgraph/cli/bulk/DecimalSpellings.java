@@ -16,28 +16,29 @@ final class DecimalSpellings implements AutoCloseable {
   private static final Pattern JSON_DECIMAL =
       Pattern.compile("-?\\d++(?=[.eE])(\\.\\d+)?([eE][+-]?\\d+)?");
 
-  /** The key is a hash of the edge id, the property name and the numeric value. */
+  /** The key is a hash of the row variant, the property name and the numeric value. */
   private final MappedLongMap textHashes = new MappedLongMap();
 
   private boolean isEmpty = true;
 
-  /** Call it once per {@code edgeId}. */
-  void addRow(long edgeId, List<Property> properties) {
+  /** Call it once per {@code variant}. */
+  void addRow(long variant, List<Property> properties) {
     for (Property property : streamNumbers(properties).toList()) {
-      textHashes.getAndAdd(hashNumber(edgeId, property), hashText(property));
+      textHashes.getAndAdd(hashNumber(variant, property), hashText(property));
       isEmpty = false;
     }
   }
 
   /**
-   * Returns whether the row with {@code edgeId} spells one of {@code storedProperties} differently.
+   * Returns whether the row with {@code variant} spells one of {@code storedProperties}
+   * differently.
    */
-  boolean hasConflict(long edgeId, List<Property> storedProperties) {
+  boolean hasConflict(long variant, List<Property> storedProperties) {
     return !isEmpty
         && streamNumbers(storedProperties)
             .anyMatch(
                 property -> {
-                  long textHash = textHashes.getValue(hashNumber(edgeId, property));
+                  long textHash = textHashes.getValue(hashNumber(variant, property));
                   return textHash != 0 && textHash != hashText(property);
                 });
   }
@@ -52,10 +53,10 @@ final class DecimalSpellings implements AutoCloseable {
         .filter(property -> JSON_DECIMAL.matcher(getText(property)).matches());
   }
 
-  private static long hashNumber(long edgeId, Property property) {
+  private static long hashNumber(long variant, Property property) {
     return HASHER
         .hashStream()
-        .putLong(edgeId)
+        .putLong(variant)
         .putString(property.getName())
         .putDouble(Double.parseDouble(getText(property)))
         .getAsLong();

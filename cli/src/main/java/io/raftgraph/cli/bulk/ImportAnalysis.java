@@ -57,8 +57,12 @@ final class ImportAnalysis implements Closeable {
             Change.Operation.PUT_OUT_EDGE, row -> indexes.keys().addStoredEdge(row.getEdge()));
       }
       try (StoredEdgeMatcher matcher =
-          new StoredEdgeMatcher(graph, indexes.keys(), options.equalValues)) {
-        matcher.assignStoredKeys(tables.stream().filter(TableSource::hasDerivedKeys).toList());
+          new StoredEdgeMatcher(
+              graph,
+              indexes.keys(),
+              options,
+              tables.stream().filter(TableSource::hasDerivedKeys).toList())) {
+        matcher.assignStoredKeys();
       }
       for (TableSource table : tables) {
         expiry.checkMissingTimestamps(table, graph);

@@ -134,6 +134,12 @@ final class MappingOptions {
           "Whether a keyless row is the stored edge that has its values but came from other text. Default: refuse the import.")
   StoredEdgeMatcher.@Nullable EqualValues equalValues;
 
+  @Option(
+      names = "--create-unmatched",
+      description =
+          "With --equal-values merge: a row that matches no stored edge is a new edge, even if its endpoints have an imported edge that matches no row. Default: refuse the import.")
+  boolean createsUnmatched;
+
   /** Returns the files of {@code --edges} or {@code --vertices}. */
   List<Path> getMappedFiles() {
     return edgeFiles.isEmpty() ? vertexFiles : edgeFiles;
@@ -158,6 +164,8 @@ final class MappingOptions {
       return "--key needs --edges or --vertices, and --vertex-label needs FILE...";
     } else if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
       return "--decimal-separator must be '.' or ','";
+    } else if (createsUnmatched && equalValues != StoredEdgeMatcher.EqualValues.MERGE) {
+      return "--create-unmatched needs --equal-values merge";
     }
     return types.stream()
         .filter(option -> option.lastIndexOf(':') < 1 || parseType(option) == null)

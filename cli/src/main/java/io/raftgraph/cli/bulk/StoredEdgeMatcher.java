@@ -3,6 +3,7 @@ package io.raftgraph.cli.bulk;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.raftgraph.cli.bulk.EmptyStrings.Comparison;
 import io.raftgraph.cli.bulk.TableSource.EdgeRow;
 import io.raftgraph.protocol.v1.Edge;
 import io.raftgraph.protocol.v1.Property;
@@ -14,12 +15,14 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that an earlier import stored under another derived key, because it read another
  * spelling of their values or used positional keys. It reads the stored edges of every source in
- * the time range of the rows. Each stored edge is given to at most one row.
+ * the time range of the rows, or at any time with {@code --equal-values}. Each stored edge is given
+ * to at most one row.
  */
 final class StoredEdgeMatcher implements AutoCloseable {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -27,10 +30,17 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final StoredGraph graph;
   private final DerivedKeys keys;
   private final @Nullable EqualValues equalValues;
+  private final boolean createsUnmatched;
+  private final List<TableSource> tables;
   private final LongSummaryStatistics timestamps = new LongSummaryStatistics();
 
-  /** The edge ids that the rows have before any is assigned. */
-  private final MappedLongMap rowEdgeIds = new MappedLongMap();
+  /**
+   * The variant of each row, by the edge id that it has before any is assigned. A variant is the
+   * row's {@link #hashValuesAndText}, which separates rows that have one {@link #hashText}.
+   */
+  private final MappedLongMap variantsByEdgeId = new MappedLongMap();
+
+  private final MappedLongMap variantsByTextAndIndex = new MappedLongMap();
 
   /** The ids of the stored edges that belong to a row, including the assigned ones. */
   private final MappedLongMap storedRowEdgeIds = new MappedLongMap();
@@ -38,8 +48,8 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private final MappedLongMap visitedSources = new MappedLongMap();
 
   /**
-   * A candidate is the id of a stored edge with a derived key that no row has. It is listed under
-   * two hashes: that of its values, and that of its values and its row's text.
+   * A candidate is the id of a stored edge with a derived key that no row has. {@link
+   * #indexCandidate} lists it under several hashes.
    */
   private final MappedLongMap candidatesByHashAndIndex = new MappedLongMap();
 
@@ -50,11 +60,13 @@ final class StoredEdgeMatcher implements AutoCloseable {
   private long unassignedCount;
 
   private final DecimalSpellings spellings = new DecimalSpellings();
+  private final EmptyStrings emptyStrings;
 
-  /** The candidates that have the id of a row, but another spelling of one of its decimals. */
+  /** The candidates that have the id of a row, but differ from it in what a key does not hash. */
   private final MappedLongMap conflictingIds = new MappedLongMap();
 
   private boolean hasConflicts;
+  private boolean hasOverwrittenCandidates;
 
   /** What a row is if it has the values of a stored edge, but not the text of that edge's row. */
   enum EqualValues {
@@ -62,31 +74,46 @@ final class StoredEdgeMatcher implements AutoCloseable {
     SEPARATE
   }
 
-  StoredEdgeMatcher(StoredGraph graph, DerivedKeys keys, @Nullable EqualValues equalValues) {
+  /** {@code tables} are all tables of the import that have derived keys, in import order. */
+  StoredEdgeMatcher(
+      StoredGraph graph, DerivedKeys keys, MappingOptions options, List<TableSource> tables) {
     this.graph = graph;
     this.keys = keys;
-    this.equalValues = equalValues;
+    this.tables = tables;
+    equalValues = options.equalValues;
+    createsUnmatched = options.createsUnmatched;
+    emptyStrings =
+        new EmptyStrings(
+            tables.stream().flatMap(table -> table.getEmptyStringProperties().stream()).toList());
   }
 
-  /** {@code tables} are all tables of the import that have derived keys, in import order. */
-  void assignStoredKeys(List<TableSource> tables) {
+  void assignStoredKeys() {
     tables.forEach(table -> table.readEdges(rows -> rows.forEach(this::addRow)));
     tables.forEach(table -> table.readEdges(this::readStoredEdges));
     tables.forEach(table -> assignCandidates(table, this::takeByText));
+    if (hasOverwrittenCandidates) {
+      tables.forEach(table -> assignCandidates(table, this::takeOverwrittenEdge));
+    }
     if (equalValues != EqualValues.SEPARATE) {
       tables.forEach(table -> assignCandidates(table, row -> takeByValues(table, row)));
     }
     if (hasConflicts) {
       tables.forEach(table -> assignCandidates(table, row -> resolveConflict(table, row)));
     }
+    if (equalValues == EqualValues.MERGE && !createsUnmatched && unassignedCount > 0) {
+      tables.forEach(
+          table -> table.readEdges(rows -> rows.forEach(row -> checkUnmatchedRow(table, row))));
+    }
   }
 
   @Override
   public void close() {
     spellings.close();
+    emptyStrings.close();
     List.of(
             conflictingIds,
-            rowEdgeIds,
+            variantsByEdgeId,
+            variantsByTextAndIndex,
             storedRowEdgeIds,
             visitedSources,
             candidatesByHashAndIndex,
@@ -99,15 +126,39 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void addRow(EdgeRow row) {
     timestamps.accept(row.edge().getTimestampMs());
-    long id = hashId(toEdge(row.edge()));
-    if (rowEdgeIds.getAndAdd(id, 1) == 0) {
-      spellings.addRow(id, row.edge().getPropertiesList());
+    Edge edge = toEdge(row.edge());
+    long id = hashId(edge);
+    if (variantsByEdgeId.getValue(id) != 0) {
+      return;
+    }
+    long variant = hashValuesAndText(edge);
+    variantsByEdgeId.getAndAdd(id, variant);
+    long textHash = hashText(edge);
+    List<Long> variants = listVariants(textHash);
+    if (!variants.contains(variant)) {
+      variantsByTextAndIndex.getAndAdd(
+          HASHER.hashLongLongToLong(textHash, variants.size()), variant);
+      spellings.addRow(variant, edge.getPropertiesList());
+      emptyStrings.addRow(variant, edge.getPropertiesList());
     }
   }
 
+  private List<Long> listVariants(long textHash) {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> variantsByTextAndIndex.getValue(HASHER.hashLongLongToLong(textHash, index)))
+        .takeWhile(variant -> variant != 0)
+        .toList();
+  }
+
   private void readStoredEdges(List<EdgeRow> rows) {
+    // An edge that --equal-values assigned lacks its row's key, and its timestamp may have changed.
     Step window =
-        Step.newBuilder().setFromMs(timestamps.getMin()).setToMs(timestamps.getMax() + 1).build();
+        equalValues != null
+            ? Step.getDefaultInstance()
+            : Step.newBuilder()
+                .setFromMs(timestamps.getMin())
+                .setToMs(timestamps.getMax() + 1)
+                .build();
     graph
         .streamEdges(
             rows.stream()
@@ -127,19 +178,46 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private void addStoredEdge(Edge edge) {
     long id = hashId(edge);
-    if (spellings.hasConflict(id, edge.getPropertiesList())) {
+    long variant = variantsByEdgeId.getValue(id);
+    if (variant != 0 && compareVariant(variant, edge) != Comparison.EQUAL) {
       conflictingIds.getAndAdd(id, 1);
       hasConflicts = true;
     }
-    if (rowEdgeIds.getValue(id) > 0 && conflictingIds.getValue(id) == 0) {
+    if (variant != 0 && conflictingIds.getValue(id) == 0) {
       storedRowEdgeIds.getAndAdd(id, 1);
     } else if (DerivedKeys.isDerivedKey(edge.getKey()) && rowHashesByCandidate.getValue(id) == 0) {
-      addCandidate(hashValues(edge), id);
-      addCandidate(hashValuesAndText(edge), id);
+      indexCandidate(edge, id);
       rowHashesByCandidate.getAndAdd(id, DerivedKeys.readRowHash(edge.getKey()));
       numbersByCandidate.getAndAdd(id, DerivedKeys.readNumber(edge.getKey()));
       unassignedCount++;
     }
+  }
+
+  private void indexCandidate(Edge edge, long id) {
+    addCandidate(hashValues(edge), id);
+    addCandidate(hashValuesAndText(edge), id);
+    for (long variant : listVariants(hashText(edge))) {
+      Comparison comparison = compareVariant(variant, edge);
+      if (comparison != Comparison.CONFLICTING) {
+        addCandidate(hashComparison(variant, comparison), id);
+      }
+      if (comparison == Comparison.OVERWRITTEN) {
+        hasOverwrittenCandidates = true;
+        if (variant == variantsByEdgeId.getValue(id)) {
+          addCandidate(id, id);
+        }
+      }
+    }
+    if (equalValues == EqualValues.MERGE) {
+      addCandidate(hashEndpoints(edge).getAsLong(), id);
+    }
+  }
+
+  /** Compares only what a key does not hash, so other changes to {@code edge} have no effect. */
+  private Comparison compareVariant(long variant, Edge edge) {
+    return spellings.hasConflict(variant, edge.getPropertiesList())
+        ? Comparison.CONFLICTING
+        : emptyStrings.compareProperties(variant, edge.getPropertiesList());
   }
 
   private void addCandidate(long hash, long candidate) {
@@ -175,7 +253,18 @@ final class StoredEdgeMatcher implements AutoCloseable {
   }
 
   private OptionalLong takeByText(EdgeRow row) {
-    return takeCandidate(hashValuesAndText(toEdge(row.edge())));
+    OptionalLong unchanged = takeCandidate(hashValuesAndText(toEdge(row.edge())));
+    return unchanged.isPresent() ? unchanged : takeByVariant(row, Comparison.EQUAL);
+  }
+
+  /** Prefers the edge with the id of {@code row}, because no value identifies its edge. */
+  private OptionalLong takeOverwrittenEdge(EdgeRow row) {
+    OptionalLong sameId = takeCandidate(hashId(toEdge(row.edge())));
+    return sameId.isPresent() ? sameId : takeByVariant(row, Comparison.OVERWRITTEN);
+  }
+
+  private OptionalLong takeByVariant(EdgeRow row, Comparison comparison) {
+    return takeCandidate(hashComparison(hashValuesAndText(toEdge(row.edge())), comparison));
   }
 
   /** An edge does not record whether its import dropped what distinguished it from {@code row}. */
@@ -215,9 +304,30 @@ final class StoredEdgeMatcher implements AutoCloseable {
       throw createAmbiguityError(
           table,
           row,
-          "differs from a stored edge in the spelling of a decimal in a string column, such as 1.10 for 1.1 (releases before 0.3.0 dropped such zeros)");
+          "differs from a stored edge in a string column, as \"\" differs from null, or 1.10 from 1.1 (releases before 0.3.0 dropped such zeros)");
     }
+    markAssigned(hashId(edge));
     return OptionalLong.empty();
+  }
+
+  /** A merge stores nothing, so a merged edge that has changed looks like that of another row. */
+  private void checkUnmatchedRow(TableSource table, EdgeRow row) {
+    Edge edge = toEdge(row.edge());
+    if (storedRowEdgeIds.getValue(hashId(edge)) > 0) {
+      return;
+    }
+    OptionalLong candidate = takeCandidate(hashEndpoints(edge).getAsLong());
+    if (candidate.isPresent()) {
+      String key =
+          DerivedKeys.encodeKey(
+              rowHashesByCandidate.getValue(candidate.getAsLong()),
+              numbersByCandidate.getValue(candidate.getAsLong()));
+      throw table
+          .getFile()
+          .createError(
+              "line %d matches no stored edge, but its endpoints have the imported edge %s, which an earlier --equal-values merge may have matched before the edge changed; remove such rows if they are already stored, or add --create-unmatched if they are new edges"
+                  .formatted(row.row().line(), InvalidRowException.quoteText(key)));
+    }
   }
 
   /** The key keeps the row hash, so {@link #takeByText} finds the edge in a later import. */
@@ -226,7 +336,7 @@ final class StoredEdgeMatcher implements AutoCloseable {
     while (true) {
       long number = DerivedKeys.OCCURRENCE_FLAG | nextIndexesByHash.getAndAdd(rowHash, 1);
       long id = hashId(edge.toBuilder().setKey(DerivedKeys.encodeKey(rowHash, number)).build());
-      if (rowEdgeIds.getValue(id) == 0 && rowHashesByCandidate.getValue(id) == 0) {
+      if (variantsByEdgeId.getValue(id) == 0 && rowHashesByCandidate.getValue(id) == 0) {
         rowHashesByCandidate.getAndAdd(id, rowHash);
         numbersByCandidate.getAndAdd(id, number);
         return id;
@@ -252,12 +362,17 @@ final class StoredEdgeMatcher implements AutoCloseable {
       long candidate =
           candidatesByHashAndIndex.getValue(
               HASHER.hashLongLongToLong(hash, nextIndexesByHash.getAndAdd(hash, 1)));
-      if (storedRowEdgeIds.getAndAdd(candidate, 1) == 0) {
-        unassignedCount--;
+      if (storedRowEdgeIds.getValue(candidate) == 0) {
+        markAssigned(candidate);
         return OptionalLong.of(candidate);
       }
     }
     return OptionalLong.empty();
+  }
+
+  private void markAssigned(long candidate) {
+    storedRowEdgeIds.getAndAdd(candidate, 1);
+    unassignedCount--;
   }
 
   private static Edge toEdge(PutEdge put) {
@@ -287,6 +402,15 @@ final class StoredEdgeMatcher implements AutoCloseable {
 
   private static long hashId(Edge edge) {
     return hashEndpoints(edge).putString(edge.getKey()).getAsLong();
+  }
+
+  /** Covers the id without the number of its key. */
+  private static long hashText(Edge edge) {
+    return hashEndpoints(edge).putLong(DerivedKeys.readRowHash(edge.getKey())).getAsLong();
+  }
+
+  private static long hashComparison(long variant, Comparison comparison) {
+    return HASHER.hashStream().putLong(variant).putString(comparison.name()).getAsLong();
   }
 
   private static long hashValuesAndText(Edge edge) {

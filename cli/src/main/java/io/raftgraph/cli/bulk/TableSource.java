@@ -143,6 +143,16 @@ final class TableSource implements ImportSource {
     return layout.element() instanceof TableLayout.EdgeMapping edge && edge.key() == null;
   }
 
+  /** Returns the properties for which this table distinguishes an empty string from no value. */
+  List<String> getEmptyStringProperties() {
+    return layout.table() instanceof JsonLinesTable
+        ? sortedProperties.stream()
+            .filter(column -> ColumnType.STRING.equals(column.type()))
+            .map(Column::name)
+            .toList()
+        : List.of();
+  }
+
   /** The valid edge of one row. */
   record EdgeRow(long rowId, Row row, PutEdge edge) {}
 

@@ -321,6 +321,9 @@ class StoredDataImportIT {
   void rowOfAFileWithANullColumnDiffersFromAnEdgeThatHasTheProperty() throws IOException {
     String prefix = "from,to,amount,reference\nann,bob,20,";
     importEdges("invoiced", prefix + "invoice-17").requireSuccess();
+    assertUnmatched(importEdges("invoiced", prefix + "NULL", "--equal-values=merge"));
+    importEdges("invoiced", prefix + "NULL", "--equal-values=merge", "--create-unmatched")
+        .requireSuccess();
     importEdges("invoiced", prefix + "NULL", "--equal-values=merge").requireSuccess();
     assertThat(readProperties("invoiced"))
         .containsExactlyInAnyOrder(
@@ -331,13 +334,13 @@ class StoredDataImportIT {
   void sparseJsonRowDiffersFromAnEdgeThatHasMoreProperties() throws IOException {
     String prefix = "{\"from\":\"ann\",\"to\":\"bob\",\"amount\":20";
     importEdges("sparse", prefix + ",\"refund_of\":\"t1\"}").requireSuccess();
-    importEdges("sparse", prefix + "}", "--equal-values=merge").requireSuccess();
+    importEdges("sparse", prefix + "}", "--equal-values=merge", "--create-unmatched")
+        .requireSuccess();
     assertThat(readProperties("sparse"))
         .containsExactlyInAnyOrder(Map.of("amount", 20L, "refund_of", "t1"), Map.of("amount", 20L));
   }
 
   @Test
-  @ExpectedFailure("A merged keyless row is doubled once its edge has an added property")
   void mergedRowKeepsAnEdgeThatHasAnAddedProperty() throws IOException {
     String content = "from,to,amount\nann,bob,12.5";
     importEdges("flagged", content + "0").requireSuccess();
@@ -345,32 +348,39 @@ class StoredDataImportIT {
     updateEdges("flagged", Map.of("zone", "eu"));
     List<Edge> expectedEdges = readEdges("flagged");
 
-    importEdges("flagged", content, "--equal-values=merge").requireSuccess();
+    assertUnmatched(importEdges("flagged", content, "--equal-values=merge"));
     assertThat(readEdges("flagged")).isEqualTo(expectedEdges);
-    assertAmbiguous(importEdges("flagged", content));
     importEdges("flagged", content, "--equal-values=separate").requireSuccess();
     assertThat(readEdges("flagged")).hasSize(2);
   }
 
   @Test
-  @ExpectedFailure("A separated JSON decimal is doubled once its edge has an added property")
   void separatedDecimalKeepsAnEdgeThatHasAnAddedProperty() throws IOException {
     importVersions("zoned", "1.10").requireSuccess();
     importVersions("zoned", "1.1", "--equal-values=separate").requireSuccess();
-    updateEdges("zoned", Map.of("zone", "eu"));
+    updateEdges("zoned", 5000, Map.of("zone", "eu", "weight", "0.50", "warning", ""));
     importVersions("zoned", "1.1", "--equal-values=separate").requireSuccess();
     assertThat(readVersions("zoned")).containsExactlyInAnyOrder("1.1", "1.10");
   }
 
   @Test
-  @ExpectedFailure("A merged keyless row is doubled once one of its stored values has changed")
   void mergedRowKeepsAnEdgeThatHasAChangedValue() throws IOException {
     String content = "from,to,amount\nann,bob,12.5";
     importEdges("corrected", content + "0").requireSuccess();
     importEdges("corrected", content, "--equal-values=merge").requireSuccess();
     updateEdges("corrected", Map.of("amount", 13.5));
-    importEdges("corrected", content, "--equal-values=merge").requireSuccess();
-    assertThat(readEdges("corrected")).hasSize(1);
+    assertUnmatched(importEdges("corrected", content, "--equal-values=merge"));
+    updateEdges("corrected", 5000, Map.of());
+    assertUnmatched(importEdges("corrected", content, "--equal-values=merge"));
+    assertThat(readEdges("corrected")).extracting(Edge::getTimestampMs).containsExactly(5000L);
+  }
+
+  @Test
+  @ExpectedFailure("Without --equal-values merge, a respelled keyless row doubles a changed edge")
+  void respelledRowDoesNotDoubleAChangedEdge() throws IOException {
+    importEdges("resaved", "from,to,amount\nann,bob,12.50").requireSuccess();
+    updateEdges("resaved", Map.of("zone", "eu"));
+    assertAmbiguous(importEdges("resaved", "from,to,amount\nann,bob,12.5"));
   }
 
   @Test
@@ -511,15 +521,55 @@ class StoredDataImportIT {
   }
 
   @Test
-  @ExpectedFailure("Keyless JSON rows that differ only as an empty string and null share a key")
   void rowWithAnEmptyStringDoesNotOverwriteTheEdgeOfARowWithNull() throws IOException {
     importVersions("blank", "null").requireSuccess();
+    assertAmbiguous(importVersions("blank", "\"\""));
     importVersions("blank", "\"\"", "--equal-values=separate").requireSuccess();
     assertThat(readProperties("blank")).containsExactlyInAnyOrder(Map.of(), Map.of("version", ""));
   }
 
   @Test
-  @ExpectedFailure("Keyless JSON rows that differ only as an empty string and null share a key")
+  void rowWithNullIsAmbiguousBesideAStoredEmptyString() throws IOException {
+    importVersions("nulled", "\"\"").requireSuccess();
+    assertAmbiguous(importVersions("nulled", "null"));
+    importVersions("nulled", "null", "--equal-values=merge").requireSuccess();
+    // Neither of these files distinguishes an empty version from an absent one.
+    importEdges("nulled", "from,to,version\nann,bob,").requireSuccess();
+    importEdges("nulled", "{\"from\":\"ann\",\"to\":\"bob\"}").requireSuccess();
+    assertThat(readProperties("nulled")).containsExactly(Map.of("version", ""));
+  }
+
+  @Test
+  void rowKeepsItsKeyIfAnApplicationOverwroteTheDistinguishingValues() throws IOException {
+    for (String versions : List.of("null \"\"", "\"\" null")) {
+      String label = "overwritten" + versions.indexOf(' ');
+      importVersions(label, versions).requireSuccess();
+      List<Object> expectedVersions =
+          readProperties(label).stream()
+              .map(properties -> properties.getOrDefault("version", "latest"))
+              .toList();
+      updateEdges(label, Map.of("version", "latest"));
+      importVersions(label, versions).requireSuccess();
+      assertThat(readVersions(label)).isEqualTo(expectedVersions);
+    }
+  }
+
+  @Test
+  void rowsWithAnEmptyStringAndNullKeepTheirChangedEdges() throws IOException {
+    importVersions("reviewed", "null").requireSuccess();
+    updateEdges("reviewed", Map.of("version", "latest"));
+    importVersions("reviewed", "null \"\"").requireSuccess();
+    updateEdges("reviewed", Map.of("zone", ""));
+    List<Edge> expectedEdges = readEdges("reviewed");
+    assertThat(expectedEdges).hasSize(2);
+
+    for (String versions : List.of("\"\"", "null", "\"\" null", "null \"\"")) {
+      importVersions("reviewed", versions).requireSuccess();
+      assertThat(readEdges("reviewed")).isEqualTo(expectedEdges);
+    }
+  }
+
+  @Test
   void reorderedRowsWithAnEmptyStringAndNullKeepTheirEdges() throws IOException {
     importVersions("reordered", "\"\" null").requireSuccess();
     importVersions("reordered", "null \"\"").requireSuccess();
@@ -636,8 +686,14 @@ class StoredDataImportIT {
   }
 
   private static void updateEdges(String label, Map<String, ?> properties) {
+    updateEdges(label, 0, properties);
+  }
+
+  private static void updateEdges(String label, long timestampMs, Map<String, ?> properties) {
     for (Edge edge : readEdges(label)) {
-      cluster.getClient().write(Mutations.putEdge(ANN, label, BOB, edge.getKey(), 0, properties));
+      cluster
+          .getClient()
+          .write(Mutations.putEdge(ANN, label, BOB, edge.getKey(), timestampMs, properties));
     }
   }
 
@@ -647,6 +703,11 @@ class StoredDataImportIT {
 
   private static List<String> readVersions(String label) {
     return readEdges(label).stream().map(edge -> edge.getProperties(0).getStringValue()).toList();
+  }
+
+  private static void assertUnmatched(CommandResult result) {
+    assertThat(result.errorOutput()).contains("matches no stored edge", "--create-unmatched");
+    assertThat(result.exitCode()).isEqualTo(1);
   }
 
   private static void assertAmbiguous(CommandResult result) {
