@@ -140,7 +140,7 @@ final class NodeConnection implements BatchStream.Listener {
     }
     lastFlushNs = System.nanoTime();
     long nowMs = ClusterClock.getMonotonicMs();
-    if (isDetached && sentCalls.isEmpty()) {
+    if (sentCalls.isEmpty() && (isDetached || needsConnectionCheck())) {
       closeStream();
     }
     BatchStream current = stream == null ? openStream(nowMs) : stream;
@@ -316,6 +316,14 @@ final class NodeConnection implements BatchStream.Listener {
       }
     }
     return stalled;
+  }
+
+  /**
+   * Returns whether the next call must wait for the first response of a new stream. That response
+   * distinguishes a slow connection from a dropped one, which no probe can do behind an upload.
+   */
+  private boolean needsConnectionCheck() {
+    return established && unsentCalls.element().needsConnectionCheck(receiveTimeMs);
   }
 
   /** Returns whether an upload explains the node's silence. A probe would wait behind it. */

@@ -148,6 +148,16 @@ final class PendingCall {
         : 0;
   }
 
+  /**
+   * Returns whether this is a large retry that gets no {@linkplain #getUploadTimeoutMs upload time}
+   * until its connection receives data after {@code receiveTimeMs}.
+   */
+  boolean needsConnectionCheck(long receiveTimeMs) {
+    return failureCount > 0
+        && request.length >= MIN_LARGE_REQUEST_BYTES
+        && getUploadTimeoutMs(receiveTimeMs) == 0;
+  }
+
   boolean hasFailedRepeatedly() {
     return failureCount > UNPACED_RETRY_COUNT;
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,16 +31,19 @@ class ClientUploadTest {
 
   @Test
   void writeSucceedsAlthoughItsUploadExceedsTheProbeTimeout() {
-    nodes.forEachNode(
-        node ->
-            node.responder =
-                call -> {
-                  // This blocks the connection's thread, and so the probe.
-                  Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
-                  return node.createSuccess(call);
-                });
+    delayUploads();
 
     assertThat(sendWrite(500_000)).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void firstRetryGetsItsUploadTimeOnAnIdleConnection() {
+    connectToAllNodes();
+    delayUploads();
+    nodes.forEachNode(node -> node.batches.clear());
+
+    assertThat(sendWrite(500_000)).succeedsWithin(TIMEOUT);
+    assertThat(nodes.getCalls().size()).isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -52,9 +56,7 @@ class ClientUploadTest {
 
   @Test
   void retryOfALargeWriteLeavesDroppedIdleConnections() {
-    for (int shard = 0; shard < 3; shard++) {
-      client.writeAsync(Mutations.putVertex(FakeNodes.findVertexInShard(shard), Map.of())).join();
-    }
+    connectToAllNodes();
     nodes.getNode(2).paused = true;
     nodes.getNode(3).paused = true;
     AtomicInteger callCount = new AtomicInteger();
@@ -64,10 +66,12 @@ class ClientUploadTest {
             callCount.incrementAndGet() == 1
                 ? FakeNode.createFailure(ErrorCode.UNAVAILABLE)
                 : leader.createSuccess(call);
-    nodes.forEachNode(node -> node.batches.clear());
+    IntSupplier pausedStreamCount =
+        () -> nodes.getNode(2).streams.size() + nodes.getNode(3).streams.size();
+    int idleStreamCount = pausedStreamCount.getAsInt();
 
     assertThat(sendWrite(1_000_000)).succeedsWithin(TIMEOUT);
-    assertThat(nodes.getCalls().size()).isGreaterThan(leader.getCalls().size());
+    assertThat(pausedStreamCount.getAsInt()).isGreaterThan(idleStreamCount);
   }
 
   @Test
@@ -96,6 +100,23 @@ class ClientUploadTest {
 
     assertThat(CompletableFuture.allOf(writes)).succeedsWithin(TIMEOUT);
     assertThat(pausedNodeId).hasPositiveValue();
+  }
+
+  private void connectToAllNodes() {
+    for (int shard = 0; shard < 3; shard++) {
+      client.writeAsync(Mutations.putVertex(FakeNodes.findVertexInShard(shard), Map.of())).join();
+    }
+  }
+
+  private void delayUploads() {
+    nodes.forEachNode(
+        node ->
+            node.responder =
+                call -> {
+                  // This blocks the connection's thread, and so the probe.
+                  Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+                  return node.createSuccess(call);
+                });
   }
 
   private CompletableFuture<WriteResponse> sendWrite(int byteCount) {
