@@ -99,13 +99,11 @@ public final class ShardCalls {
     start(call, ShardCall.Target.ANY_REPLICA, shard, type, deadlineNs);
   }
 
-  /**
-   * Like {@link #callAnyReplica}, but tries {@code firstNode} first, unless it is {@link
-   * Topology#NO_NODE}.
-   */
+  /** Like {@link #callAnyReplica}, but tries {@code firstNode} first if it holds a replica. */
   public void callNodeThenAnyReplica(
       int firstNode, int shard, MessageType type, long deadlineNs, ShardCall call) {
-    call.nodeId = firstNode;
+    call.nodeId =
+        topology.getReplicaNodes(shard).contains(firstNode) ? firstNode : Topology.NO_NODE;
     callAnyReplica(shard, type, deadlineNs, call);
   }
 
