@@ -11,6 +11,7 @@ import io.raftgraph.protocol.v1.StreamBatch;
 import io.raftgraph.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class BatchDispatcher {
 
   /** The token of the last batch that was handled completely; null before the first. */
   private @Nullable String batchToken;
+
+  /** The token of the last batch that was read, which the handler may not have saved yet. */
+  private @Nullable String readToken;
 
   /** The last sequence that was handled or filtered out. At least that of {@code batchToken}. */
   private long sequence;
@@ -89,8 +93,36 @@ final class BatchDispatcher {
     return 0;
   }
 
-  /** Handles one encoded {@link StreamBatch}. */
-  void dispatchBatch(byte[] array, int offset, int length) throws Exception {
+  static long readTypeNumber(WireReader batch) {
+    return findVarintField(batch, StreamBatch.TYPE_FIELD_NUMBER);
+  }
+
+  /**
+   * Handles one encoded {@link StreamBatch}. If that needs no reaction of the caller, it continues
+   * with the changes and heartbeats of {@code nextBatches} until null. The handler gets only the
+   * last token.
+   */
+  void dispatchBatches(
+      byte[] array, int offset, int length, Supplier<byte @Nullable []> nextBatches)
+      throws Exception {
+    readToken = batchToken;
+    readBatch(array, offset, length);
+    byte[] batch;
+    while (canDeferToken() && (batch = nextBatches.get()) != null) {
+      readBatch(batch, 0, batch.length);
+    }
+    if (lastType != StreamBatch.Type.ERROR) {
+      dispatchToken(requireNonNull(readToken));
+    }
+  }
+
+  private boolean canDeferToken() {
+    return batchToken != null
+        && preferredNodes.isEmpty()
+        && (lastType == StreamBatch.Type.CHANGES || lastType == StreamBatch.Type.HEARTBEAT);
+  }
+
+  private void readBatch(byte[] array, int offset, int length) throws Exception {
     lastType = StreamBatch.Type.CHANGES;
     preferredNodes.clear();
     hasSnapshotLease = false;
@@ -120,7 +152,11 @@ final class BatchDispatcher {
       }
     }
     if (lastType != StreamBatch.Type.ERROR) {
-      finishBatch(token, lastSequence);
+      if (readToken != null) {
+        verifySequence(lastSequence, sequence);
+      }
+      readToken = token;
+      sequence = lastSequence;
     }
   }
 
@@ -130,10 +166,7 @@ final class BatchDispatcher {
     }
   }
 
-  private void finishBatch(String token, long lastSequence) throws Exception {
-    if (batchToken != null) {
-      verifySequence(lastSequence, sequence);
-    }
+  private void dispatchToken(String token) throws Exception {
     switch (lastType) {
       case SNAPSHOT_BEGIN -> handler.onSnapshotBegin(shard, token);
       case SNAPSHOT_END -> handler.onSnapshotEnd(shard, token);
@@ -142,7 +175,6 @@ final class BatchDispatcher {
     }
     handler.onToken(shard, token);
     batchToken = token;
-    sequence = lastSequence;
   }
 
   private void dispatchChange(WireReader reader) throws Exception {
@@ -151,7 +183,7 @@ final class BatchDispatcher {
     long changeSequence =
         findVarintField(
             changeReader.wrap(reader.array(), offset, length), Change.SEQUENCE_FIELD_NUMBER);
-    String precedingToken = requireNonNull(batchToken, "a stream must begin with a token");
+    String precedingToken = requireNonNull(readToken, "a stream must begin with a token");
     verifySequence(changeSequence, sequence + 1);
     handler.onChange(
         new ChangeEvent(shard, changeSequence, precedingToken, reader.array(), offset, length));

@@ -58,6 +58,7 @@ public final class ChangeConsumer implements AutoCloseable {
             new NodeCalls(),
             new RetryScheduler(client.getExecutor()),
             new HeartbeatLimiter(),
+            new BatchMerger(System::nanoTime),
             new AtomicBoolean(),
             new ConcurrentLinkedQueue<>(),
             this::fail);

@@ -13,8 +13,9 @@ public interface ChangeHandler {
 
   /**
    * Reports that every event of {@code shard} up to {@code token} has been handled. Called after
-   * each batch and each heartbeat. A group acknowledges {@code token} only after this call returns,
-   * so a handler may buffer events and save them here.
+   * each batch and each heartbeat, but only once for several small ones that had to wait. A group
+   * acknowledges {@code token} only after this call returns, so a handler may buffer events and
+   * save them here.
    */
   default void onToken(int shard, String token) throws Exception {}
 

@@ -30,6 +30,7 @@ record ConsumerContext(
     NodeCalls calls,
     RetryScheduler retries,
     HeartbeatLimiter heartbeats,
+    BatchMerger merger,
     AtomicBoolean hasHandlerFailed,
     Queue<CompletableFuture<?>> runningHandlerCalls,
     Consumer<Throwable> onFailure) {

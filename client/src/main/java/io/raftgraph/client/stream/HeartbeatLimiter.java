@@ -3,7 +3,7 @@ package io.raftgraph.client.stream;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the heartbeats that reach a handler that is behind. Shards take turns with one batch each,
+ * Limits the heartbeats that reach a handler that is behind. Shards take turns with one token each,
  * so the heartbeats of idle shards could otherwise take nearly all its time.
  */
 final class HeartbeatLimiter {

@@ -52,8 +52,10 @@ final class ShardSubscription {
   private boolean awaitsFirstBatch;
   private boolean hasTimedOut;
   private boolean isHandlerRunning;
-  private boolean isStopped;
   private boolean isFenced;
+
+  /** Also read on the handler's thread. */
+  private volatile boolean isStopped;
 
   /** The error that ended the call while the handler was running. */
   private @Nullable RaftGraphException deferredError;
@@ -164,9 +166,33 @@ final class ShardSubscription {
       returnCredit(length);
       handleQueuedEvent();
     } else {
-      runHandler(
-          () -> dispatcher.dispatchBatch(response, offset, length), () -> finishBatch(length));
+      dispatchBatches(response, offset, length);
     }
+  }
+
+  /** The merged batches stay in {@code queuedBatches} until the handler has returned. */
+  private void dispatchBatches(byte[] response, int offset, int length) {
+    BatchMerger.Merge merge = context.merger().openMerge(length, queuedBatches);
+    isHandlerRunning = true;
+    context.runHandler(
+        () -> {
+          merge.startTimer();
+          dispatcher.dispatchBatches(
+              response, offset, length, () -> isStopped ? null : merge.takeBatch());
+        },
+        () -> {
+          int mergedCount = merge.finishMerge();
+          continueAfterHandler(() -> finishBatch(length + removeQueuedBatches(mergedCount)));
+        });
+  }
+
+  /** Returns the total size in bytes of the removed batches. */
+  private int removeQueuedBatches(int batchCount) {
+    int byteCount = 0;
+    for (int index = 0; index < batchCount; index++) {
+      byteCount += queuedBatches.remove().length;
+    }
+    return byteCount;
   }
 
   /** Otherwise the heartbeats of idle shards could take nearly all the time of a slow handler. */
@@ -198,8 +224,7 @@ final class ShardSubscription {
   }
 
   private static boolean isHeartbeat(WireReader batch) {
-    return BatchDispatcher.findVarintField(batch, StreamBatch.TYPE_FIELD_NUMBER)
-        == StreamBatch.Type.HEARTBEAT_VALUE;
+    return BatchDispatcher.readTypeNumber(batch) == StreamBatch.Type.HEARTBEAT_VALUE;
   }
 
   void onCallFailure(RaftGraphException error) {
@@ -322,16 +347,16 @@ final class ShardSubscription {
 
   private void runHandler(ConsumerContext.HandlerTask task, Runnable continuation) {
     isHandlerRunning = true;
-    context.runHandler(
-        task,
-        () -> {
-          isHandlerRunning = false;
-          handledToken = dispatcher.getBatchToken();
-          if (isStopped) {
-            stop();
-          } else {
-            continuation.run();
-          }
-        });
+    context.runHandler(task, () -> continueAfterHandler(continuation));
+  }
+
+  private void continueAfterHandler(Runnable continuation) {
+    isHandlerRunning = false;
+    handledToken = dispatcher.getBatchToken();
+    if (isStopped) {
+      stop();
+    } else {
+      continuation.run();
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raftgraph.protocol.ResumeToken;
 import io.raftgraph.protocol.v1.StreamBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,23 @@ class BatchDispatcherTest {
   private static final ResumeToken START = new ResumeToken(1, 0, 5, 1, 10);
 
   private final List<ChangeEvent> events = new ArrayList<>();
+  private final List<String> tokens = new ArrayList<>();
+  private final BatchDispatcher dispatcher =
+      new BatchDispatcher(
+          0,
+          false,
+          new ChangeHandler() {
+            @Override
+            public void onChange(ChangeEvent event) {
+              events.add(event);
+            }
+
+            @Override
+            public void onToken(int shard, String token) {
+              tokens.add(token);
+            }
+          },
+          START.encode());
 
   @Test
   void eachEventHasTheTokenOfItsOwnSequence() throws Exception {
@@ -44,8 +62,51 @@ class BatchDispatcherTest {
     assertThat(events).hasSize(1);
   }
 
+  @Test
+  void mergedBatchesShareTheLastToken() throws Exception {
+    dispatchBatches(encodeChange(11), encodeChange(12), encodeChange(13));
+
+    assertThat(events).hasSize(3);
+    assertThat(tokens).containsExactly(START.advanceTo(13).encode());
+    assertThat(dispatcher.getBatchToken()).isEqualTo(tokens.get(0));
+  }
+
+  @Test
+  void failureInAMergedBatchKeepsTheLastSavedToken() {
+    assertThatThrownBy(() -> dispatchBatches(encodeChange(11), encodeChange(13)))
+        .hasMessageContaining("sequence 13; expected 12");
+
+    assertThat(tokens).isEmpty();
+    assertThat(dispatcher.getBatchToken()).isEqualTo(START.encode());
+  }
+
+  @Test
+  void batchWithPreferredNodesEndsAMerge() throws Exception {
+    StreamBatch redirect =
+        createBatch(11).setType(StreamBatch.Type.HEARTBEAT).addPreferredNodes(2).build();
+
+    dispatchBatches(encodeChange(11), redirect.toByteArray(), encodeChange(12));
+
+    assertThat(events).hasSize(1);
+    assertThat(dispatcher.getPreferredNodes()).containsExactly(2);
+  }
+
+  private void dispatchBatches(byte[] first, byte[]... others) throws Exception {
+    dispatcher.dispatchBatches(first, 0, first.length, new ArrayDeque<>(List.of(others))::poll);
+  }
+
   private void dispatchBatch(boolean filtered, long lastSequence, long... sequences)
       throws Exception {
+    byte[] encoded = createBatch(lastSequence, sequences).build().toByteArray();
+    new BatchDispatcher(0, filtered, events::add, START.encode())
+        .dispatchBatches(encoded, 0, encoded.length, () -> null);
+  }
+
+  private static byte[] encodeChange(long sequence) {
+    return createBatch(sequence, sequence).build().toByteArray();
+  }
+
+  private static StreamBatch.Builder createBatch(long lastSequence, long... sequences) {
     StreamBatch.Builder batch =
         StreamBatch.newBuilder()
             .setLastSequence(lastSequence)
@@ -53,8 +114,6 @@ class BatchDispatcherTest {
     for (long sequence : sequences) {
       batch.addChangesBuilder().setSequence(sequence);
     }
-    byte[] encoded = batch.build().toByteArray();
-    new BatchDispatcher(0, filtered, events::add, START.encode())
-        .dispatchBatch(encoded, 0, encoded.length);
+    return batch;
   }
 }

@@ -24,6 +24,21 @@ class SlowHandlerIT {
   void heartbeatsOfIdleShardsDoNotStarveABusyShard(@TempDir Path directory) {
     int changeCount = 20;
     int shardCount = 16;
+
+    assertThat(countTokensUntilLastChange(directory, shardCount, changeCount, 80))
+        .isLessThan(changeCount * shardCount / 2);
+  }
+
+  @Test
+  void busyShardCatchesUpAlthoughOneTokenPerShardTakesOverTenSeconds(@TempDir Path directory) {
+    int shardCount = 24;
+
+    assertThat(countTokensUntilLastChange(directory, shardCount, 100, 500))
+        .isLessThanOrEqualTo(4 * shardCount);
+  }
+
+  private static int countTokensUntilLastChange(
+      Path directory, int shardCount, int changeCount, long tokenDurationMs) {
     AtomicInteger handledCount = new AtomicInteger();
     AtomicInteger tokenCount = new AtomicInteger();
     ChangeHandler handler =
@@ -36,7 +51,7 @@ class SlowHandlerIT {
           @Override
           public void onToken(int shard, String token) throws InterruptedException {
             tokenCount.incrementAndGet();
-            Thread.sleep(80);
+            Thread.sleep(tokenDurationMs);
           }
         };
     try (TestCluster cluster =
@@ -57,8 +72,7 @@ class SlowHandlerIT {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
       }
       await().atMost(TestCluster.TIMEOUT).until(() -> handledCount.get() == changeCount);
-
-      assertThat(tokenCount.get()).isLessThan(changeCount * shardCount / 2);
+      return tokenCount.get();
     }
   }
 
